@@ -42,7 +42,16 @@ from .messages import (
     parse,
 )
 from .registry import Registry
-from .transport import SILENCE_SECONDS, InColumns, NotDialled, Transport, read_text, server_name, unavailable
+from .transport import (
+    SILENCE_SECONDS,
+    InColumns,
+    NotDialled,
+    Transport,
+    may_be_outdated,
+    read_text,
+    server_name,
+    unavailable,
+)
 
 LIFETIME = timedelta(seconds=30)
 # The most by which a client's reckoning of the ledger's time is taken to run ahead.
@@ -308,6 +317,11 @@ class Client:
         request = self._amendment(hold, priority, settle_by, if_revision)
         answer = self._amend("/v1/amend-offer", request, reference=reference)
         return parse(Offer, answer)
+
+    def withdraw_cancellation(self, reference: str) -> Offer:
+        """Withdraws this party's request to cancel, and keeps a hold that the offer has apart from that."""
+        request = {"hold": "HOLD_UNSPECIFIED", "withdraw_cancellation": True}
+        return parse(Offer, self._amend("/v1/amend-offer", request, reference=reference))
 
     def cancel_offer(self, reference: str) -> Offer:
         """Cancels an unmatched offer. A matched one is on hold until the counterparty cancels too."""
@@ -585,9 +599,11 @@ class Client:
                 raise
             return send(standing.at)
 
-    def _persist(self, path: str, request: Json, will_do: Callable[[Json], bool]) -> Json:
+    def _persist(
+        self, path: str, request: Json, will_do: Callable[[Json], bool], *, waits_for_quota: bool = True
+    ) -> Json:
         backoff, gives_up_at = Backoff(), time.monotonic() + self.patience.total_seconds()
-        may_be_out, seen = False, self._seen
+        may_be_out, seen, twins_left = False, self._seen, self._transport.replica_count - 1
         while True:
             try:
                 with closing(self._transport.lines(path, request)) as lines:
@@ -601,6 +617,13 @@ class Client:
             except Problem as problem:
                 if path in CHANGES and not isinstance(problem, NotDialled):
                     may_be_out |= problem.code in ("UNAVAILABLE", "INTERNAL")
+                if may_be_outdated(problem) and twins_left:
+                    twins_left -= 1
+                    continue
+                if problem.code == "QUOTA_EXCEEDED" and not waits_for_quota:
+                    raise
+                if problem.code == "OFFSET_ABANDONED" and _floor_of(request) == self._seen:
+                    self._seen = problem.earliest_offset
                 # Only the caller can seal its trade afresh.
                 may_help = problem.retryable and (path, problem.code) != ("/v1/submit-sealed", "STALE_REGISTRY")
                 if may_help and time.monotonic() < gives_up_at:
@@ -649,9 +672,20 @@ class Client:
 
     def _set_mandates(self, **change: list[Json]) -> int:
         as_of = self._offset_before_change() if "grant" in change else 0
-        once = {"change_id": uuid.uuid4().hex, "expires_at": self.offset(LIFETIME)}
+        expires_at = self.offset(LIFETIME) if "grant" in change else self._expiry_of_revocation()
+        once = {"change_id": uuid.uuid4().hex, "expires_at": expires_at}
         request = {"grantor": self.party, **change, **once}
         return int(self._call_tied("/v1/set-mandates", request, "as_of", as_of)["offset"])
+
+    def _expiry_of_revocation(self) -> int:
+        """No quota may hold a revocation up, so the node chooses if the clock cannot be read."""
+        try:
+            clock = self._persist("/v1/offset", {}, lambda answer: True, waits_for_quota=False)
+        except Problem as problem:
+            if problem.code != "QUOTA_EXCEEDED":
+                raise
+            return 0
+        return int(clock["now"]) + LIFETIME // timedelta(microseconds=1)
 
     def _offset_before_change(self) -> int:
         request = {"grantor": self.party, "grantee": self.party}
@@ -668,7 +702,7 @@ class Client:
         try:
             return self.call(path, **request, **{field: value})
         except Problem as problem:
-            if problem.code != "INVALID_REQUEST" or f"`{field}` is not one of its fields" not in problem.message:
+            if not (may_be_outdated(problem) and f"`{field}`" in problem.message):
                 raise
             return self.call(path, **request)
 
@@ -711,6 +745,10 @@ def _is_behind(answer: Json, seen: int) -> bool:
 def _given(**fields: Any) -> Json:
     """Those that are given. A node of an earlier release refuses the very names."""
     return {name: value for name, value in fields.items() if value}
+
+
+def _floor_of(request: Json) -> object:
+    return request.get("min_offset") or request.get("at", {}).get("at_least")
 
 
 def _mark(deadline: int, span: timedelta) -> int:

@@ -48,6 +48,12 @@ def unavailable(what: str) -> Problem:
     return Problem("UNAVAILABLE", f"{what}. {advice}", retryable=True)
 
 
+def may_be_outdated(problem: Problem) -> bool:
+    """Whether the node does not know the call or one of its fields, as a later release might."""
+    signs = "No call has this path", "is not one of its fields", "is not a field of this call"
+    return problem.code == "INVALID_REQUEST" and any(it in problem.message for it in signs)
+
+
 class _Link(HTTPSConnection):
     """Dials `host`, and sends nothing unless the certificate there has `name`."""
 
@@ -100,6 +106,10 @@ class Transport:
     def has_twins(self) -> bool:
         return len(self._hosts) > 1
 
+    @property
+    def replica_count(self) -> int:
+        return len(self._hosts)
+
     def lines(self, path: str, request: Json) -> Generator[Json, None, None]:
         """Yields each line of the answer. A call has one, and a stream has no last one."""
         _refuse_rounded(request)
@@ -133,7 +143,7 @@ class Transport:
             raise unavailable(f"{host} does not answer ({error})") from None
         except Problem as problem:
             twin_may_have_it = problem.code == "HISTORY_PRUNED" and path.endswith("/stream")
-            if problem.code in ("NOT_READY", "UNAVAILABLE") or twin_may_have_it:
+            if problem.code in ("NOT_READY", "UNAVAILABLE") or twin_may_have_it or may_be_outdated(problem):
                 self._selection.move_on_from(replica)
             raise
 

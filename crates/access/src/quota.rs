@@ -5,8 +5,8 @@
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::num::NonZero;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use api::token::{Claims, Parties};
@@ -135,6 +135,8 @@ struct Usage {
     unsent_bytes: AtomicU64,
     reads: Arc<Semaphore>,
     connections: Seats,
+    /// See [`Account::for_retractions`].
+    retractions: OnceLock<Account>,
 }
 
 impl Usage {
@@ -158,7 +160,15 @@ impl Account {
             unsent_bytes,
             reads,
             connections: Seats::new(quota.connections.get() as usize),
+            retractions: OnceLock::new(),
         })))
+    }
+
+    /// The caller's holds, cancellations and revocations have the same rates once more, so that its other
+    /// work cannot keep them out.
+    pub fn for_retractions(&self) -> Self {
+        let of = |it: &Arc<Usage>| it.retractions.get_or_init(|| Self::new(it.quota)).clone();
+        self.0.as_ref().map(of).unwrap_or_default()
     }
 
     /// One that counts what a stranger's connection holds, and refuses nothing.
@@ -202,6 +212,7 @@ impl Account {
         self.0.as_ref().is_none_or(|usage| {
             let ((now, quotas), buckets) = (usage.terms(), *usage.buckets.lock());
             Arc::strong_count(usage) == 1
+                && usage.retractions.get().is_none_or(Self::is_idle)
                 && buckets
                     .iter()
                     .zip(quotas)

@@ -23,6 +23,8 @@ pub use status::{
 
 /// The largest request that a node accepts.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// What every release answers to a call of an exchange that is newer than itself. Clients go by these words.
+pub const UNKNOWN_CALL: &str = "This node does not know that call";
 
 /// The largest response that a client accepts. Pages and batches of updates stay far below it, but
 /// a party's balances, its mandates and the registry come whole.

@@ -85,6 +85,8 @@ pub(crate) enum Miss {
     Broken(Problem),
     /// Another replica might do better.
     CannotServe(Problem),
+    /// It does not know the call. Its twin may be of a later release.
+    Outdated(Problem),
     /// This is the call's result.
     Final(Problem),
 }
@@ -265,7 +267,7 @@ impl Client {
         })
     }
 
-    /// Fails with the problem of the last try.
+    /// Fails with the problem of the last try at a replica that may know the call.
     async fn try_each_replica<A, F: Future<Output = Result<A, Miss>>>(
         &self,
         mut turn: usize,
@@ -274,6 +276,7 @@ impl Client {
         send: impl Fn(&Connection) -> F,
     ) -> Result<A, Problem> {
         let (mut tries_left, mut has_broken) = (self.shared.replicas.len(), false);
+        let mut earlier = None;
         loop {
             let replica = &self.shared.replicas[turn % self.shared.replicas.len()];
             let miss = match replica.connection().await {
@@ -299,6 +302,10 @@ impl Client {
                     tries_left -= 1;
                     problem
                 }
+                Miss::Outdated(problem) => {
+                    tries_left -= 1;
+                    earlier.filter(|_| self.has_twins()).unwrap_or(problem)
+                }
             };
             // An overload is usually the member's. If it moved all calls, they would come to a twin that lags.
             if problem.code != Code::Overloaded {
@@ -308,6 +315,7 @@ impl Client {
             if tries_left == 0 {
                 return Err(problem);
             }
+            earlier = Some(problem);
         }
     }
 
@@ -322,7 +330,10 @@ impl Client {
             connection.check(need, || self.authorized(())).await?;
         }
         send(connection).await.inspect_err(|miss| {
-            let (Miss::Broken(problem) | Miss::CannotServe(problem) | Miss::Final(problem)) = miss;
+            let (Miss::Broken(problem)
+            | Miss::CannotServe(problem)
+            | Miss::Outdated(problem)
+            | Miss::Final(problem)) = miss;
             doubt.note(problem);
         })
     }
@@ -389,6 +400,10 @@ impl From<Problem> for Miss {
             && !matches!(problem.code, Code::NodeSilent | Code::QuotaExceeded | Code::StaleRegistry)
         {
             Self::CannotServe(problem)
+        } else if problem.code == Code::InvalidRequest
+            && problem.message.contains(api::UNKNOWN_CALL)
+        {
+            Self::Outdated(problem)
         } else {
             Self::Final(problem)
         }
@@ -401,6 +416,7 @@ impl From<Status> for Miss {
             Some(problem) => problem.into(),
             None => match problems::of_transport(&status) {
                 problem if problem.retryable() => Self::Broken(problem),
+                problem if status.code() == tonic::Code::Unimplemented => Self::Outdated(problem),
                 problem => Self::Final(problem),
             },
         }

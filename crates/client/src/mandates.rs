@@ -44,7 +44,12 @@ impl Client {
             None if !grant.is_empty() => self.offset_before_change(grantor).await?,
             given => given.unwrap_or_default(),
         };
-        let (id, expires_at) = (new_change_id(), self.now().await?.plus(CHANGE_LIFETIME));
+        let expires_at = match self.now().await {
+            // No quota may stop a revocation, so the node then chooses its expiry.
+            Err(Problem { code: Code::QuotaExceeded, .. }) if grant.is_empty() => Offset::ZERO,
+            now => now?.plus(CHANGE_LIFETIME),
+        };
+        let id = new_change_id();
         let request = v1::SetMandatesRequest {
             grantor: grantor.to_string(),
             grant: convert_all(grant.iter().cloned()),
@@ -60,6 +65,9 @@ impl Client {
             Err(Problem { code: Code::Expired, message, .. }) => {
                 self.shared.clock.forget_if(|_| true);
                 Err(Problem { message, ..Code::Unavailable.into() })
+            }
+            Err(last) if expires_at == Offset::ZERO => {
+                Err(doubt.explain(last, "To be sure of the revocation, make it again."))
             }
             Err(last) => {
                 let subject = format_args!(

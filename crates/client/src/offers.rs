@@ -153,6 +153,7 @@ impl Client {
         amendment: Amendment,
     ) -> Result<OfferStatus, Problem> {
         let request = v1::AmendOfferRequest {
+            withdraw_cancellation: false,
             party: party.to_string(),
             reference: reference.to_string(),
             min_offset: self.floor().unwrap_or_default().0,

@@ -61,7 +61,7 @@ impl Connection {
             let format = format_of(Box::pin(self.stub().get_registry(request)).await?.get_ref());
             self.format.store(format, Relaxed);
             if format < need.format {
-                return Err(Miss::CannotServe(need.refusal()));
+                return Err(Miss::Outdated(need.refusal()));
             }
         }
         Ok(())

@@ -327,6 +327,10 @@ impl Sender {
         self.link.outbox().admission().shed(self.link.member)
     }
 
+    pub fn is_over_quota(&self) -> bool {
+        self.link.outbox().check_quota().is_err()
+    }
+
     /// See [`Outbox::is_stuck`].
     pub fn is_stuck(&self) -> bool {
         self.link.outbox().is_stuck(self.link.now())

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use access::Account;
 use api::ReadAt;
+use futures::future::{BoxFuture, OptionFuture};
 use ledger::{Code, Offset, Problem};
 use participant::{CallError, Command, LedgerSnapshot, Node, PendingCommand, Poll, ReadBarrier};
-use stream::{AdmissionError, DedupKey, MemberId, Submission, Work};
+use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Work};
 
 use crate::metrics::count_stop;
 use crate::shared::{Shared, not_ready};
@@ -15,6 +16,9 @@ use crate::shared::{Shared, not_ready};
 struct Metered<'a> {
     shared: &'a Shared,
     account: &'a Account,
+    /// The class of the shared barrier that the command has asked for.
+    wanted_barrier: Option<Class>,
+    has_passed_barrier: bool,
 }
 
 impl Node for Metered<'_> {
@@ -37,6 +41,11 @@ impl Node for Metered<'_> {
         self.shared.is_sending(tag)
     }
 
+    fn shared_barrier(&mut self, class: Class) -> Option<bool> {
+        self.wanted_barrier = Some(class);
+        Some(self.has_passed_barrier)
+    }
+
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {
         let bytes = submission.quota_bytes();
         self.shared.send(submission).inspect(|()| self.account.count_sent(bytes))
@@ -45,7 +54,7 @@ impl Node for Metered<'_> {
 
 impl Shared {
     pub async fn run<C: Command>(
-        &self,
+        self: &Arc<Self>,
         account: &Account,
         command: C,
     ) -> Result<C::Answer, Problem> {
@@ -54,11 +63,13 @@ impl Shared {
 
     /// Polls a command until it has its answer.
     pub async fn drive<C: Command>(
-        &self,
+        self: &Arc<Self>,
         account: &Account,
         command: &mut PendingCommand<C>,
     ) -> Result<C::Answer, Problem> {
-        let mut node = Metered { shared: self, account };
+        let mut node =
+            Metered { shared: self, account, wanted_barrier: None, has_passed_barrier: false };
+        let mut barrier = None;
         let listener = self.signals.listen(vec![command.topic()]);
         loop {
             let now = self.uptime();
@@ -66,29 +77,47 @@ impl Shared {
                 Poll::Ready(answer) => return Ok(answer),
                 Poll::Pending(patience) => patience,
             };
-            let _ = tokio::time::timeout(patience, listener.wait()).await;
+            if barrier.is_none() && !node.has_passed_barrier {
+                barrier = node.wanted_barrier.map(|class| self.pass_barrier(class));
+            }
+            tokio::select! {
+                _ = tokio::time::timeout(patience, listener.wait()) => {}
+                Some(passed) = OptionFuture::from(barrier.as_mut()) => {
+                    // The command may have sent something, so no other code would be true.
+                    let what = "The node could not catch up with the log";
+                    passed.map_err(|_| Problem::new(Code::Unavailable, what))?;
+                    (barrier, node.has_passed_barrier) = (None, true);
+                }
+            }
         }
     }
 
     /// Returns once the node has read all that was sequenced before this began. Callers share one
     /// barrier at a time, which outlives them, so no number of calls can flood the log.
     pub async fn catch_up(self: &Arc<Self>) -> Result<(), Problem> {
-        let asked_at = self.uptime();
-        let mut last = self.last_barrier.clone().lock_owned().await;
-        if last.0 > asked_at {
-            return last.1.clone();
-        }
-        let shared = self.clone();
-        let passing = tokio::spawn(async move {
-            let began = shared.uptime();
-            // The store may be a batch ahead of the offset that the node has reported.
-            let passed = async {
-                shared.reach(shared.run(&Account::default(), ReadBarrier::default()).await?).await
-            };
-            *last = (began, passed.await);
-            last.1.clone()
-        });
-        passing.await.map_err(|_| stopping())?
+        self.pass_barrier(Class::NewWork).await
+    }
+
+    fn pass_barrier(self: &Arc<Self>, class: Class) -> BoxFuture<'static, Result<(), Problem>> {
+        let (shared, asked_at) = (self.clone(), self.uptime());
+        let last = self.last_barriers[usize::from(class == Class::Urgent)].clone();
+        Box::pin(async move {
+            let mut last = last.lock_owned().await;
+            if last.0 > asked_at {
+                return last.1.clone();
+            }
+            let passing = tokio::spawn(async move {
+                let began = shared.uptime();
+                // The store may be a batch ahead of the offset that the node has reported.
+                let passed = async {
+                    let barrier = ReadBarrier::default().of_class(class);
+                    shared.reach(shared.run(&Account::default(), barrier).await?).await
+                };
+                *last = (began, passed.await);
+                last.1.clone()
+            });
+            passing.await.map_err(|_| stopping())?
+        })
     }
 
     /// For the problem of a call that began with a directory of this size. A replica that lags may not

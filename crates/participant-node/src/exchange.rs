@@ -30,7 +30,7 @@ const TIME_EVERY: Duration = Duration::from_millis(2);
 
 pub type Answers = BoxStream<'static, Result<ExchangeResponse, Status>>;
 
-/// The answers end once no more calls can come and all have been answered.
+/// The answers end once no more calls can come and all have been answered, or else with the token.
 pub fn serve(service: Service, opener: Caller, requests: Streaming<ExchangeRequest>) -> Answers {
     let expiry = Box::pin(sleep(opener.claims.time_left()));
     let exchange =
@@ -55,11 +55,29 @@ impl Exchange {
     async fn next_answer(&mut self) -> Result<Option<ExchangeResponse>, Status> {
         let Self { service, opener, requests, expiry, calls, end } = self;
         loop {
+            if matches!(end, Some(Err(_)))
+                && let Some((number, _)) = calls.unanswered.extract_if(|_, _| true).next()
+            {
+                // The stream's own error would say that the call has changed nothing.
+                let what = "The stream's token expired while this call was in progress";
+                let problem = Problem::new(Code::Unavailable, what);
+                return Ok(Some(answer(service, number, Err(problem))));
+            }
             if let Some(end) = end.take_if(|_| calls.tasks.is_empty()) {
                 return end.map(|()| None);
             }
             let answer = tokio::select! {
                 biased;
+                () = &mut *expiry => {
+                    match opener.claims.check_live() {
+                        Ok(()) => expiry.set(sleep(opener.claims.time_left())),
+                        Err(expired) => {
+                            calls.tasks = JoinSet::new();
+                            *end = Some(Err(api::to_status(expired)));
+                        }
+                    }
+                    None
+                }
                 Some(done) = calls.tasks.join_next(), if !calls.pairing.is_open() => done.ok().map(|(answer, _)| answer).inspect(|answer| {
                     calls.unanswered.remove(&answer.number);
                 }),
@@ -71,10 +89,6 @@ impl Exchange {
                             None
                         }
                     }
-                }
-                () = &mut *expiry, if end.is_none() => {
-                    *end = Some(opener.claims.check_live().map_err(api::to_status));
-                    None
                 }
                 () = ready(()), if calls.pairing.is_open() => {
                     calls.pairing.close();
@@ -118,13 +132,10 @@ impl Calls {
         }
         let (claims, account) = (opener.claims.clone(), opener.account.clone());
         let unsent = Unsent::new(account.clone());
-        let purpose = match request.call {
-            Some(
-                Call::AmendInstruction(_)
-                | Call::CancelInstruction(_)
-                | Call::AmendOffer(_)
-                | Call::CancelOffer(_),
-            ) => Purpose::Retraction,
+        let purpose = match &request.call {
+            Some(Call::AmendInstruction(it)) => Purpose::of_amendment(it.hold(), it.settle_by),
+            Some(Call::AmendOffer(it)) => Purpose::of_amendment(it.hold(), it.settle_by),
+            Some(Call::CancelInstruction(_) | Call::CancelOffer(_)) => Purpose::Retraction,
             _ => Purpose::Ordinary,
         };
         let mut caller = match service

@@ -5,13 +5,14 @@
 //! one caller, or a party could make itself many by signing in again.
 //!
 //! Under overload a caller's batch is held, and takes its spare places too. So it has as many again for
-//! the calls that cancel, hold or revoke.
+//! the calls that cancel, hold or revoke, and for its other changes.
 
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use api::token::Claims;
+use api::v1;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -21,17 +22,28 @@ const SPARE_PLACES_EACH: usize = 256;
 /// How many callers can be using their spare places at once.
 const MAX_CALLERS_ON_SPARES: usize = 64;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Purpose {
     Ordinary,
-    /// The call may cancel, hold or revoke something.
+    /// The call amends or grants something, for which other calls may be waiting.
+    Change,
+    /// The call may cancel, hold, shorten or revoke something.
     Retraction,
+}
+
+impl Purpose {
+    pub fn of_amendment(hold: v1::Hold, settle_by: u64) -> Self {
+        match (hold, settle_by) {
+            (v1::Hold::On, _) | (v1::Hold::Unspecified, 1..) => Self::Retraction,
+            _ => Self::Change,
+        }
+    }
 }
 
 pub struct Places {
     common: Arc<Semaphore>,
     /// By purpose, and then by a keyed hash of what the caller's token allows.
-    spare: [Mutex<HashMap<u64, Arc<Semaphore>>>; 2],
+    spare: [Mutex<HashMap<u64, Arc<Semaphore>>>; 3],
 }
 
 impl Places {

@@ -127,8 +127,13 @@ pub fn admit_outcome(unsent: &Unsent, answer: &impl Message) -> Result<(), Probl
     })
 }
 
-fn as_retraction<T>(mut request: Request<T>) -> Request<T> {
-    request.extensions_mut().insert(Purpose::Retraction);
+fn as_retraction<T>(request: Request<T>) -> Request<T> {
+    with_purpose(request, |_| Purpose::Retraction)
+}
+
+fn with_purpose<T>(mut request: Request<T>, of: impl FnOnce(&T) -> Purpose) -> Request<T> {
+    let purpose = of(request.get_ref());
+    request.extensions_mut().insert(purpose);
     request
 }
 
@@ -146,6 +151,8 @@ impl Service {
         purpose: Purpose,
         request_bytes: impl FnOnce() -> usize,
     ) -> Result<Caller, Problem> {
+        let account =
+            if purpose == Purpose::Retraction { account.for_retractions() } else { account };
         account.admit_call(request_bytes)?;
         let place = self.places.take(&claims, purpose).ok_or_else(|| {
             let busy = Problem::new(Code::Overloaded, "The node has too many calls in progress");
@@ -266,8 +273,10 @@ impl Ledger for Service {
     ) -> Reply<Self::ExchangeStream> {
         // The stream may have been opened for a cancellation. Each call on it needs a place of its own.
         let mut request = as_retraction(request);
-        let (caller, calls) = (self.admit(&mut request, |_| 0)?, request.into_inner());
-        Ok(Response::new(exchange::serve(self.clone(), caller, calls)))
+        let account: Option<Account> = request.extensions().get().cloned();
+        let account = account.expect("the server has verified the token");
+        let caller = Caller { account, ..self.admit(&mut request, |_| 0)? };
+        Ok(Response::new(exchange::serve(self.clone(), caller, request.into_inner())))
     }
 
     async fn get_trade(&self, request: Request<v1::GetTradeRequest>) -> Reply<v1::TradeStatus> {
@@ -336,7 +345,8 @@ impl Ledger for Service {
     }
 
     async fn amend_offer(&self, request: Request<v1::AmendOfferRequest>) -> Reply<v1::Offer> {
-        self.change(as_retraction(request), offers::amend_offer).await
+        let request = with_purpose(request, |it| Purpose::of_amendment(it.hold(), it.settle_by));
+        self.change(request, offers::amend_offer).await
     }
 
     async fn cancel_offer(&self, request: Request<v1::CancelOfferRequest>) -> Reply<v1::Offer> {
@@ -371,7 +381,8 @@ impl Ledger for Service {
         &self,
         request: Request<v1::AmendInstructionRequest>,
     ) -> Reply<v1::InstructionStatus> {
-        self.change(as_retraction(request), instructions::amend_instruction).await
+        let request = with_purpose(request, |it| Purpose::of_amendment(it.hold(), it.settle_by));
+        self.change(request, instructions::amend_instruction).await
     }
 
     async fn get_calendar(&self, request: Request<v1::GetCalendarRequest>) -> Reply<v1::Calendar> {
@@ -382,7 +393,11 @@ impl Ledger for Service {
         &self,
         request: Request<v1::SetMandatesRequest>,
     ) -> Reply<v1::SetMandatesResponse> {
-        self.change(as_retraction(request), mandates::set_mandates).await
+        let request = with_purpose(request, |it| match it.grant.is_empty() {
+            true => Purpose::Retraction,
+            false => Purpose::Change,
+        });
+        self.change(request, mandates::set_mandates).await
     }
 
     async fn list_mandates(

@@ -9,12 +9,15 @@ use backup::{BackupError, BackupStore, Holder, Need, Periods};
 use ledger::{Code, Comparison, Offset, Party, Problem, Timeline};
 use parking_lot::{Mutex, RwLock};
 use participant::clock::LedgerClock;
-use participant::{CallError, Context, LedgerSnapshot, Retraction, State, SubmitCommand};
+use participant::{
+    CallError, Context, LedgerSnapshot, MAX_STANDSTILL, Retraction, State, SubmitCommand,
+};
 use shell::{Alarm, Health};
 use store::{LsmStore, StoreError};
 use stream::Submission;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::coordinations::OpenCoordinations;
@@ -30,6 +33,9 @@ use crate::threads::block_until;
 use crate::workers::Workers;
 
 const NOT_READY_DELAY: Duration = Duration::from_millis(200);
+
+/// When it was begun, and how it ended.
+type LastBarrier = tokio::sync::Mutex<(Duration, Result<(), Problem>)>;
 
 pub struct Shared {
     /// `None` unless the node has caught up and its store is sound.
@@ -49,8 +55,8 @@ pub struct Shared {
     pub cursors: Cursors,
     pub deferred_calls: DeferredCalls,
     pub coordinations: OpenCoordinations,
-    /// When the last read barrier that calls share was begun, and how it ended.
-    pub last_barrier: Arc<tokio::sync::Mutex<(Duration, Result<(), Problem>)>>,
+    /// The last ordinary read barrier that calls have shared, and the last urgent one.
+    pub last_barriers: [Arc<LastBarrier>; 2],
     started: Instant,
     clock: Mutex<LedgerClock>,
 }
@@ -112,7 +118,7 @@ impl Shared {
             cursors: Cursors::default(),
             deferred_calls: DeferredCalls::default(),
             coordinations: OpenCoordinations::default(),
-            last_barrier: Arc::new((Duration::ZERO, Ok(())).into()),
+            last_barriers: std::array::from_fn(|_| Arc::new((Duration::ZERO, Ok(())).into())),
             started: Instant::now(),
             clock: Mutex::default(),
             periods: watch::Sender::default(),
@@ -303,6 +309,10 @@ impl Shared {
         }
     }
 
+    pub fn is_over_quota(&self) -> bool {
+        self.serving.read().as_ref().is_some_and(|serving| serving.link.is_over_quota())
+    }
+
     pub fn is_shedding(&self) -> bool {
         self.serving.read().as_ref().is_some_and(|serving| serving.link.shed() > 0)
     }
@@ -340,8 +350,8 @@ impl Shared {
         self.offset.receiver_count() > 0
     }
 
-    /// Returns once the node has read this far, however long that takes, unless the offset turns out
-    /// to have been abandoned.
+    /// Returns once the node has read this far. It fails if the offset turns out to have been abandoned, or
+    /// if the log stands still here, since the twin may then do better.
     pub async fn reach(&self, offset: Offset) -> Result<(), Problem> {
         self.reach_minimum(offset).await?;
         self.serving()?.state.context().check_not_abandoned(offset)
@@ -355,7 +365,16 @@ impl Shared {
                 serving.link.wake();
             }
         })?;
-        offsets.wait_for(|reached| *reached >= offset).await.expect("`self` holds the sender");
+        let mut silent_seconds = 0;
+        while *offsets.borrow() < offset {
+            let before = *offsets.borrow();
+            let moved = offsets.wait_for(|reached| *reached != before || *reached >= offset);
+            let has_moved = timeout(Duration::from_secs(1), moved).await.is_ok();
+            silent_seconds = if has_moved { 0 } else { silent_seconds + 1 };
+            if silent_seconds == MAX_STANDSTILL.as_secs() {
+                return Err(not_ready("the log, from which it hears nothing"));
+            }
+        }
         self.serving()?.state.context().check_minimum(offset)
     }
 

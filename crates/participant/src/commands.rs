@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use ledger::{Code, Offset, Problem};
 use rand::CryptoRng;
-use stream::{AdmissionError, DedupKey, MemberId, Submission, Work};
+use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Work};
 
 pub use self::amendment::Amend;
 pub use self::barrier::ReadBarrier;
@@ -39,7 +39,7 @@ const LOOK_AGAIN: Duration = Duration::from_millis(250);
 /// have been turned away.
 const LOOK_AGAIN_WHEN_OLD: Duration = Duration::from_secs(1);
 /// A call that has waited this long on an offset that stands still is sent to try elsewhere.
-const MAX_STANDSTILL: Duration = Duration::from_secs(3);
+pub const MAX_STANDSTILL: Duration = Duration::from_secs(3);
 /// A longer gap between two steps means that the node itself stood still, which says nothing of the log.
 const MAX_GAP: Duration = Duration::from_secs(2);
 
@@ -59,6 +59,12 @@ pub trait Node {
 
     /// Whether the node has sent something with this tag that may yet be sequenced after what it sends next.
     fn is_sending(&mut self, tag: DedupKey) -> bool;
+
+    /// Whether a read barrier has passed that was sent after this call first asked. The node polls the call when
+    /// one has. It is `None` if the node shares no barriers among its calls, so that each must send its own.
+    fn shared_barrier(&mut self, _: Class) -> Option<bool> {
+        None
+    }
 
     /// After an error, the submission has not gone out.
     fn send(&mut self, submission: Submission) -> Result<(), Problem>;

@@ -31,8 +31,8 @@ mod topic;
 pub mod warm_up;
 
 pub use commands::{
-    Amend, Cancellation, ChangeCall, ChangeMandates, ChangeOffer, Command, MakeOffer, Node,
-    PendingCommand, Poll, ReadBarrier, Step, SubmitCommand, SubmitResult,
+    Amend, Cancellation, ChangeCall, ChangeMandates, ChangeOffer, Command, MAX_STANDSTILL,
+    MakeOffer, Node, PendingCommand, Poll, ReadBarrier, Step, SubmitCommand, SubmitResult,
 };
 pub use inspect::Inspection;
 pub use netting_notice::{

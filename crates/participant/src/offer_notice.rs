@@ -58,11 +58,15 @@ impl From<OfferNotice> for Notice {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OfferChange {
     pub controls: Controls,
+    /// From format 6, a notice may have [`Self::SAME_DEADLINE`].
     pub settle_by: Offset,
     pub is_cancel_requested: bool,
 }
 
 impl OfferChange {
+    /// It leaves the deadline as it is when the change is sequenced, since a new calendar may have moved it.
+    pub(crate) const SAME_DEADLINE: Offset = Offset::ZERO;
+
     pub(crate) fn standing(record: &OfferRecord) -> Self {
         let Offer { controls, settle_by, .. } = record.offer;
         Self { controls, settle_by, is_cancel_requested: record.is_cancel_requested }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, legs, member, offer, party, trade};
 use ledger::{
-    Amendment, Amount, Code, Controls, Instruction, Mandate, MandateTerms, Offer, Offset, Outcome,
-    Rights, Term,
+    Amendment, Amount, BusinessDay, Code, Controls, Instruction, Mandate, MandateTerms, Offer,
+    Offset, Outcome, Rights, Term,
 };
 use participant::{Amend, ChangeCall, ChangeMandates, ChangeOffer, Command, PendingCommand, Poll};
 
@@ -158,6 +158,45 @@ fn a_late_copy_of_a_request_to_cancel_does_not_undo_its_withdrawal() {
         run(&mut stage, cancel()).unwrap();
         assert!(!stage.offer("a", "s").is_cancel_requested);
     }
+}
+
+#[test]
+fn withdrawing_a_request_to_cancel_lifts_only_the_hold_that_the_request_put_on() {
+    let cancel = || ChangeOffer::cancel(party("a"), "s".parse().unwrap());
+    for (changes, stays_held) in [
+        (vec![cancel()], true),
+        (vec![of_offer("", RELEASE), cancel()], false),
+        (vec![of_offer("", RELEASE), cancel(), of_offer("", HOLD)], true),
+        (vec![of_offer("", RELEASE)], false),
+    ] {
+        let mut stage = held(Protocol::default());
+        changes.into_iter().for_each(|it| run(&mut stage, it).unwrap());
+        run(&mut stage, of_offer("", RELEASE).keeping_own_hold_if(true)).unwrap();
+        let status = stage.offer("a", "s");
+        assert_eq!((status.is_cancel_requested, status.controls.is_held), (false, stays_held));
+    }
+}
+
+#[test]
+fn a_change_that_crosses_an_earlier_close_does_not_put_the_deadline_back() {
+    let mut stage = Stage::default();
+    let opens_at = stage.now();
+    let close_after = |stage: &mut Stage, seconds| {
+        let closes_at = opens_at.plus(Duration::from_secs(seconds));
+        let date = "2031-03-10".into();
+        let day = BusinessDay { date, opens_at, cash_cut_off: closes_at, closes_at };
+        stage.govern(&seal::Change::SetCalendar(vec![day].try_into().unwrap())).unwrap();
+        closes_at
+    };
+    let settle_by = close_after(&mut stage, 3600);
+    stage.make_offer(Offer { settle_by, ..offer("s", "a delivers b 1 BOND for 9 EUR") }).unwrap();
+    stage.pause("a");
+    let earlier = close_after(&mut stage, 60);
+    let mut call = Call::begin(&stage, of_offer("", HOLD));
+    stage.poll_at(member("a"), &mut call.0, Duration::ZERO).unwrap();
+    stage.wake("a");
+    let status = call.finish(&mut stage).unwrap();
+    assert_eq!((status.controls.is_held, status.settle_by), (true, earlier));
 }
 
 fn terms(total: u64, expires_at: Offset) -> MandateTerms {

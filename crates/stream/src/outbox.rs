@@ -422,7 +422,7 @@ impl Outbox {
     }
 
     /// The leader enforces the quota, by making work wait. This is so that clients are told instead.
-    fn check_quota(&self) -> Result<(), AdmissionError> {
+    pub fn check_quota(&self) -> Result<(), AdmissionError> {
         let wait = self.usage.filter(|_| self.reaches_leader()).and_then(|usage| usage.wait());
         wait.map_or(Ok(()), |wait| Err(AdmissionError::OverQuota(wait)))
     }

@@ -94,6 +94,21 @@ async fn a_stream_ends_when_a_number_is_used_twice_at_once_or_its_token_expires(
 }
 
 #[tokio::test]
+async fn a_call_that_waits_does_not_keep_a_stream_open_beyond_its_token() {
+    let test = TestCluster::start().await;
+    let claims = Claims::new(Parties::All, Parties::All, Duration::from_secs(8));
+    let token = cluster::issue_token(&test.cluster().node_file("custodian"), &claims).unwrap();
+    let mut exchange = Exchange::open(Profile { token, ..test.profile("bank-b") }).await;
+    exchange.send(1, endless("bank-b"));
+    let cut_off = exchange.answer().await;
+    assert!(
+        matches!(&cut_off, (1, Answer::Problem(it)) if it.code == "UNAVAILABLE"),
+        "{cut_off:?}"
+    );
+    assert_eq!(trailer(in_time(exchange.1.message()).await).code, Code::Unauthenticated);
+}
+
+#[tokio::test]
 async fn a_brief_answer_lacks_only_the_legs_and_the_contracts() {
     let test = market().await;
     let client = test.client("bank-a").await;

@@ -39,6 +39,7 @@ mod reads;
 mod receipts;
 mod reconciliation;
 mod replicas;
+mod retractions;
 mod saved_files;
 mod sides;
 mod silence;

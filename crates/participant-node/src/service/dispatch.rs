@@ -47,7 +47,7 @@ impl Service {
                 Box::pin(offers::cancel_offer(shared, caller, it)).await.map(offer)
             }
             Some(Call::Cancel(_)) | None => {
-                let what = "This node does not know that call, or one of its fields";
+                let what = format!("{}, or one of its fields", api::UNKNOWN_CALL);
                 Err(Problem::new(Code::InvalidRequest, what))
             }
         };

@@ -6,7 +6,8 @@ use api::{ReadAt, convert_all, v1};
 use ledger::{InstructionState, InstructionStatus, Party, Problem, TradeKey};
 use participant::{Amend, Cancellation, InstructionQuery, LedgerSnapshot, Retraction, Topic};
 
-use crate::service::changes::Arrival;
+use crate::places::Purpose;
+use crate::service::changes::{Arrival, reach_for, reach_present};
 use crate::service::paging::{Listing, PageSizes};
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
@@ -65,8 +66,7 @@ pub async fn get_revision(
 ) -> Result<v1::InstructionStatus, Problem> {
     let party = caller.acting_for(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
-    caller.while_live(shared.catch_up()).await?;
-    reach(shared, &caller, body.min_offset).await?;
+    reach_present(shared, &caller, body.min_offset).await?;
     let status = shared.ask(|it| it.instruction(&party, &key, &|_| false))?;
     let (revision, offset) = (status.controls.revision, status.offset.0);
     Ok(v1::InstructionStatus { revision, offset, ..Default::default() })
@@ -79,7 +79,7 @@ pub async fn cancel_instruction(
 ) -> Result<InstructionStatus, Problem> {
     let party = caller.acting_for(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
-    reach(shared, &caller, body.min_offset).await?;
+    reach_for(Purpose::Retraction, shared, &caller, body.min_offset).await?;
     let_in(shared, &party, &key).await;
     let call = shared.run(&caller.account, Cancellation::new(party.clone(), key.clone()));
     shared

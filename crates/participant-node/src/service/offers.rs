@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
-use ledger::{Offer, OfferStatus, Party, Problem, Reference};
+use ledger::{Code, Offer, OfferStatus, Party, Problem, Reference};
 use participant::{
     ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, Retraction, Topic, admission,
 };
 
 use crate::deferred_calls::Subject;
-use crate::service::changes::Arrival;
+use crate::places::Purpose;
+use crate::service::changes::{Arrival, reach_for, reach_present};
 use crate::service::paging::{Listing, PageSizes};
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
@@ -51,8 +52,7 @@ pub async fn get_revision(
     body: v1::GetOfferRequest,
 ) -> Result<v1::Offer, Problem> {
     let (party, reference) = (caller.acting_for(&body.party)?, body.reference.parse()?);
-    caller.while_live(shared.catch_up()).await?;
-    reach(shared, &caller, body.min_offset).await?;
+    reach_present(shared, &caller, body.min_offset).await?;
     let status = shared.ask(|it| it.offer(&party, &reference, &|_| false))?;
     Ok(v1::Offer {
         revision: status.controls.revision,
@@ -99,7 +99,7 @@ pub async fn cancel_offer(
     let arrival = Arrival::now(shared)?;
     let_in(shared, &party, &reference).await;
     let command = ChangeOffer::cancel(party.clone(), reference.clone());
-    reach(shared, &caller, body.min_offset).await?;
+    reach_for(Purpose::Retraction, shared, &caller, body.min_offset).await?;
     let command = command.for_call(arrival.into_call(shared, body.change_id, body.min_offset));
     let call = shared.run(&caller.account, command);
     shared
@@ -114,13 +114,23 @@ pub async fn amend_offer(
     body: v1::AmendOfferRequest,
 ) -> Result<OfferStatus, Problem> {
     let (party, timeline) = (caller.acting_for(&body.party)?, shared.timeline()?);
+    let hold = match (body.withdraw_cancellation, body.hold) {
+        (false, hold) => hold,
+        (true, 0) => v1::Hold::Off.into(),
+        (true, _) => {
+            let rule = "Give `hold` or `withdraw_cancellation`, not both";
+            return Err(Problem::new(Code::InvalidRequest, rule));
+        }
+    };
     let amendment =
-        api::parse_amendment(body.hold, body.priority, body.settle_by, body.if_revision, timeline)?;
+        api::parse_amendment(hold, body.priority, body.settle_by, body.if_revision, timeline)?;
     let reference = body.reference.parse()?;
     let arrival = Arrival::now(shared)?;
     let_in(shared, &party, &reference).await;
-    let command = ChangeOffer::amend(party.clone(), reference.clone(), amendment);
-    reach(shared, &caller, body.min_offset).await?;
+    let command = ChangeOffer::amend(party.clone(), reference.clone(), amendment)
+        .keeping_own_hold_if(body.withdraw_cancellation);
+    reach_for(Purpose::of_amendment(body.hold(), body.settle_by), shared, &caller, body.min_offset)
+        .await?;
     let command = command.for_call(arrival.into_call(shared, body.change_id, body.min_offset));
     let call = shared.run(&caller.account, command);
     shared

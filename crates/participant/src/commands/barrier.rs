@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ledger::{Offset, Problem, TradeKey};
 use rand::CryptoRng;
+use stream::Class;
 
 use super::{Command, Node, Step};
 use crate::{CallError, LedgerSnapshot, Topic};
@@ -22,6 +23,9 @@ pub struct ReadBarrier {
     nonce: Option<u64>,
     /// How far the node had read when it last sent the nonce.
     sent_at: Option<Offset>,
+    is_urgent: bool,
+    /// One that the node shares among its calls has done instead.
+    is_served: bool,
 }
 
 impl ReadBarrier {
@@ -29,15 +33,35 @@ impl ReadBarrier {
         Self { key: Some(key.clone()), ..Self::default() }
     }
 
+    /// No quota holds an urgent one back.
+    pub fn of_class(self, class: Class) -> Self {
+        Self { is_urgent: class == Class::Urgent, ..self }
+    }
+
     fn nonce(&mut self, rng: &mut impl CryptoRng) -> u64 {
         *self.nonce.get_or_insert_with(|| rng.next_u64())
     }
 
     pub(super) fn has_passed(&self, snapshot: &LedgerSnapshot) -> Result<bool, CallError> {
-        self.nonce.map_or(Ok(false), |nonce| snapshot.has_passed_barrier(nonce))
+        self.nonce.map_or(Ok(self.is_served), |nonce| snapshot.has_passed_barrier(nonce))
     }
 
-    pub(super) fn send_if_due(
+    /// The step of a call that cannot answer until this has passed. The store remembers so few barriers that
+    /// thousands of calls would push out each other's, so they share one where they can.
+    pub(super) fn wait<T>(
+        &mut self,
+        offset: Offset,
+        node: &mut impl Node,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Step<T>, Problem> {
+        match node.shared_barrier(if self.is_urgent { Class::Urgent } else { Class::NewWork }) {
+            Some(has_passed) => self.is_served = has_passed,
+            None => self.send_if_due(offset, node, rng)?,
+        }
+        Ok(if self.is_served { Step::Held(Duration::ZERO) } else { Step::WaitingAt(offset) })
+    }
+
+    fn send_if_due(
         &mut self,
         offset: Offset,
         node: &mut impl Node,
@@ -46,7 +70,7 @@ impl ReadBarrier {
         if self.sent_at.is_none_or(|sent_at| sent_at.plus(SEND_AGAIN_AFTER) <= offset) {
             let nonce = self.nonce(rng);
             let barrier = node.ask(|snapshot| snapshot.barrier(nonce, self.key.clone()))?;
-            node.send(barrier)?;
+            node.send(if self.is_urgent { barrier.urgent() } else { barrier })?;
             self.sent_at = Some(offset);
         }
         Ok(())

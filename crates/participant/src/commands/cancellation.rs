@@ -57,7 +57,7 @@ impl Command for Cancellation {
         let Some(cancelling) = cancelling else {
             let tag = node.ask(|snapshot| Ok(snapshot.instruction_tag(&self.party, &self.key)))?;
             if !node.is_sending(tag) {
-                self.barrier.send_if_due(offset, node, rng)?;
+                return self.barrier.wait(offset, node, rng);
             }
             return Ok(Step::WaitingAt(offset));
         };

@@ -34,7 +34,7 @@ pub(super) struct CallStart {
     waited: Duration,
     barrier: ReadBarrier,
     soundings: u8,
-    /// The call's age when the first of those came back.
+    /// The call's age when its first barrier came back.
     caught_up_at: Option<Duration>,
 }
 
@@ -48,6 +48,10 @@ impl CallStart {
         let age_us = u64::try_from((self.waited + age).as_micros()).unwrap_or(u64::MAX);
         self.at_least = self.at_least.max(Offset(offset.0.saturating_sub(age_us)));
         self.at_least
+    }
+
+    pub fn note_caught_up(&mut self, age: Duration) {
+        self.caught_up_at.get_or_insert(age);
     }
 
     /// Works on a closer reckoning. It is `None` once there is none to be had.
@@ -64,7 +68,7 @@ impl CallStart {
         }
         match self.barrier.step(node, age, rng)? {
             Step::Done(_) => {
-                self.caught_up_at.get_or_insert(age);
+                self.note_caught_up(age);
                 (self.barrier, self.soundings) = (ReadBarrier::default(), self.soundings + 1);
             }
             Step::WaitingAt(offset) if self.caught_up_at.is_none() => {

@@ -130,10 +130,32 @@ impl ChangeOffer {
         command
     }
 
+    /// For a release that is only to withdraw a request to cancel.
+    pub fn keeping_own_hold_if(mut self, keeps: bool) -> Self {
+        self.change.keeps_own_hold = keeps;
+        self
+    }
+
     pub fn for_call(mut self, call: ChangeCall) -> Self {
         self.change.set_call(call);
         self
     }
+}
+
+/// `None` if the offer is already as the call asks.
+fn change_of(
+    call: &Revising,
+    snapshot: &LedgerSnapshot,
+    record: &OfferRecord,
+) -> Result<Option<OfferChange>, CallError> {
+    let mut change = OfferChange::new(record, &call.amendment, call.cancels);
+    if let Some(change) = &mut change
+        && call.keeps_own_hold
+        && !snapshot.is_held_only_to_cancel(&record.offer)?
+    {
+        change.controls.is_held = record.offer.controls.is_held;
+    }
+    Ok(change.filter(|it| *it != OfferChange::standing(record)))
 }
 
 fn look(
@@ -153,7 +175,7 @@ fn look(
     let has_taken_effect = call.has_taken_effect(snapshot, controls.revision, is_ending);
     let (change, stops) = match has_taken_effect {
         true => (None, call.still_stops(controls.is_held, status.settle_by, now)),
-        false => (OfferChange::new(&record, &call.amendment, call.cancels), call.stops()),
+        false => (change_of(call, snapshot, &record)?, call.stops()),
     };
     let is_too_late = match status.state {
         State::Cancelled | State::Expired | State::OVERLOADED if call.cancels => {

@@ -46,6 +46,8 @@ pub(super) enum Next {
 pub(super) struct Revising {
     pub amendment: Amendment,
     pub cancels: bool,
+    /// It lifts only a hold that a request to cancel has put on.
+    pub keeps_own_hold: bool,
     /// The log has the change, from this call or from another copy.
     is_logged: bool,
     pub nonce: Option<u64>,
@@ -66,6 +68,7 @@ impl Revising {
         Self {
             amendment,
             cancels: false,
+            keeps_own_hold: false,
             is_logged: false,
             nonce: None,
             subject,
@@ -169,7 +172,8 @@ impl Revising {
         age: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<(), CallError> {
-        let asked = Amendment { if_revision: None, ..self.amendment };
+        let hold = self.amendment.hold.filter(|_| !self.keeps_own_hold);
+        let asked = Amendment { hold, if_revision: None, ..self.amendment };
         let nonce = *self.nonce.get_or_insert_with(|| match self.id.is_empty() {
             true => rng.next_u64(),
             false => snapshot.change_nonce(&(&self.id, self.subject, asked, self.cancels)),
@@ -206,7 +210,10 @@ impl Revising {
             Ok(Found::Done(_)) | Err(_) if !self.is_fresh => {
                 let tag = node.ask(|it| Ok(filing_tag(it)))?;
                 if !node.is_sending(tag) {
-                    self.barrier.send_if_due(offset, node, rng)?;
+                    if self.stops() || self.amendment.settle_by.is_some() {
+                        self.barrier = std::mem::take(&mut self.barrier).of_class(Class::Urgent);
+                    }
+                    return self.barrier.wait(offset, node, rng);
                 }
             }
             Ok(Found::Done(status)) => return self.conclude(Ok(*status), node, age, rng),
@@ -234,6 +241,7 @@ impl Revising {
         age: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<T>, Problem> {
+        self.start.note_caught_up(age);
         if self.gives_way()
             && let Some(step) = self.start.sound(node, age, rng)?
         {

@@ -6,7 +6,7 @@ use store::{Read, StoreError, Transaction};
 use stream::DedupKey;
 
 use crate::Context;
-use crate::state::schema::{AMENDMENTS, LAST_CHANGES};
+use crate::state::schema::{AMENDMENTS, HELD_TO_CANCEL, LAST_CHANGES};
 
 /// Something that its party can change. It is a hash of its names, so the rows are small.
 #[derive(Clone, Copy, serde::Serialize)]
@@ -42,6 +42,16 @@ impl Changeable {
 
     pub fn was_amended_by(self, db: &dyn Read, nonce: u64) -> Result<bool, StoreError> {
         Ok(AMENDMENTS.get(db, &(self.0, nonce))?.is_some())
+    }
+
+    pub fn held_to_cancel_at(self, db: &dyn Read) -> Result<Option<u32>, StoreError> {
+        HELD_TO_CANCEL.get(db, &self.0)
+    }
+
+    pub fn note_held_to_cancel(self, db: &mut Transaction, context: &Context, revision: u32) {
+        if is_kept(context) {
+            HELD_TO_CANCEL.put(db, &self.0, &revision);
+        }
     }
 
     pub fn note_change(

@@ -161,6 +161,8 @@ pub const LAST_CHANGES: Table<DedupKey, (Offset, Option<u64>)> = Table::new(0x1a
 /// The nonces of the amendments and requests to cancel that have taken effect. None is ever pruned, since a
 /// copy may come at any time.
 pub const AMENDMENTS: Table<(DedupKey, u64), ()> = Table::new(0x1b);
+/// The last revision at which a request to cancel put an offer on hold that was not held before.
+pub const HELD_TO_CANCEL: Table<DedupKey, u32> = Table::new(0x1c);
 /// How far the member has accounted for each abandoned history, by the offset at which the log went on.
 pub const LOST_HISTORIES: Table<Offset, Accounts> = Table::new(b'J');
 /// What was lost together with the upgrade from format 4. No vote depends on these rows, and earlier builds write none.

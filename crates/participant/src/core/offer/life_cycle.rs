@@ -135,12 +135,22 @@ impl Step<'_> {
         if !is_next || record.state.is_final() || record.offer.settle_by < now {
             return Ok(());
         }
+        let mut change = *change;
+        if change.settle_by == OfferChange::SAME_DEADLINE
+            && self.context.protocol().allows(Feature::OrderedChanges)
+        {
+            change.settle_by = record.offer.settle_by;
+        }
         let subject = Changeable::offer(&record.offer.terms.party, &record.offer.reference);
         subject.note_amendment(&mut self.db, self.context, nonce, now);
+        // One without a nonce repeats what a lost history had, which may have been a hold as well.
+        if change.is_cancel_requested && !record.offer.controls.is_held && nonce.is_some() {
+            subject.note_held_to_cancel(&mut self.db, self.context, change.controls.revision);
+        }
         if let Some(retraction) = change.retraction(record) {
             self.effects.note_offer_change(&record.offer, retraction, now);
         }
-        OfferChange { settle_by: change.settle_by.max(now), ..*change }.apply_to(record);
+        OfferChange { settle_by: change.settle_by.max(now), ..change }.apply_to(record);
         match case_of(record) {
             Some(case) => self.on_controls_amended(&case, &change.amendment(), now),
             None => Ok(()),

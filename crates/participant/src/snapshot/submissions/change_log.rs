@@ -1,6 +1,6 @@
 //! What a call asks of [the record of changes](crate::state::change_log).
 
-use ledger::{Mandate, Offset};
+use ledger::{Mandate, Offer, Offset};
 use serde::Serialize;
 
 use crate::MandateChange;
@@ -23,6 +23,12 @@ impl LedgerSnapshot<'_> {
 
     pub(crate) fn last_changed_at(&self, subject: Changeable) -> Answer<Offset> {
         Ok(subject.last_change(self.db)?.map_or(Offset::ZERO, |(at, _)| at))
+    }
+
+    /// Any change after the request may have been meant as a hold.
+    pub(crate) fn is_held_only_to_cancel(&self, offer: &Offer) -> Answer<bool> {
+        let subject = Changeable::offer(&offer.terms.party, &offer.reference);
+        Ok(subject.held_to_cancel_at(self.db)? == Some(offer.controls.revision))
     }
 
     /// Whether one of these grants would undo another change, which was sequenced after `seen`.

@@ -71,6 +71,11 @@ impl LedgerSnapshot<'_> {
         change.controls.revision = revision.ok_or_else(worn_out)?;
         let mut changed = record.clone();
         change.apply_to(&mut changed);
+        if change.settle_by == record.offer.settle_by
+            && self.context.protocol().allows(Feature::OrderedChanges)
+        {
+            change.settle_by = OfferChange::SAME_DEADLINE;
+        }
         let name = self.stable_name(record);
         let notice = |told| match name.clone() {
             Some(name) => OfferNotice::ChangedByName { name, change, told, barrier }.into(),

@@ -20,6 +20,7 @@ import java.util.Spliterators;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
@@ -62,6 +63,15 @@ record Calls(Transport transport, String party, Duration patience, AtomicLong se
   /** Fails with the error of the last try. That of a change must then pass through the doubt. */
   <Q extends Message, A extends Message> A persist(
       MethodDescriptor<Q, A> method, Q given, Need need, Doubt doubt) {
+    return persist(method, given, need, doubt, failure -> needsResealing(given, failure));
+  }
+
+  private <Q extends Message, A extends Message> A persist(
+      MethodDescriptor<Q, A> method,
+      Q given,
+      Need need,
+      Doubt doubt,
+      Predicate<ProblemException> isFinal) {
     long floor = seen.get();
     Q request = complete(given);
     Retries retries = retries();
@@ -79,8 +89,11 @@ record Calls(Transport transport, String party, Duration patience, AtomicLong se
         if (current.isDialled()) {
           doubt.note(failure);
         }
+        if (failure.code().equals("OFFSET_ABANDONED") && Fields.floor(request) == floor) {
+          seen.compareAndSet(floor, failure.problem().getEarliestOffset());
+        }
         ProblemException judged = retries.judge(current, failure);
-        if (needsResealing(request, judged) || !retries.pauseAfter(judged)) {
+        if (isFinal.test(judged) || !retries.pauseAfter(judged)) {
           throw judged;
         }
       } catch (RuntimeException error) {
@@ -148,10 +161,16 @@ record Calls(Transport transport, String party, Duration patience, AtomicLong se
 
   /** Returns the ledger's time after a while from now. */
   long timeAfter(Duration span) {
+    return timeAfter(span, failure -> false);
+  }
+
+  /** Does the same, and gives up at once on a failure that fits. */
+  long timeAfter(Duration span, Predicate<ProblemException> isFinal) {
+    GetOffsetRequest request = GetOffsetRequest.getDefaultInstance();
     // A replica that lags knows the time too.
     var answer =
         new Calls(transport, party, patience, new AtomicLong())
-            .read(LedgerGrpc.getGetOffsetMethod(), GetOffsetRequest.getDefaultInstance());
+            .persist(LedgerGrpc.getGetOffsetMethod(), request, Need.NONE, new Doubt(), isFinal);
     observe(answer.getOffset());
     return Math.addExact(answer.getNow(), TimeUnit.MICROSECONDS.convert(span));
   }

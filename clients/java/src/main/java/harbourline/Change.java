@@ -3,6 +3,7 @@ package harbourline;
 import com.google.protobuf.Message;
 import harbourline.v1.LedgerOuterClass.Deadline;
 import harbourline.v1.LedgerOuterClass.Problem;
+import harbourline.v1.LedgerOuterClass.SetMandatesRequest;
 import harbourline.v1.LedgerOuterClass.Status;
 import harbourline.v1.LedgerOuterClass.TradeStatus;
 import io.grpc.MethodDescriptor;
@@ -58,7 +59,15 @@ final class Change<Q extends Message, A extends Message> {
    * passed on only once the clock, read afresh, agrees that the whole lifetime has passed.
    */
   private A sendWithDefaultExpiry() {
-    long expiresAt = calls.timeAfter(LIFETIME);
+    long expiresAt;
+    try {
+      expiresAt = calls.timeAfter(LIFETIME, this::leavesExpiryToNode);
+    } catch (ProblemException failure) {
+      if (leavesExpiryToNode(failure)) {
+        return send();
+      }
+      throw failure;
+    }
     long began = System.nanoTime();
     while (true) {
       A answer = sendBy("expires_at", expiresAt, standing -> true);
@@ -92,6 +101,13 @@ final class Change<Q extends Message, A extends Message> {
       request = Fields.with(request, field, problem.getStandingDeadline().getAt());
       return send();
     }
+  }
+
+  /** No quota may hold a revocation up, even if it keeps the client from reading the clock. */
+  private boolean leavesExpiryToNode(ProblemException failure) {
+    return failure.code().equals("QUOTA_EXCEEDED")
+        && request instanceof SetMandatesRequest change
+        && change.getGrantCount() == 0;
   }
 
   private A send() {

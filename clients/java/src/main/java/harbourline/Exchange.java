@@ -152,7 +152,7 @@ final class Exchange {
     if (response.hasProblem()) {
       ProblemException failure = stream.heed(new ProblemException(response.getProblem(), null));
       call.doubt().note(failure);
-      fail(call, failure);
+      fail(call, retries.judgeAnswer(stream, failure));
       return;
     }
     FieldDescriptor field =

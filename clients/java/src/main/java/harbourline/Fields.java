@@ -58,6 +58,13 @@ final class Fields {
     return request;
   }
 
+  /** Returns the offset from which the request wants an answer at the earliest, or 0. */
+  static long floor(Message request) {
+    return has(request, "at") && get(request, "at") instanceof ReadAt at
+        ? at.getAtLeast()
+        : number(request, "min_offset");
+  }
+
   /** Says whether the request leaves its expiry to the node, which would give each try another. */
   static boolean lacksDeadline(Message request) {
     return has(request, "expires_at")

@@ -6,6 +6,8 @@ import harbourline.v1.LedgerOuterClass.Problem;
 public final class ProblemException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  static final String UNSERVED = "its endpoint does not serve this API";
+
   private final Problem problem;
 
   ProblemException(Problem problem, Throwable cause) {
@@ -19,12 +21,22 @@ public final class ProblemException extends RuntimeException {
   }
 
   static ProblemException unavailable(String message) {
-    Problem.Builder problem = Problem.newBuilder().setCode("UNAVAILABLE").setRetryable(true);
+    return retryable("UNAVAILABLE", message);
+  }
+
+  static ProblemException retryable(String code, String message) {
+    Problem.Builder problem = Problem.newBuilder().setCode(code).setRetryable(true);
     return new ProblemException(problem.setMessage(message).build(), null);
   }
 
   static ProblemException badProfile(String why) {
     return of("INVALID_PROFILE", "The profile is not usable: " + why);
+  }
+
+  /** Says whether the node does not know the call, as one of a later release might. */
+  boolean isUnknownCall() {
+    String message = problem.getMessage();
+    return message.contains(UNSERVED) || message.contains("This node does not know that call");
   }
 
   /** Returns the stable code, which docs/integrate/errors.md explains. */

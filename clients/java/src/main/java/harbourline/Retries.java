@@ -18,6 +18,7 @@ final class Retries {
   private final Duration patience;
   private final int replicaCount;
   private final Set<Integer> distrusted = new HashSet<>();
+  private final Set<Integer> outdated = new HashSet<>();
   private Duration silence = FIRST_SILENCE;
   private long pauseMs = 10;
 
@@ -46,7 +47,18 @@ final class Retries {
       return ProblemException.badProfile(
           "no endpoint has the certificate that it asks for. " + failure.problem().getMessage());
     }
-    return failure;
+    return judgeAnswer(failed, failure);
+  }
+
+  /** A call is unknown only if it is so at every replica. */
+  ProblemException judgeAnswer(Try<?, ?> answered, ProblemException failure) {
+    if (!failure.isUnknownCall()) {
+      return failure;
+    }
+    outdated.add(answered.replica());
+    return outdated.size() == replicaCount
+        ? failure
+        : ProblemException.retryable("NOT_READY", "The node is of an earlier release.");
   }
 
   /** Waits for the next try, unless there is to be none, and says whether there is. */

@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 
 /** One try of a call or a stream, at one replica. If that cannot serve, the client moves on. */
 final class Try<Q, A> implements AutoCloseable {
-  private static final Metadata.Key<Problem> PROBLEM =
+  static final Metadata.Key<Problem> PROBLEM =
       Metadata.Key.of(
           "harbourline-problem-bin", ProtoUtils.metadataMarshaller(Problem.getDefaultInstance()));
 
@@ -120,7 +120,8 @@ final class Try<Q, A> implements AutoCloseable {
 
   /** Moves the client on if another replica might do better, and returns the failure. */
   ProblemException heed(ProblemException failure) {
-    if (failure.problem().getRetryable() && !SAME_AT_A_TWIN.contains(failure.code())) {
+    if (failure.isUnknownCall()
+        || failure.problem().getRetryable() && !SAME_AT_A_TWIN.contains(failure.code())) {
       selection.moveOver(turn);
     }
     return failure;
@@ -138,7 +139,7 @@ final class Try<Q, A> implements AutoCloseable {
       why = Objects.requireNonNullElse(cause.getMessage(), why);
     }
     return switch (end.getCode()) {
-      case UNIMPLEMENTED -> ProblemException.badProfile("its endpoint does not serve this API");
+      case UNIMPLEMENTED -> ProblemException.badProfile(ProblemException.UNSERVED);
       default -> ProblemException.unavailable("The node did not answer (" + why + ").");
     };
   }

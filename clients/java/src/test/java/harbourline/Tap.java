@@ -1,5 +1,6 @@
 package harbourline;
 
+import harbourline.v1.LedgerOuterClass.Problem;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -17,7 +18,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * Records what a client sends, and alters what it gets. An answer that becomes null breaks its
- * call.
+ * call, and one that becomes a problem fails it with that.
  */
 final class Tap implements ClientInterceptor {
   private final List<Object> sent = new CopyOnWriteArrayList<>();
@@ -56,6 +57,7 @@ final class Tap implements ClientInterceptor {
 
   private final class Altering<A> extends SimpleForwardingClientCallListener<A> {
     private final ClientCall<?, A> call;
+    private final Metadata added = new Metadata();
     private boolean isBroken;
 
     Altering(ClientCall.Listener<A> listener, ClientCall<?, A> call) {
@@ -68,6 +70,10 @@ final class Tap implements ClientInterceptor {
     public void onMessage(A answer) {
       A altered = (A) alter.apply(answer);
       isBroken |= altered == null;
+      if (altered instanceof Problem problem) {
+        added.put(Try.PROBLEM, problem);
+        isBroken = true;
+      }
       if (isBroken) {
         call.cancel("The answer is lost.", null);
       } else {
@@ -77,6 +83,7 @@ final class Tap implements ClientInterceptor {
 
     @Override
     public void onClose(Status end, Metadata trailers) {
+      trailers.merge(added);
       super.onClose(isBroken ? Status.UNAVAILABLE : end, trailers);
     }
   }

@@ -1,0 +1,66 @@
+"""What one node or quota refuses does not keep the client from taking its consent back."""
+
+import unittest
+from collections.abc import Iterator
+from datetime import timedelta
+from http.client import HTTPSConnection
+from unittest import mock
+
+from test_client import AUTHORITY, HOUR, client, profile, url
+
+from harbourline import Client, Problem
+from harbourline.messages import Json
+from harbourline.transport import Transport
+
+
+class RetractionsTest(unittest.TestCase):
+    def test_a_call_that_one_replica_does_not_know_goes_to_its_twin(self) -> None:
+        bank = Client("bank-c", [url("bank-c")] * 2, AUTHORITY, profile("bank-c")["token"])
+        receive = Transport._receive
+        bank.make_offer("outdated", "receive", "bank-a", "XS0001", 77, settle_by=HOUR)
+        tried: list[int] = []
+
+        def first_is_outdated(transport: Transport, replica: int, link: HTTPSConnection) -> Json:
+            answer = receive(transport, replica, link)
+            tried.append(replica)
+            if replica == tried[0]:
+                raise Problem("INVALID_REQUEST", "No call has this path. /openapi.json lists them all.")
+            return answer
+
+        with mock.patch.object(Transport, "_receive", first_is_outdated):
+            self.assertEqual(bank.cancel_offer("outdated").state, "cancelled")
+
+    def test_a_revocation_does_not_wait_for_the_quota_to_let_it_read_the_clock(self) -> None:
+        bank, lines = client("bank-c"), Transport.lines
+        bank.patience = timedelta(seconds=30)
+
+        def used_up(transport: Transport, path: str, request: Json) -> Iterator[Json]:
+            if path == "/v1/offset":
+                raise Problem("QUOTA_EXCEEDED", "", retryable=True)
+            yield from lines(transport, path, request)
+
+        with mock.patch.object(Transport, "lines", used_up):
+            self.assertGreater(bank.revoke("pension-fund"), 0)
+
+    def test_only_one_read_fails_for_an_abandoned_offset_that_the_client_has_seen(self) -> None:
+        bank, lines = client("bank-c"), Transport.lines
+        lost = bank.offset()
+
+        def resumed(transport: Transport, path: str, request: Json) -> Iterator[Json]:
+            if request.get("min_offset") == lost:
+                raise Problem("OFFSET_ABANDONED", "", earliest_offset=lost - 1)
+            yield from lines(transport, path, request)
+
+        with mock.patch.object(Transport, "lines", resumed):
+            self.assertRaises(Problem, bank.mandates, "pension-fund")
+            self.assertEqual(bank.mandates("pension-fund"), [])
+
+    def test_withdrawing_a_request_to_cancel_keeps_an_earlier_hold(self) -> None:
+        seller, buyer = client("bank-b"), client("pension-fund")
+        seller.make_offer("withdrawn", "deliver", buyer.party, "XS0001", 78, settle_by=HOUR)
+        buyer.make_offer("withdrawn", "receive", seller.party, "XS0001", 78, settle_by=HOUR, hold=True)
+        self.assertTrue(buyer.cancel_offer("withdrawn").cancel_requested)
+        offer = buyer.withdraw_cancellation("withdrawn")
+        self.assertEqual((offer.cancel_requested, offer.hold), (False, True))
+        for side in buyer, seller:
+            side.cancel_offer("withdrawn")
