@@ -562,18 +562,20 @@ class Client:
             return parse(TradeStatus, answer)
 
         def send_by_default(expires_at: int) -> TradeStatus:
+            nonlocal sent_expiry
             try:
-                return send(expires_at)
+                return send(sent_expiry := expires_at)
             except Problem as problem:
                 if not problem.standing_deadline:
                     raise
-                return send(problem.standing_deadline.at)
+                return send(sent_expiry := problem.standing_deadline.at)
 
         if isinstance(settle_by, timedelta):
             return self._within(settle_by, lambda deadline: send(expires_at, deadline))
         if expires_at or settle_by:
             return send(expires_at, span_of(settle_by, self.calendar)[1])
         expires_at, began = self.offset(LIFETIME), time.monotonic()
+        sent_expiry = expires_at
         while (status := send_by_default(expires_at)).status == "refused":
             # A refusal before the expiry is of an instruction that has ended for good.
             if status.offset < expires_at:
@@ -584,7 +586,9 @@ class Client:
                 raise _in_doubt(problem, request | {"expires_at": expires_at}) from problem
             due = afresh - int((time.monotonic() - began) * 1e6)
             if due <= status.offset:
-                break
+                # The same call would get a later expiry if it were made again.
+                closing = request | {"expires_at": sent_expiry, "wait": True}
+                return parse(TradeStatus, self._call_tied(path, closing, "close_if_refused", True))
             expires_at = max(expires_at, due)
             time.sleep(0.25)
         return status

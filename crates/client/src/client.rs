@@ -54,6 +54,7 @@ pub struct Client {
     timeout: Duration,
     brief: bool,
     needs_ties: bool,
+    closes_ids: bool,
 }
 
 pub(crate) struct Shared {
@@ -131,7 +132,7 @@ impl Client {
     }
 
     pub(crate) fn from_shared(shared: Arc<Shared>) -> Self {
-        Self { shared, timeout: DEFAULT_TIMEOUT, brief: false, needs_ties: true }
+        Self { shared, timeout: DEFAULT_TIMEOUT, brief: false, needs_ties: true, closes_ids: false }
     }
 
     /// A handle on the same connections, whose calls give up after `timeout` rather than 60 s.
@@ -149,6 +150,10 @@ impl Client {
     /// its `change_id` and `as_of`, so a retry or a late copy can undo a later change there.
     pub fn with_optional_ties(&self) -> Self {
         Self { needs_ties: false, ..self.clone() }
+    }
+
+    pub(crate) fn closing_ids(&self) -> Self {
+        Self { closes_ids: true, ..self.clone() }
     }
 
     /// Carries on from an offset that an earlier process was given. No answer is then from before
@@ -191,9 +196,16 @@ impl Client {
     /// As [`Self::change`], on the stream that the connection keeps for trades.
     pub(crate) async fn hand_in<A: Answered>(
         &self,
-        call: Call,
+        mut call: Call,
         doubt: &Doubt,
     ) -> Result<A, Problem> {
+        if let Call::Submit(v1::SubmitRequest { close_if_refused, .. })
+        | Call::SubmitSealed(v1::SubmitSealedRequest { close_if_refused, .. })
+        | Call::Instruct(v1::InstructRequest { close_if_refused, .. })
+        | Call::Coordinate(v1::CoordinateRequest { close_if_refused, .. }) = &mut call
+        {
+            *close_if_refused = self.closes_ids;
+        }
         let (lane, need) = (Lane::of(&call, self.highest_offset()), Need::of_call(&call));
         let request = v1::ExchangeRequest {
             number: 0,

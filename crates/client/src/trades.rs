@@ -111,9 +111,36 @@ impl Client {
     /// To carry on after a restart of your own, store an [`expiry`](Self::expiry) with the order, and
     /// use [`settle_with_expiry`](Self::settle_with_expiry).
     pub async fn settle(&self, order: impl Into<Order>) -> Result<TradeStatus, Problem> {
-        let (order, expires_at) = (order.into(), persist(|| self.expiry()).await?);
-        let send = |expires_at| self.settle_with_expiry(&order, expires_at);
-        self.give_time(order.key(), None, expires_at, send).await
+        let order = order.into();
+        let (expires_at, status) = self.attempt(&order).await?;
+        self.close_if_refused(&order, expires_at, status).await
+    }
+
+    /// As [`settle`](Self::settle), but a refusal leaves the id free for a later expiry. It also returns the one
+    /// that it chose.
+    pub async fn attempt(&self, order: &Order) -> Result<(Offset, TradeStatus), Problem> {
+        let expires_at = persist(|| self.expiry()).await?;
+        let last = Mutex::new(expires_at);
+        let send = |expires_at| {
+            *last.lock() = expires_at;
+            self.settle_with_expiry(order, expires_at)
+        };
+        let status = self.give_time(order.key(), None, expires_at, send).await?;
+        Ok((last.into_inner(), status))
+    }
+
+    /// Makes a refusal final, for an order whose caller would get a later expiry by making the same call again.
+    /// Any other `status` is returned as it is.
+    pub async fn close_if_refused(
+        &self,
+        order: &Order,
+        expires_at: Offset,
+        status: TradeStatus,
+    ) -> Result<TradeStatus, Problem> {
+        if !has_missed(&status, expires_at) {
+            return Ok(status);
+        }
+        Box::pin(self.closing_ids().settle_with_expiry(order, expires_at)).await
     }
 
     /// Calls `send` with a `deadline` that has just been reckoned as `span` from [now](Self::now).
@@ -153,9 +180,7 @@ impl Client {
                 }
                 answer => answer?,
             };
-            let is_refusal = matches!(status.state, TradeState::Refused | TradeState::Overloaded);
-            // One that comes before the deadline is of an instruction that has ended, which none can revive.
-            if !is_refusal || status.offset < deadline {
+            if !has_missed(&status, deadline) {
                 return Ok(status);
             }
             let now = persist(|| self.read_clock()).await.map_err(|last| {
@@ -413,7 +438,7 @@ impl Client {
         doubt: &Doubt,
     ) -> Result<TradeStatus, Problem> {
         let (submitter, wait) = (submitter.to_string(), wait == Wait::ForOutcome);
-        let request = v1::SubmitSealedRequest { submitter, sealed, wait };
+        let request = v1::SubmitSealedRequest { submitter, sealed, wait, close_if_refused: false };
         let answer = self.hand_in(Call::SubmitSealed(request), doubt).await;
         if is_stale(&answer) {
             self.shared.registry.forget_if(|_| true);
@@ -436,6 +461,7 @@ fn submit_call(trade: &Trade, expires_at: Offset, net_funding: bool, wait: Wait)
         legs: convert_all(trade.legs.iter().cloned()),
         expires_at: fixed(expires_at),
         wait: wait == Wait::ForOutcome,
+        close_if_refused: false,
     })
 }
 
@@ -464,6 +490,7 @@ fn instruct_call(
         expires_at,
         settle_by,
         wait: wait == Wait::ForOutcome,
+        close_if_refused: false,
     }))
 }
 
@@ -477,7 +504,14 @@ fn coordinate_call(coordination: &Coordination, term: Term, netting: bool, wait:
         expires_at,
         settle_by,
         wait: wait == Wait::ForOutcome,
+        close_if_refused: false,
     })
+}
+
+/// A refusal that comes before the deadline is of an instruction that has ended, which none can revive.
+fn has_missed(status: &TradeStatus, deadline: Offset) -> bool {
+    matches!(status.state, TradeState::Refused | TradeState::Overloaded)
+        && deadline <= status.offset
 }
 
 fn is_stale<T>(answer: &Result<T, Problem>) -> bool {

@@ -75,7 +75,7 @@ impl Instructing {
             }
             _ => unreachable!("a whole trade is not instructed"),
         };
-        let (settle_by, taken) = deadline.hand_in(key, connection, &send, pending()).await?;
+        let (settle_by, taken) = deadline.hand_in(&order, connection, &send, pending()).await?;
         let option = |time| format!("--settle-by {}", exact_time(time));
         let advise = |problem| advise(problem, key, settle_by, option);
         let taken = taken.map_err(advise)?;
@@ -146,7 +146,7 @@ impl Sending {
             false => client.settle_with_expiry(&order, expires_at).await,
         };
         let (expires_at, status) =
-            deadline.hand_in(key, connection, &send, interruption()?).await?;
+            deadline.hand_in(&order, connection, &send, interruption()?).await?;
         let status = status
             .map_err(|it| advise(it, key, expires_at, |time| format!("--expires-at {time}")))?;
         show(key, Some(expires_at), &status, &connection.client, output).await
@@ -164,7 +164,7 @@ impl Deadline {
     /// Returns the deadline of the last send, and its answer. It fails only if nothing was sent.
     async fn hand_in<F: Future<Output = Result<TradeStatus, Problem>>>(
         self,
-        key: &TradeKey,
+        order: &Order,
         Connection { client, timeout, .. }: &Connection,
         send: impl Fn(Offset) -> F,
         interruption: impl Future<Output = ()>,
@@ -187,7 +187,13 @@ impl Deadline {
         let answer = async {
             match self {
                 Self::At(offset) => send(offset).await,
-                Self::Within(span) => client.give_time(key, span, last.get(), send).await,
+                Self::Within(Some(span)) => {
+                    client.give_time(order.key(), span, last.get(), send).await
+                }
+                Self::Within(None) => {
+                    let status = client.give_time(order.key(), None, last.get(), send).await?;
+                    client.close_if_refused(order, last.get(), status).await
+                }
             }
         };
         let late = |_| Err(Problem::new(Code::Unavailable, "No outcome came in time"));

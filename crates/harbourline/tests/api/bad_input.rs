@@ -53,8 +53,12 @@ async fn a_node_turns_away_a_bad_request_and_keeps_nothing_of_it() {
         assert!(problem.message.ends_with(code.advice()) && !problem.message.contains(CANARY));
     }
 
-    let garbage =
-        v1::SubmitSealedRequest { submitter: "bank-a".into(), sealed: CANARY.into(), wait: true };
+    let garbage = v1::SubmitSealedRequest {
+        submitter: "bank-a".into(),
+        sealed: CANARY.into(),
+        wait: true,
+        close_if_refused: false,
+    };
     assert_eq!(
         trailer(raw.stub().submit_sealed(raw.request(garbage)).await).code,
         Code::InvalidRequest

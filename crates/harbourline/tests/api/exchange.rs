@@ -47,6 +47,7 @@ fn endless(coordinator: &str) -> Call {
         sides: vec!["bank-a".into(), "bank-b".into()],
         expires_at: u64::MAX >> 1,
         wait: true,
+        close_if_refused: false,
     })
 }
 
@@ -58,6 +59,7 @@ fn payment() -> Call {
         legs: vec![leg("bank-a", "bank-b", "EUR", 5).into()],
         expires_at: 0,
         wait: true,
+        close_if_refused: false,
     })
 }
 

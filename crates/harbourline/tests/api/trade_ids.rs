@@ -134,3 +134,21 @@ async fn a_trade_is_refused_only_once_the_node_has_read_past_its_expiry() {
     assert_eq!(decided(retry), update);
     assert_eq!(showings(&test, "lost", update.offset).await, [0; 6]);
 }
+
+#[tokio::test]
+async fn a_refusal_at_an_expiry_that_the_library_chose_is_final() {
+    let test = market().await;
+    let (client, key) = (test.client("bank-c").await, key("bank-c", "late"));
+    let sides =
+        ledger::Coordination { key: key.clone(), sides: ["bank-a", "bank-b"].map(party).into() };
+    let first = settle(&client, sides.clone()).await.unwrap().state;
+    assert!(matches!(first, TradeState::Refused | TradeState::Overloaded), "{first:?}");
+    for side in ["bank-a", "bank-b"] {
+        let legs = vec![leg("bank-a", "bank-b", "EUR", 1)];
+        let own = ledger::Instruction { party: party(side), key: key.clone(), legs, sides: None };
+        let client = test.client(side).await;
+        let instruct = async || client.instruct(&own, Offset::MAX, client::Wait::No).await.ok();
+        eventually("the instruction is taken", instruct).await;
+    }
+    assert_eq!(settle(&client, sides).await.unwrap().state, first);
+}

@@ -16,13 +16,21 @@ use crate::shared::Shared;
 
 pub async fn submit(shared: &Arc<Shared>, mut caller: Caller, body: v1::SubmitRequest) -> Taken {
     caller.trading_for(&body.submitter)?;
+    let closes = body.close_if_refused;
     let (waits, given, net_funding) = (body.wait, body.expires_at, body.net_funding);
     let trade = Trade::try_from(body)?;
     shared.glance(caller.terms(), || None, |context| admission::of_trade(&trade, context)).await?;
     let expires_at = expiry(given, shared)?;
     let trade_command = shared
         .ask(|snapshot| snapshot.submit_with(&trade, expires_at, net_funding, &mut rand::rng()))?;
-    run(shared, caller, command(shared, trade_command, waits, given == 0)?, None, None).await
+    run(
+        shared,
+        caller,
+        command(shared, trade_command, waits, given == 0)?.closing_if(closes),
+        None,
+        None,
+    )
+    .await
 }
 
 pub async fn submit_sealed(
@@ -34,7 +42,14 @@ pub async fn submit_sealed(
     let sealed = Sealed::decode(&body.sealed)?;
     shared.glance(caller.terms(), || None, |_| admission::of_sealed(&sealed)).await?;
     let trade_command = shared.ask(|snapshot| snapshot.submit_sealed(&submitter, sealed))?;
-    run(shared, caller, command(shared, trade_command, body.wait, false)?, None, None).await
+    run(
+        shared,
+        caller,
+        command(shared, trade_command, body.wait, false)?.closing_if(body.close_if_refused),
+        None,
+        None,
+    )
+    .await
 }
 
 pub async fn instruct(
@@ -44,6 +59,7 @@ pub async fn instruct(
     half: Option<Half>,
 ) -> Taken {
     caller.trading_for(&body.party)?;
+    let closes = body.close_if_refused;
     let (waits, given) = (body.wait, (body.expires_at, body.settle_by));
     let controls = match (body.settle_from, body.hold, body.priority) {
         (0, false, 0) => Controls::default(),
@@ -65,7 +81,7 @@ pub async fn instruct(
         trade_command.carry(rider);
         release = Some(waiting);
     }
-    let command = command(shared, trade_command, waits, given == (0, 0))?;
+    let command = command(shared, trade_command, waits, given == (0, 0))?.closing_if(closes);
     run(shared, caller, command, None, release).await
 }
 
@@ -76,6 +92,7 @@ pub async fn coordinate(
     half: Option<Half>,
 ) -> Taken {
     caller.trading_for(&body.coordinator)?;
+    let closes = body.close_if_refused;
     let (waits, given, netting) = (body.wait, (body.expires_at, body.settle_by), body.netting);
     let coordination = Coordination::try_from(body)?;
     let term = term(given)?;
@@ -96,7 +113,7 @@ pub async fn coordinate(
     let trade_command =
         shared.ask(|snapshot| snapshot.coordinate_with(coordination, term, netting))?;
     let rider = half.as_ref().and_then(|_| trade_command.as_rider());
-    let mut command = command(shared, trade_command, waits, given == (0, 0))?;
+    let mut command = command(shared, trade_command, waits, given == (0, 0))?.closing_if(closes);
     if let (Some(Half::Coordination(carried)), Some(rider)) = (half, rider) {
         command = command.carried_if(carried.ride(rider, || caller.claims.check_live()).await?);
     }

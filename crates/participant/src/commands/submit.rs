@@ -3,10 +3,12 @@
 //! `REFUSED` is final only if no send of the id had a later expiry. A client that gives the expiry sees
 //! to that itself. One that gives none cannot, since an earlier call may reach either replica at any time,
 //! and get its expiry only then. Such a call is therefore refused only once the log has a notice of the
-//! refusal, after which no replica sends anything for it.
+//! refusal, after which no replica sends anything for it. A library that chose the expiry for its caller asks
+//! for the same.
 
 use std::time::Duration;
 
+use base::version::Feature;
 use ledger::{Code, Offset, Problem, TradeState, TradeStatus};
 use rand::CryptoRng;
 use stream::AdmissionError;
@@ -30,6 +32,7 @@ const KEEP_HELD_FOR: Duration = Duration::from_secs(2);
 pub struct SubmitCommand {
     trade_command: TradeCommand,
     until: Until,
+    closes_if_refused: bool,
     /// How far the node had read when it last sent the notice of a refusal.
     refusal_sent_at: Option<Offset>,
     /// This is what admission control has held back. It is as good as a send that is slow on its way, and
@@ -68,6 +71,7 @@ impl SubmitCommand {
         Self {
             trade_command,
             until,
+            closes_if_refused: false,
             refusal_sent_at: None,
             held: None,
             was_carried: false,
@@ -90,6 +94,11 @@ impl SubmitCommand {
     pub fn with_default_expiry(mut self) -> Self {
         self.trade_command.has_default_expiry = true;
         self
+    }
+
+    /// For a caller that gave an expiry, and wants a refusal to hold for any later one too.
+    pub fn closing_if(self, closes_if_refused: bool) -> Self {
+        Self { closes_if_refused, ..self }
     }
 
     /// For a caller that needs no legs and no contracts in its answer.
@@ -151,8 +160,11 @@ impl SubmitCommand {
         let advance = |snapshot: &LedgerSnapshot| {
             let progress = snapshot.advance(trade_command, rng)?;
             let state = &progress.status.state;
-            let must_close =
-                trade_command.has_default_expiry && state.is_final() && !progress.is_sequenced;
+            let is_asked = self.closes_if_refused
+                && snapshot.context().protocol().allows(Feature::RecordedRefusals);
+            let must_close = (trade_command.has_default_expiry || is_asked)
+                && state.is_final()
+                && !progress.is_sequenced;
             let closing = must_close
                 .then(|| snapshot.refusal(trade_command, *state == TradeState::Overloaded));
             Ok((progress, closing.transpose()?))
@@ -163,10 +175,12 @@ impl SubmitCommand {
         };
         if let Some(closing) = closing {
             let offset = progress.status.offset;
-            if age + MAX_LAG < DEFAULT_EXPIRY {
+            let owed =
+                if trade_command.has_default_expiry { DEFAULT_EXPIRY } else { Duration::ZERO };
+            if age + MAX_LAG < owed {
                 let what = "The node lagged, so the expiry that it chose has passed already";
                 return Err(Problem::new(Code::Unavailable, what));
-            } else if age >= DEFAULT_EXPIRY
+            } else if age >= owed
                 && self.refusal_sent_at.is_none_or(|it| it.plus(SEND_AGAIN_AFTER) <= offset)
             {
                 node.send(closing)?;

@@ -80,7 +80,9 @@ final class Change<Q extends Message, A extends Message> {
       long due =
           calls.timeAfter(LIFETIME) - TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - began);
       if (due <= trade.getOffset()) {
-        return answer;
+        // The same call would get a later expiry if it were made again.
+        request = Fields.with(request, "close_if_refused", true);
+        return send();
       }
       expiresAt = due;
     }

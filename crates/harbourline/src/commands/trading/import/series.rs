@@ -66,9 +66,9 @@ impl<'a> Series<'a> {
         let mut tries = 1..ATTEMPTS;
         loop {
             let trade = Trade { key: self.key(self.next), legs: legs.clone() };
-            let state = match client.settle(Order::Plain(trade)).await {
+            let state = match client.attempt(&Order::Plain(trade)).await {
                 Err(Problem { code: Code::IdConflict, .. }) => return Err(self.contended()),
-                answer => answer?.state,
+                answer => answer?.1.state,
             };
             // An id that never reached the log is used again, since it would otherwise be a gap.
             self.next += u64::from(matches!(state, TradeState::Decided(_)));
