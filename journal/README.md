@@ -810,3 +810,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3240: [a cancelled offer of a lost party stopped its member](bugs/3240-a-cancelled-offer-of-a-lost-party-stops-its-member.md)
 - 3243: [all consent was withdrawn long after the store was replaced](bugs/3243-all-consent-is-withdrawn-long-after-the-store-was-replaced.md)
 - 3244: [a twin that was restoring was taken for absent](bugs/3244-a-twin-that-is-restoring-is-taken-for-absent.md)
+- 2214: [a quota blocked the retry of a hold](bugs/2214-a-quota-blocked-the-retry-of-a-hold.md)
+- 2455: [an exchange outlived its token](bugs/2455-an-exchange-outlived-its-token.md)
+- 2456: [a token's quota blocked a hold](bugs/2456-a-tokens-quota-blocked-a-hold.md)
+- 2460: [a minimum offset kept a call at a replica that was cut off](bugs/2460-a-minimum-offset-kept-a-call-at-a-cut-off-replica.md)
+- 2462: [repeated holds were never answered](bugs/2462-repeated-holds-were-never-answered.md)
+- 2463: [a library's refusal was not final](bugs/2463-a-librarys-refusal-was-not-final.md)
+- 2505: [a late twin refused a hold](bugs/2505-a-late-twin-refused-a-hold.md)
+- 2952: [withdrawing a request to cancel lifted an earlier hold](bugs/2952-withdrawing-a-request-to-cancel-lifted-an-earlier-hold.md)
+- 3028: [a client could not hold or cancel after `resume-log`](bugs/3028-a-client-could-not-hold-or-cancel-after-resume-log.md)
+- 3228: [a change of priority put a deadline back](bugs/3228-a-change-of-priority-put-a-deadline-back.md)

@@ -1,5 +1,6 @@
 """What one node or quota refuses does not keep the client from taking its consent back."""
 
+import time
 import unittest
 from collections.abc import Iterator
 from datetime import timedelta
@@ -59,6 +60,9 @@ class RetractionsTest(unittest.TestCase):
         seller, buyer = client("bank-b"), client("pension-fund")
         seller.make_offer("withdrawn", "deliver", buyer.party, "XS0001", 78, settle_by=HOUR)
         buyer.make_offer("withdrawn", "receive", seller.party, "XS0001", 78, settle_by=HOUR, hold=True)
+        gives_up_at = time.monotonic() + 60
+        while any(it.offer("withdrawn").state != "pending" for it in (buyer, seller)):
+            self.assertLess(time.monotonic(), gives_up_at)
         self.assertTrue(buyer.cancel_offer("withdrawn").cancel_requested)
         offer = buyer.withdraw_cancellation("withdrawn")
         self.assertEqual((offer.cancel_requested, offer.hold), (False, True))
