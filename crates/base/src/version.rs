@@ -62,6 +62,8 @@ impl Version {
     pub const OF_SEALED_TRADES: Self = Self(5);
     /// The format that last changed how a receipt is hashed and signed. Every build since then verifies one.
     pub const OF_RECEIPTS: Self = Self(4);
+    /// The same for the receipt of a trade in a netting batch.
+    pub const OF_NETTED_RECEIPTS: Self = Self(5);
 
     /// The newest format that this process reads and writes.
     ///

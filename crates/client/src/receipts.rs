@@ -1,7 +1,7 @@
 //! Finality receipts. [`Receipt::verify`] needs no client, and no network.
 
 use api::v1;
-use ledger::{Offset, Problem};
+use ledger::{Code, Offset, Problem};
 use seal::{ConsortiumKeys, Receipt};
 
 use crate::client::rpc;
@@ -24,10 +24,28 @@ impl Client {
         self.call(v1::GetPublicKeysRequest::default(), rpc!(get_public_keys)).await?.try_into()
     }
 
+    /// [The keys](Self::public_keys) with an empty directory, as the node has them at present.
+    pub async fn keys_without_names(&self) -> Result<ConsortiumKeys, Problem> {
+        let request = v1::GetPublicKeysRequest { without_names: true };
+        self.call(request, rpc!(get_public_keys)).await?.try_into()
+    }
+
     /// The offset at which the ledger was founded, which tells it from any other.
     pub async fn founded_at(&self) -> Result<Offset, Problem> {
-        let request = v1::GetPublicKeysRequest { without_names: true };
-        let keys = ConsortiumKeys::try_from(self.call(request, rpc!(get_public_keys)).await?)?;
-        Ok(keys.eras.into_keys().next().unwrap_or_default())
+        Ok(self.keys_without_names().await?.eras.into_keys().next().unwrap_or_default())
+    }
+
+    /// The offset at which to read how things stood at a time. The ledger stood still in any time that it has given up.
+    pub async fn offset_at(&self, time: Offset) -> Result<Offset, Problem> {
+        let (abandoned, mut offset) = (self.keys_without_names().await?.abandoned, time);
+        while let Some(range) = abandoned.iter().find(|it| it.contains(offset)) {
+            offset = range.after;
+        }
+        if abandoned.iter().any(|it| it.doubts(offset) || it.doubts(time)) {
+            let why =
+                format!("The log and a history that was given up may both have used offset {time}");
+            return Err(Problem::new(Code::InvalidTime, why));
+        }
+        Ok(offset)
     }
 }

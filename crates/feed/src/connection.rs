@@ -68,7 +68,7 @@ impl DatabaseConfig {
             },
         };
         settings.finish()?;
-        this.tls.connector().map(|_| this)
+        this.tls.connector(None).map(|_| this)
     }
 
     pub(crate) fn hosts(&self) -> &[Host] {
@@ -107,7 +107,7 @@ impl DatabaseConfig {
                 [host, &server.port.to_string(), config.get_dbname().unwrap_or(user), user];
             passfile::password(file, wanted)?.map(|it| config.password(it));
         }
-        let connecting = config.connect(self.tls.connector()?);
+        let connecting = config.connect(self.tls.connector(server.ip)?);
         let late = |_| {
             FeedError::Interrupted(format!("it has not answered for {:?}", self.connect_timeout))
         };

@@ -5,9 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error as _;
+use std::time::{Duration, Instant};
 
 use ledger::{Balance, Offset, Party};
 use serde_json::{Value, json};
+use tokio_postgres::IsolationLevel::ReadCommitted;
 use tokio_postgres::Transaction;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{ToSql, Type};
@@ -26,6 +28,9 @@ const HISTORY: [&str; 7] =
 /// The tables to which `schema.sql` gives a primary key.
 const KEYED: [&str; 7] =
     ["progress", "trades", "legs", "receipts", "instruction_changes", "movements", "balances"];
+const BATCHES_NEED: &str = "a netting batch needs harbourline.trades.trade_number in the primary keys (drop any \
+    foreign key or view of yours that depends on those, and run the feed once as the owner of the tables)";
+const MEND_GAPS_EVERY: Duration = Duration::from_secs(3);
 
 pub struct Database {
     connection: Connection,
@@ -34,7 +39,10 @@ pub struct Database {
     /// Those whose rows are whole up to the offset.
     parties: BTreeSet<Party>,
     offset: Offset,
+    /// Its row of `offer_progress`, which only one party's feed has.
+    offers_offset: Offset,
     holds_batches: bool,
+    mended_at: Option<Instant>,
 }
 
 impl Database {
@@ -46,9 +54,9 @@ impl Database {
         founded: Offset,
         has_seen_tables: bool,
     ) -> Result<Self, FeedError> {
-        let transaction = begin(&mut connection).await?;
+        let mut transaction = begin(&mut connection).await?;
         prepare_tables(&transaction, has_seen_tables).await?;
-        let holds_batches = prepare_for_batches(&transaction).await?;
+        let holds_batches = prepare_for_batches(&mut transaction).await?;
         let (party, founded) = (feed.to_owned(), column(founded));
         let first = "INSERT INTO progress VALUES ($1, $2, 0) ON CONFLICT DO NOTHING";
         transaction.execute_typed(first, &[text(&party), bigint(&founded)]).await?;
@@ -60,8 +68,15 @@ impl Database {
             return Err(FeedError::Refused(why));
         }
         let offset = Offset(progress.try_get::<_, i64>(1)?.cast_unsigned());
+        let mut offers_offset = offset;
         let parties = match feed.parse::<Party>() {
             Ok(only) => {
+                let offers = "INSERT INTO offer_progress AS old VALUES ($1, 0) ON CONFLICT (party)
+                    DO UPDATE SET ledger_offset = least(old.ledger_offset, $2) RETURNING ledger_offset";
+                let offers = transaction
+                    .query_typed_one(offers, &[text(&party), bigint(&column(offset))])
+                    .await?;
+                offers_offset = Offset(offers.try_get::<_, i64>(0)?.cast_unsigned());
                 let taken = "SELECT party FROM shared_feeds WHERE party = ANY($1)";
                 check_none(&transaction, taken, &[party.as_str()]).await?;
                 [only].into()
@@ -71,20 +86,78 @@ impl Database {
                 let rows = transaction.query_typed(listed, &[text(&party)]).await?;
                 let names =
                     rows.iter().map(|it| it.try_get(0)).collect::<Result<Vec<&str>, _>>()?;
-                let is_doubled = "SELECT FROM gaps GROUP BY party, after_offset, ledger_offset HAVING count(*) > 1";
-                if !transaction.query_typed(is_doubled, &[]).await?.is_empty() {
-                    let repair = include_str!("repair.sql");
-                    transaction.execute_typed(repair, &[texts(&&names[..])]).await?;
-                }
                 names.iter().filter_map(|it| it.parse().ok()).collect()
             }
         };
         transaction.commit().await?;
-        Ok(Self { connection, feed: party, parties, offset, holds_batches })
+        Ok(Self {
+            connection,
+            feed: party,
+            parties,
+            offset,
+            offers_offset,
+            holds_batches,
+            mended_at: None,
+        })
     }
 
     pub fn offset(&self) -> Offset {
         self.offset
+    }
+
+    /// Offers are whole up to here, which is before [`Self::offset`] if a feed of format 4 has written the tables.
+    pub fn offers_offset(&self) -> Offset {
+        self.offers_offset
+    }
+
+    /// Adds those of the `changes` that are missing, up to `through`. If `is_gap`, some before that are lost.
+    pub async fn fill_in_offers(
+        &mut self,
+        changes: Vec<Value>,
+        through: Offset,
+        is_gap: bool,
+    ) -> Result<(), FeedError> {
+        let (party, end) = (self.feed.clone(), column(through));
+        let changes = Value::from_iter(changes.into_iter().map(|mut row| {
+            row["party"] = party.as_str().into();
+            row
+        }));
+        let write = async |transaction: &Transaction, _: &[&str]| {
+            let insert = "INSERT INTO offer_changes
+                SELECT * FROM json_populate_recordset(NULL::offer_changes, $1) ON CONFLICT DO NOTHING";
+            transaction.execute_typed(insert, &[(&changes, Type::JSON)]).await?;
+            let values = [text(&party), bigint(&end)];
+            let set = "UPDATE offer_progress SET ledger_offset = $2 WHERE party = $1 AND ledger_offset < $2";
+            if transaction.execute_typed(set, &values).await? > 0 && is_gap {
+                transaction.execute_typed("INSERT INTO gaps VALUES ($1, $2, $2)", &values).await?;
+            }
+            Ok(())
+        };
+        self.move_to(self.offset, &[], write).await?;
+        self.offers_offset = through;
+        Ok(())
+    }
+
+    /// Whether `offer_changes` lacks one of these offers, or one that the party has settled by that offset.
+    pub async fn lacks_offers(
+        &mut self,
+        numbers: &[i64],
+        through: Offset,
+    ) -> Result<bool, FeedError> {
+        let lacks = "SELECT (
+            EXISTS (SELECT unnest($2) EXCEPT SELECT offer_number FROM offer_changes WHERE party = $1)
+            OR EXISTS (
+                SELECT trade_id FROM trades NATURAL JOIN legs
+                WHERE party = $1 AND ledger_offset > $4 AND ledger_offset <= $3 AND status = 'committed'
+                    AND party IN (sender, receiver) AND trade_id ~ '^offer-[0-9a-f]{24}'
+                EXCEPT SELECT unnest(trade_ids) FROM offer_changes WHERE party = $1))";
+        let (through, after) = (column(through), column(self.offers_offset));
+        let values =
+            [text(&self.feed), (&numbers, Type::INT8_ARRAY), bigint(&through), bigint(&after)];
+        let transaction = begin(&mut self.connection).await?;
+        let lacks = transaction.query_typed_one(lacks, &values).await?.try_get(0)?;
+        transaction.commit().await?;
+        Ok(lacks)
     }
 
     pub fn parties(&self) -> &BTreeSet<Party> {
@@ -108,9 +181,7 @@ impl Database {
         if !self.holds_batches
             && tables.get("trades").into_iter().flatten().any(|it| it["trade_number"] != 1)
         {
-            let why = "a netting batch needs the column harbourline.trades.trade_number, which this role \
-                       may not add (run the feed once as the owner of the tables)";
-            return Err(FeedError::Refused(why.into()));
+            return Err(FeedError::Refused(BATCHES_NEED.into()));
         }
         self.move_to(through, &parties, async |transaction, parties| {
             for (table, rows) in tables {
@@ -184,7 +255,7 @@ impl Database {
                 let release = "DELETE FROM shared_feeds WHERE party = ANY($1)";
                 transaction.execute_typed(release, &[texts(&&emptied[..])]).await?;
             }
-            for table in HISTORY {
+            for table in HISTORY.into_iter().filter(|it| *it != "gaps" || !cut.is_empty()) {
                 let undo = format!(
                     "WITH gone AS (DELETE FROM {table} WHERE party = ANY($1) AND ledger_offset > $2 RETURNING *)
                      INSERT INTO abandoned SELECT party, '{table}', to_jsonb(gone) FROM gone"
@@ -218,6 +289,16 @@ impl Database {
                 return Err(FeedError::Interrupted("another feed has taken a party on".into()));
             }
         }
+        let has_all_offers = self.offset.min(offset) <= self.offers_offset;
+        if has_all_offers {
+            let set = "UPDATE offer_progress SET ledger_offset = $2 WHERE party = $1";
+            transaction.execute_typed(set, &[text(&self.feed), bigint(&to)]).await?;
+        }
+        if self.mended_at.is_none_or(|it| it.elapsed() > MEND_GAPS_EVERY) {
+            mend_gaps(&transaction, &Vec::from_iter(self.parties.iter().map(Party::as_str)))
+                .await?;
+            self.mended_at = Some(Instant::now());
+        }
         let new = Vec::from_iter(
             parties.iter().filter(|it| !self.parties.contains(it)).map(Party::as_str),
         );
@@ -232,12 +313,17 @@ impl Database {
         transaction.commit().await?;
         self.parties.extend(parties.iter().cloned());
         self.offset = offset;
+        if has_all_offers {
+            self.offers_offset = offset;
+        }
         Ok(())
     }
 }
 
 async fn begin(connection: &mut Connection) -> Result<Transaction<'_>, FeedError> {
-    let transaction = connection.client.transaction().await?;
+    // At a stricter level, a statement that has waited for a lock would not see what its holder has written.
+    let transaction =
+        connection.client.build_transaction().isolation_level(ReadCommitted).start().await?;
     // A feed whose machine has vanished must not keep the next one waiting for its locks.
     let settings = "SET LOCAL search_path = harbourline;
                     SET LOCAL idle_in_transaction_session_timeout = '10s'";
@@ -292,10 +378,17 @@ async fn prepare_tables(
         ("version", include_str!("schema.sql")),
         ("offer_changes", include_str!("offers.sql")),
         ("shared_feeds", include_str!("shared_feeds.sql")),
+        ("offer_progress", include_str!("offer_progress.sql")),
     ] {
         if !tables.contains(&table) {
             transaction.batch_execute(script).await.map_err(|it| cannot_create(table, it))?;
         }
+    }
+    // A published table without a key allows no DELETE, unless its whole row is its identity.
+    let lacks_identity = "SELECT FROM pg_class
+        WHERE oid = 'gaps'::regclass AND relreplident = 'd' AND pg_has_role(relowner, 'USAGE')";
+    if !transaction.query_typed(lacks_identity, &[]).await?.is_empty() {
+        transaction.batch_execute("ALTER TABLE gaps REPLICA IDENTITY FULL").await?;
     }
     match transaction.query_typed_one("SELECT version FROM version", &[]).await?.try_get(0)? {
         SCHEMA_VERSION => Ok(()),
@@ -318,17 +411,48 @@ async fn check_restored(transaction: &Transaction<'_>) -> Result<(), FeedError> 
     )))
 }
 
-/// Returns whether the tables have `trade_number` now. Only their owner can add it, and only a batch needs it.
-async fn prepare_for_batches(transaction: &Transaction<'_>) -> Result<bool, FeedError> {
-    let facts = "SELECT bool_or(attname = 'trade_number'), bool_and(pg_has_role(relowner, 'USAGE'))
-        FROM pg_class JOIN pg_attribute ON attrelid = pg_class.oid
-        WHERE pg_class.oid IN ('trades'::regclass, 'legs'::regclass, 'receipts'::regclass)";
+/// Returns whether the tables' keys have `trade_number` now. Only their owner can add it, and only a batch needs it.
+async fn prepare_for_batches(transaction: &mut Transaction<'_>) -> Result<bool, FeedError> {
+    let facts = "SELECT bool_and(pg_has_role(relowner, 'USAGE')) AND has_schema_privilege('harbourline', 'CREATE'),
+            bool_and(EXISTS (SELECT FROM pg_trigger WHERE tgrelid = indrelid AND tgname = 'first_trade')),
+            bool_and(pg_get_indexdef(indexrelid) LIKE '%trade_number%')
+        FROM pg_class JOIN pg_index ON indrelid = pg_class.oid AND indisprimary
+        WHERE indrelid IN ('trades'::regclass, 'legs'::regclass, 'receipts'::regclass)";
     let facts = transaction.query_typed_one(facts, &[]).await?;
-    let (has_column, is_owner): (bool, bool) = (facts.try_get(0)?, facts.try_get(1)?);
+    let [is_owner, has_column, has_keys]: [bool; 3] =
+        [facts.try_get(0)?, facts.try_get(1)?, facts.try_get(2)?];
     if is_owner && !has_column {
         transaction.batch_execute(include_str!("batches.sql")).await?;
     }
-    Ok(has_column || is_owner)
+    if has_keys || !is_owner {
+        return Ok(has_keys);
+    }
+    let attempt = transaction.savepoint("keys").await?;
+    match attempt.batch_execute(include_str!("batch_keys.sql")).await {
+        Ok(()) => Ok(attempt.commit().await.map(|()| true)?),
+        Err(error) if error.code() == Some(&SqlState::DEPENDENT_OBJECTS_STILL_EXIST) => {
+            tracing::warn!("{BATCHES_NEED}");
+            Ok(attempt.rollback().await.map(|()| false)?)
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Sees that no gap counts what other rows have too.
+async fn mend_gaps(transaction: &Transaction<'_>, parties: &[&str]) -> Result<(), FeedError> {
+    let suspects = "SELECT party FROM gaps WHERE party = ANY($1) GROUP BY party, after_offset, ledger_offset
+        HAVING count(*) > 1 OR EXISTS (SELECT FROM movements WHERE movements.party = gaps.party
+            AND movements.ledger_offset > gaps.after_offset AND movements.ledger_offset < gaps.ledger_offset)";
+    let rows = transaction.query_typed(suspects, &[texts(&parties)]).await?;
+    let suspects = rows.iter().map(|it| it.try_get(0)).collect::<Result<Vec<&str>, _>>()?;
+    if suspects.is_empty() {
+        return Ok(());
+    }
+    let clear = "UPDATE balances SET amount = 0, amount_in_lots = 0 WHERE party = ANY($1)";
+    for step in [include_str!("repair.sql"), include_str!("refill.sql"), clear] {
+        transaction.execute_typed(step, &[texts(&&suspects[..])]).await?;
+    }
+    add_to_balances(transaction, &suspects, Offset::ZERO, 1).await
 }
 
 fn cannot_create(table: &str, error: tokio_postgres::Error) -> FeedError {
@@ -382,6 +506,8 @@ impl From<tokio_postgres::Error> for FeedError {
             why += " (`sslmode=disable` would send the trades in the clear)";
         } else if why.contains("UnsupportedCertVersion") {
             why += " (only a certificate of X.509 version 3 can be verified, so issue one with a subjectAltName)";
+        } else if why.contains("invalid peer certificate") {
+            why += " (--database-authority names the certificate to trust)";
         }
         let io = cause.and_then(|cause| cause.downcast_ref::<std::io::Error>());
         let is_distrust = io.and_then(|io| io.get_ref()).is_some_and(|it| it.is::<rustls::Error>());

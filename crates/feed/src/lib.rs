@@ -9,6 +9,7 @@
 mod connection;
 mod conninfo;
 mod database;
+mod missed_offers;
 mod offers;
 mod passfile;
 mod patience;
@@ -114,11 +115,14 @@ impl Feed {
         let mut database = self.open(&feed, founded, last_host, patience).await?;
         loop {
             tracing::info!(party = feed, after = %database.offset(), "feeding");
-            let Err(error) =
-                match source.take_on_parties(&mut database, patience, self.accepts_gaps).await {
-                    Ok(()) => source.follow(&mut database, patience).await,
-                    Err(error) => Err(error),
-                };
+            let prepared = match &self.party {
+                Some(party) => source.fill_in_offers(party, &mut database, patience).await,
+                None => source.take_on_parties(&mut database, patience, self.accepts_gaps).await,
+            };
+            let Err(error) = match prepared {
+                Ok(()) => source.follow(&mut database, patience).await,
+                Err(error) => Err(error),
+            };
             let FeedError::Node(Problem { code, earliest_offset: Some(earliest), .. }) = error
             else {
                 return Err(error);
@@ -190,9 +194,6 @@ impl Source<'_> {
         patience: &mut Patience,
         accepts_gaps: bool,
     ) -> Result<(), FeedError> {
-        if self.party.is_some() {
-            return Ok(());
-        }
         let offset = database.offset();
         // The node may lag, and lack parties that its twin has fed.
         self.client.catch_up().await?;

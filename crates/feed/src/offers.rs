@@ -3,7 +3,12 @@
 use ledger::{InstructionState, OfferStatus};
 use serde_json::{Value, json};
 
-pub fn offer_row((number, offer): (u32, &OfferStatus)) -> Value {
+/// `changes` are those of one batch, which has all or none of those at an offset.
+pub fn offer_rows(changes: &[OfferStatus]) -> impl Iterator<Item = Value> {
+    changes.chunk_by(|a, b| a.offset == b.offset).flat_map(|it| (1..).zip(it)).map(offer_row)
+}
+
+fn offer_row((number, offer): (u32, &OfferStatus)) -> Value {
     let OfferStatus { terms, controls, .. } = offer;
     let code =
         if let InstructionState::Failed(code) = offer.state { Some(code.as_str()) } else { None };

@@ -30,8 +30,3 @@ CREATE TABLE offer_changes (
     PRIMARY KEY (party, ledger_offset, number)
 );
 CREATE INDEX ON offer_changes (party, reference, offer_number);
-
-CREATE VIEW offers AS
-SELECT DISTINCT ON (party, reference, offer_number) *
-FROM offer_changes
-ORDER BY party, reference, offer_number, ledger_offset DESC, number DESC;

@@ -36,9 +36,7 @@ impl Rows {
         for changes in batch.instructions.chunk_by(|a, b| a.offset == b.offset) {
             self.instruction_changes.extend((1..).zip(changes).map(change_row));
         }
-        for changes in batch.offers.chunk_by(|a, b| a.offset == b.offset) {
-            self.offer_changes.extend((1..).zip(changes).map(crate::offers::offer_row));
-        }
+        self.offer_changes.extend(crate::offers::offer_rows(&batch.offers));
     }
 
     fn add_update(&mut self, trade_number: u32, update: &Update, receipt: Option<String>) {

@@ -1,6 +1,6 @@
 //! TLS to PostgreSQL, as libpq's `ssl*` settings describe it.
 //!
-//! **Invariant.** Nothing goes to another machine in the clear unless `sslmode` says that it may.
+//! **Invariant.** Nothing goes to another machine in the clear, or to a server that is not verified, unless `sslmode` says so.
 //! In that alone the default differs from libpq's, which is `prefer` for every host.
 
 use std::net::IpAddr;
@@ -91,9 +91,7 @@ impl Tls {
         }
         let ways = [("postgres", SslNegotiation::Postgres), ("direct", SslNegotiation::Direct)];
         let negotiation = settings.choice("sslnegotiation", &ways)?.unwrap_or_default();
-        if negotiation == SslNegotiation::Direct
-            && *mode.get_or_insert(Mode::Require) < Mode::Require
-        {
+        if negotiation == SslNegotiation::Direct && mode.is_some_and(|it| it < Mode::Require) {
             return Err(conflict("sslnegotiation=direct", "sslmode"));
         }
 
@@ -119,11 +117,17 @@ impl Tls {
         })
     }
 
+    fn mode_for(&self, ip: Option<IpAddr>) -> Mode {
+        self.mode.unwrap_or(match ip {
+            Some(ip) if !ip.to_canonical().is_loopback() => Mode::VerifyFull,
+            _ if self.negotiation == SslNegotiation::Direct => Mode::Require,
+            _ => Mode::Prefer,
+        })
+    }
+
     /// Says how to try a server, and how to try it again if it refuses that. A Unix socket has no `ip`.
     pub fn attempts(&self, ip: Option<IpAddr>) -> (SslMode, Option<SslMode>) {
-        let Some(ip) = ip else { return (SslMode::Disable, None) };
-        let usual = if ip.to_canonical().is_loopback() { Mode::Prefer } else { Mode::Require };
-        match self.mode.unwrap_or(usual) {
+        match ip.map_or(Mode::Disable, |_| self.mode_for(ip)) {
             Mode::Disable => (SslMode::Disable, None),
             Mode::Allow => (SslMode::Disable, Some(SslMode::Prefer)),
             Mode::Prefer => (SslMode::Prefer, Some(SslMode::Disable)),
@@ -132,20 +136,23 @@ impl Tls {
     }
 
     /// It reads the files afresh, so that a renewed certificate needs no restart.
-    pub fn connector(&self) -> Result<MakeRustlsConnect, FeedError> {
+    pub fn connector(&self, ip: Option<IpAddr>) -> Result<MakeRustlsConnect, FeedError> {
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let is_used = self.mode != Some(Mode::Disable);
+        let mode = self.mode_for(ip);
+        let is_used = mode != Mode::Disable;
         let mut trust = None;
-        if self.mode >= Some(Mode::VerifyCa)
+        if mode >= Mode::VerifyCa
             || is_used && (self.roots.is_given() || self.revocations.named.is_some())
         {
-            let roots = match self.roots.is_system() {
+            let has_no_own =
+                self.mode.is_none() && mode == Mode::VerifyFull && !self.roots.is_given();
+            let roots = match self.roots.is_system() || has_no_own {
                 true => rustls_native_certs::load_native_certs().certs,
                 false => self.roots.read()?,
             };
             let revoked =
                 if self.revocations.is_given() { self.revocations.read()? } else { Vec::new() };
-            let made = Trust::new(roots, revoked, self.mode == Some(Mode::VerifyFull), &provider);
+            let made = Trust::new(roots, revoked, mode == Mode::VerifyFull, &provider);
             trust = Some(made.map_err(|why| {
                 FeedError::Refused(format!("`{}` or `sslcrl` is unfit: {why}", self.roots.setting))
             })?);

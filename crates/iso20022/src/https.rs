@@ -22,12 +22,14 @@ use tokio::sync::watch;
 
 use crate::folder::Folder;
 use crate::read::{MAX_MESSAGE_BYTES, Unreadable};
-use crate::requests::tasks_of;
-use crate::session::Session;
+use crate::requests::{tasks_of, withholds};
+use crate::session::{MAX_BACKLOG, Session};
 use crate::state::{StatementOrder, Task};
 use crate::{GatewayError, blocking};
 
 const NAMES_PER_LISTING: usize = 10_000;
+/// Beyond so many tasks that have not been begun, only holds and cancellations are accepted.
+const BUSY_BACKLOG: u64 = 16_384;
 
 pub struct Https {
     pub listen: String,
@@ -88,7 +90,8 @@ impl FromRequestParts<Sessions> for Caller {
 
 impl Caller {
     async fn accept(&self, tasks: Vec<Task>) -> Result<Response, Refusal> {
-        if !self.session.has_room() {
+        let most = if tasks.iter().any(withholds) { MAX_BACKLOG } else { BUSY_BACKLOG };
+        if self.session.backlog() >= most {
             let retry_after = Some(Duration::from_secs(1));
             return Err(Refusal(Problem { retry_after, ..Code::Overloaded.into() }));
         }
@@ -191,7 +194,9 @@ impl Https {
             .route("/v1/{party}/statements/{date}", post(ask_for_statements))
             .route("/v1/{party}/outbox", get(list))
             .route("/v1/{party}/outbox/{name}", get(fetch).delete(acknowledge));
-        let mut server = tonic::transport::Server::builder().accept_http1(true);
+        let mut server = tonic::transport::Server::builder()
+            .accept_http1(true)
+            .http2_max_header_list_size(api::MAX_HEADER_BYTES);
         let routes = server.add_routes(routes.with_state(sessions).into());
         let ended = routes.serve_with_incoming(tls.connections(listener)).await;
         Err(NodeError::transient("API_FAILED", format!("{ended:?}; restart the gateway")).into())

@@ -73,11 +73,21 @@ pub struct Unreadable {
 }
 
 pub fn read(bytes: &[u8]) -> Result<Message, Unreadable> {
+    read_text(&decode(bytes)?)
+}
+
+pub(crate) fn decode(bytes: &[u8]) -> Result<String, Unreadable> {
     let anonymous = |why| Unreadable { id: None, why };
     if bytes.len() > MAX_MESSAGE_BYTES {
         return Err(anonymous(format!("A message has at most {} KiB", MAX_MESSAGE_BYTES >> 10)));
     }
-    read_text(&input::decode(bytes).map_err(|error| anonymous(error.to_string()))?)
+    // XML that declares the order of its bytes has no mark for it.
+    let mark: &[u8] = match bytes {
+        [0, b'<', ..] => b"\xfe\xff",
+        [b'<', 0, ..] => b"\xff\xfe",
+        _ => b"",
+    };
+    input::decode(&[mark, bytes].concat()).map(String::from).map_err(|it| anonymous(it.to_string()))
 }
 
 /// It checks no size, since a message that came as UTF-16 may have grown.

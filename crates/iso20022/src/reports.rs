@@ -3,21 +3,29 @@
 //! **Invariant: each change in the stream is reported once.** Its messages are queued in the transaction that
 //! moves the gateway's offset past it. A confirmation comes only from the stream, for the quantity that has committed.
 
+mod gaps;
+mod latecomers;
+
+use std::collections::HashMap;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use client::{AllUpdatesBatch, Subscription};
+use client::{AllUpdatesBatch, Subscription, UpdateBatch};
 use futures::{StreamExt, TryStreamExt};
 use jiff::civil::Date;
-use ledger::{Code, InstructionState, OfferFilter, Offset, Party, Problem};
+use ledger::{
+    Calendar, InstructionState, Instrument, InstrumentKind, OfferFilter, Offset, Outcome, Party,
+    Problem,
+};
 
+pub(crate) use self::gaps::branch_at;
 use crate::GatewayError;
 use crate::requests::cancellation_verdict;
 use crate::session::Session;
 use crate::state::{StatementOrder, Tables, digest};
-use crate::write::answers::{Verdict, cancellation_status, receipt, retraction};
+use crate::write::answers::{Verdict, cancellation_status};
 use crate::write::offers::Described;
-use crate::write::xml::time;
 use crate::write::{Document, MessageId, Outgoing};
 
 /// The most batches of the stream that go into one transaction.
@@ -34,7 +42,49 @@ enum Report {
     Cancellation,
 }
 
+/// One change of an offer in the stream.
+struct Change {
+    about: Described,
+    /// Only the last status that an offer has at an offset is reported.
+    is_superseded: bool,
+    /// The quantity and the cash of the offer's last part, if the stream has just shown its trade.
+    moved: Option<(u64, u64)>,
+}
+
+/// All that is to be reported of a stretch of the stream.
+#[derive(Default)]
+struct News {
+    changes: Vec<Change>,
+    notifications: Vec<Outgoing>,
+    statements: Vec<StatementOrder>,
+}
+
+impl News {
+    /// These are the same whenever they are ordered, so that a repeat has the same ids.
+    fn add_close(
+        &mut self,
+        calendar: &Calendar,
+        date: Date,
+        parties: Vec<Party>,
+    ) -> Result<(), Problem> {
+        let (_, closing, _) = calendar.statement_period(date, Offset::ZERO, Offset::MAX)?;
+        let order = |party| StatementOrder {
+            party,
+            date: date.to_string(),
+            asked_at: Offset(closing.0 + 1),
+        };
+        self.statements.extend(parties.into_iter().map(order));
+        Ok(())
+    }
+}
+
 impl Tables<'_> {
+    fn report_news(&mut self, news: News) -> Result<(), GatewayError> {
+        news.changes.into_iter().try_for_each(|it| self.report_change(it))?;
+        news.notifications.iter().try_for_each(|it| self.send(it))?;
+        news.statements.iter().try_for_each(|it| self.order(it))
+    }
+
     /// `detail` tells apart the reports of one kind that an offer can have at one offset.
     fn report(
         &mut self,
@@ -42,8 +92,8 @@ impl Tables<'_> {
         (kind, detail): (Report, usize),
         document: Document,
     ) -> Result<(), GatewayError> {
-        let (offer, retractions, kind) = (&about.offer, self.place.retractions, kind as u32);
-        let subject = format_args!("offer {} {} {retractions}", about.own.party, offer.number);
+        let (offer, branch, kind) = (&about.offer, about.branch, kind as u32);
+        let subject = format_args!("offer {} {} {branch}", about.own.party, offer.number);
         let id = MessageId::new(offer.offset, subject, kind * 10_000 + detail as u32);
         let mut message = Outgoing::new(id, Some(&about.own), &about.reference(), document);
         message.is_possible_duplicate = offer.offset <= self.place.doubted_through;
@@ -52,10 +102,10 @@ impl Tables<'_> {
 
     fn report_change(
         &mut self,
-        mut about: Described,
-        is_superseded: bool,
+        Change { mut about, is_superseded, moved }: Change,
     ) -> Result<(), GatewayError> {
         let Some(reference) = about.offer.reference.clone() else {
+            self.note_allegement(&about.offer, about.calendar.date_at(about.offer.offset))?;
             return match about.offer.is_withdrawn {
                 true => self.report(&about, (Report::Removal, 0), about.removal()),
                 false => self.report(&about, (Report::Allegement, 0), about.allegement()),
@@ -67,13 +117,13 @@ impl Tables<'_> {
         about.particulars = note.particulars.clone();
         let (offer, statuses) = (&about.offer, digest(&about.statuses().text));
 
-        let (_, quantity, cash) = note.confirmed.last().copied().unwrap_or_default();
-        if quantity < offer.settled_quantity {
-            self.report(
-                &about,
-                (Report::Confirmation, offer.settlements.len()),
-                about.confirmation(quantity, cash),
-            )?;
+        let (_, confirmed, _) = note.confirmed.last().copied().unwrap_or_default();
+        if let Some((quantity, cash)) = moved.filter(|_| confirmed < offer.settled_quantity) {
+            let document = about.confirmation(
+                offer.settled_quantity.saturating_sub(quantity),
+                offer.settled_cash.saturating_sub(cash),
+            );
+            self.report(&about, (Report::Confirmation, offer.settlements.len()), document)?;
             note.confirmed.push((offer.offset, offer.settled_quantity, offer.settled_cash));
         }
         let says_something = match offer.state {
@@ -89,12 +139,18 @@ impl Tables<'_> {
             note.streamed = statuses;
         }
         let verdict = cancellation_verdict(offer);
-        let is_decided = |it: &mut (_, Offset)| verdict != Verdict::Pending && it.1 <= offer.offset;
+        let is_decided = |it: &mut (_, Offset)| {
+            offer.state.is_final() || verdict != Verdict::Pending && it.1 <= offer.offset
+        };
         for (place, (request, _)) in note.cancellations.extract_if(.., is_decided).enumerate() {
             let document = cancellation_status(&request, reference.as_str(), &verdict);
             self.report(&about, (Report::Cancellation, place), document)?;
+            note.decided.push((request, offer.offset));
         }
-        note.changed_at = offer.offset;
+        note.consent.is_withheld = offer.controls.is_held
+            || offer.is_cancel_requested
+            || offer.state == InstructionState::Cancelled;
+        (note.changed_at, note.is_void) = (offer.offset, false);
         self.notes.put(key, &note)
     }
 
@@ -119,24 +175,11 @@ impl Tables<'_> {
 impl Session {
     pub async fn keep_reporting(&self) -> Result<Infallible, GatewayError> {
         let Err(error) = self.follow().await;
-        let GatewayError::Node(Problem { code, earliest_offset: Some(earliest), .. }) = error
-        else {
-            return Err(error);
-        };
-        let is_new = self.state.place().offset == Offset::ZERO;
-        match code {
-            Code::HistoryPruned if is_new || self.gateway.accepts_gaps => {
-                self.skip_to(earliest).await?
-            }
-            Code::OffsetAbandoned if self.gateway.accepts_gaps => {
-                self.retract_after(earliest).await?
-            }
-            _ => return Err(error),
-        }
-        Err(GatewayError::Moved(earliest))
+        self.pass_over(error).await
     }
 
     async fn follow(&self) -> Result<Infallible, GatewayError> {
+        self.take_on_parties().await?;
         let after = self.state.place().offset;
         let batches = match self.gateway.party.clone() {
             Some(party) => (self.client.follow_offers(&party, after))
@@ -166,107 +209,78 @@ impl Session {
             return Ok(());
         };
         self.directory.renew();
-        let (calendar, mut changes, mut notifications) =
-            (self.calendar().await?, Vec::new(), Vec::new());
+        let (calendar, mut news, mut parties) =
+            (self.calendar().await?, News::default(), Vec::new());
         for (party, batch) in batches.into_iter().flat_map(|it| it.parties) {
-            let owner = self.holder(&party).await?;
-            let postings = self.postings(&party, &batch, &calendar).await?;
-            for it in postings.iter().filter(|it| it.asset.is_currency()) {
-                let subject = format_args!(
-                    "cash {party} {} {} {}",
-                    it.trade.submitter, it.trade.id, place.retractions
-                );
-                let id = MessageId::new(it.at, subject, it.place);
-                let document = it.notification(&id, &owner);
-                let mut message = Outgoing::new(id, Some(&owner), it.trade.id.as_str(), document);
-                message.is_possible_duplicate = it.at <= place.doubted_through;
-                notifications.push(message);
-            }
-            self.active.lock().extend((!batch.offers.is_empty()).then_some(party));
-            // Only the last status that an offer has at an offset is reported.
-            let mut last_of = std::collections::HashMap::new();
-            last_of.extend(
-                batch.offers.iter().enumerate().map(|(index, it)| ((it.number, it.offset), index)),
-            );
-            for (index, offer) in batch.offers.into_iter().enumerate() {
-                let is_superseded = last_of[&(offer.number, offer.offset)] != index;
-                changes.push((self.describe(offer, &calendar).await?, is_superseded));
-            }
+            self.gather(&mut news, &party, batch, &calendar).await?;
+            parties.push(party);
         }
         // Governance may move a close to an offset that the stream has passed, so this goes by dates.
-        let (mut statements, mut closed_date) = (Vec::new(), place.closed_date);
+        let mut closed_date = place.closed_date;
         let number = |it: &Date| {
             i32::from(it.year()) * 10_000 + i32::from(it.month()) * 100 + i32::from(it.day())
         };
-        let dates = calendar.dates_closing(place.doubted_through, through);
-        for date in dates.iter().filter(|it| place.closed_date < number(it)) {
-            closed_date = number(date);
-            let task = |party| StatementOrder { party, date: date.to_string(), asked_at: through };
-            statements.extend(self.parties().await?.into_iter().map(task));
+        let dates =
+            calendar.dates_closing(place.stated_after.unwrap_or(place.doubted_through), through);
+        for date in dates.into_iter().filter(|it| place.closed_date < number(it)) {
+            closed_date = number(&date);
+            news.add_close(&calendar, date, self.parties().await?)?;
         }
         let report = self.state.change(move |tables| {
-            changes
-                .into_iter()
-                .try_for_each(|(it, is_superseded)| tables.report_change(it, is_superseded))?;
-            notifications.iter().try_for_each(|it| tables.send(it))?;
-            statements.iter().try_for_each(|it| tables.order(it))?;
+            tables.report_news(news)?;
+            // The stream includes a party as soon as governance has added it.
+            parties.iter().try_for_each(|it| tables.parties.put(it.as_str(), &None))?;
             (tables.place.offset, tables.place.closed_date) = (through, closed_date);
             Ok(())
         });
         report.await
     }
 
-    /// An admi.007 to each party, about the gateway's own place in the ledger's history.
-    async fn notices(&self, status: &str, what: &str) -> Result<Vec<Outgoing>, Problem> {
-        tracing::warn!("{what}");
-        let mut notices = Vec::new();
-        for party in self.parties().await? {
-            let id = MessageId::new(self.now().await?, format_args!("{status} {party}"), 0);
-            let document = receipt(&id, "NONREF", status, what);
-            notices.push(Outgoing::new(id, Some(&self.holder(&party).await?), "NONREF", document));
+    async fn gather(
+        &self,
+        news: &mut News,
+        party: &Party,
+        batch: UpdateBatch,
+        calendar: &Arc<Calendar>,
+    ) -> Result<(), Problem> {
+        let owner = self.holder(party).await?;
+        let postings = self.postings(party, &batch, calendar).await?;
+        for it in postings.iter().filter(|it| it.asset.kind == InstrumentKind::Cash) {
+            let branch = branch_at(&self.keys, it.at);
+            let subject =
+                format_args!("cash {party} {} {} {branch}", it.trade.submitter, it.trade.id);
+            let id = MessageId::new(it.at, subject, it.place);
+            let document = it.notification(&id, &owner);
+            let mut message = Outgoing::new(id, Some(&owner), it.trade.id.as_str(), document);
+            message.is_possible_duplicate = it.at <= self.state.place().doubted_through;
+            news.notifications.push(message);
         }
-        Ok(notices)
-    }
-
-    async fn skip_to(&self, earliest: Offset) -> Result<(), GatewayError> {
-        let what = format!(
-            "The node has pruned its history up to {}, so some of that is not reported",
-            time(earliest)
-        );
-        let notices = self.notices("GAPS", &what).await?;
-        let skip = self.state.change(move |tables| {
-            tables.place.offset = earliest;
-            notices.iter().try_for_each(|it| tables.send(it))
-        });
-        skip.await
-    }
-
-    async fn retract_after(&self, shared: Offset) -> Result<(), GatewayError> {
-        let what = format!(
-            "The ledger has given up its history after {}. What was reported of that is void",
-            time(shared)
-        );
-        let (notices, now) = (self.notices("VOID", &what).await?, self.now().await?);
-        let retract = self.state.change(move |tables| {
-            notices.iter().try_for_each(|it| tables.send(it))?;
-            for (party, reference, mut note) in tables.notes_changed_after(shared)? {
-                note.confirmed.retain(|it| it.0 <= shared);
-                note.cancellations.retain(|it| it.1 <= shared);
-                (note.changed_at, note.streamed, note.sent) = (shared, 0, 0);
-                // The offer itself may be void, and a repeat must then make it again.
-                note.instruction = None;
-                tables.notes.put((party.as_str(), reference.as_str()), &note)?;
-                let id = MessageId::new(now, format_args!("void {party} {reference}"), 0);
-                let mut message =
-                    Outgoing::new(id, None, "NONREF", retraction(reference.as_str(), shared));
-                message.to = Some(party);
-                tables.send(&message)?;
-            }
-            tables.place.offset = shared.min(tables.place.offset);
-            tables.place.retractions += 1;
-            Ok(())
-        });
-        retract.await
+        self.active.lock().extend((!batch.offers.is_empty()).then(|| party.clone()));
+        let commits = batch.updates.iter().filter(|it| it.outcome == Outcome::Committed);
+        let commits =
+            HashMap::<_, _>::from_iter(commits.map(|it| ((&it.submitter, &it.trade_id), &it.legs)));
+        let places =
+            batch.offers.iter().enumerate().map(|(index, it)| ((it.number, it.offset), index));
+        let last_of = HashMap::<_, _>::from_iter(places);
+        for (index, offer) in batch.offers.into_iter().enumerate() {
+            let is_superseded = last_of[&(offer.number, offer.offset)] != index;
+            let legs = offer
+                .settlements
+                .last()
+                .and_then(|it| commits.get(&(&it.submitter, &it.id)).copied());
+            let moved = legs.map(|legs| {
+                let sum = |of: Option<&Instrument>| {
+                    legs.iter()
+                        .filter(|it| Some(&it.instrument) == of)
+                        .map(|it| it.amount.get())
+                        .sum::<u64>()
+                };
+                (sum(Some(&offer.terms.instrument)), sum(offer.terms.currency()))
+            });
+            let about = self.describe(offer, calendar).await?;
+            news.changes.push(Change { about, is_superseded, moved });
+        }
+        Ok(())
     }
 
     /// The stream is silent about near misses, cut-offs and dates that come. So the open offers are listed now
@@ -290,7 +304,11 @@ impl Session {
             let page = match pages.try_next().await {
                 Ok(Some(page)) => page,
                 Err(problem) if !problem.retryable() => return Err(problem.into()),
-                _ => return Ok(()),
+                Err(_) => {
+                    self.active.lock().insert(party.clone());
+                    return Ok(());
+                }
+                Ok(None) => return Ok(()),
             };
             let (pause, mut offers) = (asked_at.elapsed() * 19, page.value);
             self.active.lock().extend((!offers.is_empty()).then(|| party.clone()));

@@ -6,29 +6,27 @@
 
 mod changes;
 mod instruct;
+mod queue;
 
-use std::collections::VecDeque;
-use std::collections::hash_map::{Entry, HashMap};
 use std::convert::Infallible;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use ledger::{Code, Offset, Party, Problem, Reference};
+use ledger::{Code, Offset, Party, Problem};
 
 pub(crate) use self::changes::cancellation_verdict;
+use self::queue::Queue;
 use crate::GatewayError;
 use crate::directory::Holder;
-use crate::read::{Action, Reason, Request, Unreadable, read, read_text};
+use crate::read::{Action, PartyId, Reason, Request, Unreadable, decode, read, read_text};
 use crate::session::Session;
 use crate::state::{Tables, Task, broken};
 use crate::write::answers::{Verdict, cancellation_status, modification_status, rejection};
 use crate::write::{Document, MessageId, Outgoing};
 
-/// The most tasks that are under way, or wait in memory behind one that is.
-const WINDOW: usize = 2048;
 const TASKS_PER_READ: usize = 256;
 
 pub fn tasks_of(bytes: &[u8], party: Option<&Party>) -> Result<Vec<Task>, Unreadable> {
-    let (count, xml) = (read(bytes)?.requests.len(), input::decode_lossy(bytes));
+    let (count, xml) = (read(bytes)?.requests.len(), decode(bytes)?);
     let task = |index| Task {
         party: party.cloned(),
         xml: xml.to_string(),
@@ -38,6 +36,11 @@ pub fn tasks_of(bytes: &[u8], party: Option<&Party>) -> Result<Vec<Task>, Unread
         change_id: client::new_change_id(),
     };
     Ok((0..count).map(task).collect())
+}
+
+/// Whether it is a hold or a cancellation.
+pub fn withholds(task: &Task) -> bool {
+    Case::of((0, task.clone())).is_ok_and(|it| it.withholds())
 }
 
 /// One request of a message, with its task.
@@ -90,9 +93,12 @@ impl Case {
         Ok(Self { number, task, message_id: message.id, request })
     }
 
-    /// Tasks in one line go one at a time.
-    fn line(&self) -> Reference {
-        self.request.reference.clone()
+    fn withholds(&self) -> bool {
+        match &self.request.action {
+            Action::Instruct(_) => false,
+            Action::Cancel(_) => true,
+            Action::Modify(it) => it.as_ref().is_ok_and(|it| it.hold == Some(true)),
+        }
     }
 
     fn answer(&self, at: Offset, to: Option<&Holder>, document: Document) -> Outgoing {
@@ -111,36 +117,26 @@ impl Session {
         let batches = futures::stream::unfold(0, async |mut next| {
             let tasks = self.state.tasks(&mut next, TASKS_PER_READ).await;
             self.directory.renew();
-            self.begun.send_replace(next);
-            Some((tasks, next))
+            Some(((tasks, next), next))
         });
         let mut batches = std::pin::pin!(batches);
-        let work = async |case: Case| self.carry_out(&case).await.map(|()| case.line());
-        let (mut running, mut count) = (FuturesUnordered::new(), 0);
-        let mut lines = HashMap::<_, VecDeque<_>>::new();
+        let work = async |number| {
+            let case = Case::of((number, self.state.task(number)?))?;
+            self.carry_out(&case).await.map(|()| case.request.reference)
+        };
+        let (mut queue, mut running, mut read) = (Queue::default(), FuturesUnordered::new(), None);
         loop {
+            running.extend(std::iter::from_fn(|| queue.begin()).map(&work));
+            read.map(|it: u64| self.begun.send_replace(it - queue.not_begun()));
             tokio::select! {
-                Some(batch) = batches.next(), if count + TASKS_PER_READ <= WINDOW => {
+                Some((batch, next)) = batches.next() => {
                     for case in batch?.into_iter().map(Case::of) {
                         let case = case?;
-                        count += 1;
-                        match lines.entry(case.line()) {
-                            Entry::Occupied(line) => line.into_mut().push_back(case),
-                            Entry::Vacant(line) => {
-                                line.insert(VecDeque::new());
-                                running.push(work(case));
-                            }
-                        }
+                        queue.add(case.number, case.request.reference.clone(), case.withholds());
                     }
+                    read = Some(next);
                 }
-                Some(line) = running.next() => {
-                    let line = line?;
-                    count -= 1;
-                    match lines.get_mut(&line).and_then(VecDeque::pop_front) {
-                        Some(case) => running.push(work(case)),
-                        None => drop(lines.remove(&line)),
-                    }
-                }
+                Some(reference) = running.next() => queue.end(&reference?),
             }
         }
     }
@@ -170,7 +166,9 @@ impl Session {
         };
         let (name, reference) = (case.name(), request.reference.as_str());
         let document = match request.action {
-            Action::Instruct(_) => rejection(reference, reason),
+            Action::Instruct(_) => {
+                rejection(reference, self.why_rejected(request, owner.as_ref(), reason).await?)
+            }
             Action::Cancel(_) => cancellation_status(name, reference, &Verdict::Rejected(reason)),
             Action::Modify(_) => {
                 modification_status(name, reference, Default::default(), &Verdict::Rejected(reason))
@@ -181,11 +179,33 @@ impl Session {
     }
 
     async fn owner(&self, known: Option<Holder>, request: &Request) -> Result<Holder, Stop> {
-        let found = match known {
+        let found = match known.clone() {
             Some(holder) => holder.checked_against(&request.owner),
             None => self.persist(|| self.directory.holder_named(&request.owner)).await?,
         };
-        Ok(found.map_err(|why| Reason::new("SAFE", format!("The account's owner {why}")))?)
+        let why = match found {
+            Ok(holder) => return Ok(holder),
+            Err(why) => Reason::new("SAFE", format!("The account's owner {why}")),
+        };
+        Ok(self.owner_by_earlier_ids(known, request).await?.ok_or(why)?)
+    }
+
+    /// The ids by which an instruction named its party hold for that reference, whatever governance has made of them.
+    async fn owner_by_earlier_ids(
+        &self,
+        known: Option<Holder>,
+        request: &Request,
+    ) -> Result<Option<Holder>, GatewayError> {
+        // Several parties may share a BIC.
+        let is_sure = request.owner.iter().any(|it| !matches!(it, PartyId::Bic(_)));
+        let mut found = Vec::new();
+        for (party, earlier) in self.state.owners(&request.reference)? {
+            if known.as_ref().map_or(is_sure || earlier == request.owner, |it| it.party == party) {
+                let rest = request.owner.iter().filter(|it| !earlier.contains(it)).cloned();
+                found.extend(self.holder(&party).await?.checked_against(&Vec::from_iter(rest)));
+            }
+        }
+        Ok(found.pop().filter(|_| found.is_empty()))
     }
 
     /// Ends a task, together with its last change.

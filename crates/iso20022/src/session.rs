@@ -6,20 +6,23 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use client::{Client, Profile};
+use client::{Client, ConsortiumKeys, Holdings, Profile, ReadAt};
+use futures::TryStreamExt;
 use ledger::{Calendar, Code, OfferStatus, Offset, Party, Problem};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::directory::{Asset, Directory, Holder};
 use crate::inbox::HeldInbox;
+use crate::reports::branch_at;
 use crate::state::State;
 use crate::write::offers::Described;
 use crate::{Gateway, GatewayError};
 
 pub const RETRY_AFTER: Duration = Duration::from_millis(250);
-/// Beyond so many tasks that have not been begun, files stay in the inbox and calls are refused.
-const MAX_BACKLOG: u64 = 16_384;
+/// Beyond so many tasks that have not been begun, files stay in the inbox and calls are refused. A hold may be
+/// among those files, so this is as many as memory allows.
+pub const MAX_BACKLOG: u64 = 1 << 20;
 
 pub struct Session {
     pub gateway: Arc<Gateway>,
@@ -28,9 +31,11 @@ pub struct Session {
     /// Callers' tokens are checked on a connection of their own, since a node slows one that shows bad tokens.
     pub token_checker: Client,
     pub directory: Directory,
+    /// They say what the ledger had given up when the session began.
+    pub keys: ConsortiumKeys,
     /// Statements with lower numbers may have been begun by an earlier session.
     pub first_new_order: u64,
-    /// The number of the first task that has not been begun.
+    /// How many tasks have been begun, by any session.
     pub begun: watch::Sender<u64>,
     /// The parties that may have open offers.
     pub active: Mutex<BTreeSet<Party>>,
@@ -51,8 +56,13 @@ impl Session {
         };
         let identity = (client.founded_at().await?, blake3::hash(owner.as_bytes()).into());
         let present = client.offset().await?;
+        let stated_after = match state.place().identity {
+            None => Some(start_of_history(gateway, &client, identity.0).await?),
+            Some(_) => None,
+        };
         let check = state.change(move |tables| {
             if tables.place.identity.is_none() {
+                tables.place.stated_after = stated_after;
                 (tables.place.identity, tables.place.doubted_through) = (Some(identity), present);
             }
             Ok(tables.place.identity == Some(identity))
@@ -64,6 +74,7 @@ impl Session {
         }
         Ok(Self {
             directory: Directory::new(client.clone(), gateway.accounts.clone()),
+            keys: client.keys_without_names().await?,
             token_checker: Client::connect(profile).await?,
             client,
             gateway: gateway.clone(),
@@ -77,6 +88,10 @@ impl Session {
 
     pub async fn run(&self, inbox: HeldInbox) -> Result<Infallible, GatewayError> {
         tracing::info!(after = %self.state.place().offset, "the gateway is running");
+        // No request may be answered from what the state remembers of a history that has been given up.
+        if let Some(problem) = self.abandonment() {
+            return self.pass_over(problem.into()).await;
+        }
         let Err(error) = tokio::select! {
             error = self.keep_reporting() => return error,
             error = self.keep_reading_inbox(inbox) => error,
@@ -93,13 +108,14 @@ impl Session {
         })
     }
 
-    pub fn has_room(&self) -> bool {
-        self.state.place().next_task < *self.begun.borrow() + MAX_BACKLOG
+    /// How many tasks have not been begun.
+    pub fn backlog(&self) -> u64 {
+        self.state.place().next_task.saturating_sub(*self.begun.borrow())
     }
 
     pub async fn wait_for_room(&self) {
         let mut begun = self.begun.subscribe();
-        while !self.has_room() {
+        while self.backlog() >= MAX_BACKLOG {
             _ = begun.changed().await;
         }
     }
@@ -176,8 +192,27 @@ impl Session {
                 None => None,
             },
             calendar: calendar.clone(),
+            branch: branch_at(&self.keys, offer.offset),
             particulars: None,
             offer,
         })
+    }
+}
+
+/// The earliest offset at which the node still knows balances.
+async fn start_of_history(
+    gateway: &Gateway,
+    client: &Client,
+    founded_at: Offset,
+) -> Result<Offset, Problem> {
+    let Some(party) = gateway.party.clone().or(client.access().await?.read.pop_first()) else {
+        return client.offset().await;
+    };
+    let holdings = Holdings::of(&party).at(ReadAt::Exactly(founded_at));
+    match client.balance_pages(&holdings).try_next().await {
+        Err(Problem { code: Code::HistoryPruned, earliest_offset: Some(earliest), .. }) => {
+            Ok(earliest)
+        }
+        page => page.map(|_| founded_at),
     }
 }

@@ -2,18 +2,20 @@
 //!
 //! Rows are JSON, so a later release can add fields to them.
 
+use std::collections::{BTreeMap, HashSet};
 use std::marker::PhantomData;
 use std::path::Path;
 use std::sync::Arc;
 
-use ledger::{Offset, Party, Reference};
+use jiff::civil::Date;
+use ledger::{OfferStatus, OfferTerms, Offset, Party, Reference};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::GatewayError;
-use crate::read::Particulars;
+use crate::read::{Particulars, PartyId};
 use crate::write::Outgoing;
 
 const PLACE: TableDefinition<(), &[u8]> = TableDefinition::new("place");
@@ -22,6 +24,9 @@ const ORDERS: TableDefinition<u64, &[u8]> = TableDefinition::new("orders");
 const OUTGOING: TableDefinition<u64, &[u8]> = TableDefinition::new("outgoing");
 const NOTES: TableDefinition<(&str, &str), &[u8]> = TableDefinition::new("notes");
 const ANSWERS: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("answers");
+const OWNERS: TableDefinition<(&str, &str), &[u8]> = TableDefinition::new("owners");
+const PARTIES: TableDefinition<&str, &[u8]> = TableDefinition::new("parties");
+const UNDATED: TableDefinition<(u64, u64), &[u8]> = TableDefinition::new("undated");
 const CACHE_BYTES: usize = 128 << 20;
 
 type Result<T> = std::result::Result<T, GatewayError>;
@@ -36,6 +41,8 @@ pub struct Place {
     pub doubted_through: Offset,
     /// The latest date whose statements have been begun at its close, such as 20270301.
     pub closed_date: i32,
+    /// Dates that close after this get statements. If it is missing, `doubted_through` counts.
+    pub stated_after: Option<Offset>,
     /// How often the ledger has given up history that the gateway had reported.
     pub retractions: u32,
     pub next_task: u64,
@@ -88,12 +95,34 @@ pub struct Note {
     pub confirmed: Vec<(Offset, u64, u64)>,
     /// The requests to cancel that await the counterparty, each with the offset as of which it does.
     pub cancellations: Vec<(String, Offset)>,
+    /// Those that have had their final answer, each with its offset, which the ledger may yet give up.
+    #[serde(default)]
+    pub decided: Vec<(String, Offset)>,
+    /// The ledger has given up its last change, and perhaps the whole offer.
+    #[serde(default)]
+    pub is_void: bool,
+    #[serde(default)]
+    pub consent: Consent,
+}
+
+/// What a party has asked about an offer, as far as that must outlast a history that is given up.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Consent {
+    /// The offer is held or cancelled.
+    pub is_withheld: bool,
+    /// The keys of the answers to its releases since the last hold or cancellation, and to those before.
+    pub releases: Vec<[u8; 32]>,
+    pub overruled_releases: Vec<[u8; 32]>,
 }
 
 /// The hash that a note keeps of a text.
 pub fn digest(text: &str) -> u64 {
     let hash = blake3::hash(text.as_bytes());
     hash.as_bytes().iter().take(8).fold(0, |sum, byte| sum << 8 | u64::from(*byte))
+}
+
+fn digest_of_terms(terms: &OfferTerms) -> u64 {
+    digest(&serde_json::json!(terms).to_string())
 }
 
 pub struct Table<'t, K: redb::Key + 'static, V>(redb::Table<'t, K, &'static [u8]>, PhantomData<V>);
@@ -128,6 +157,12 @@ pub struct Tables<'t> {
     pub notes: Table<'t, (&'static str, &'static str), Note>,
     /// The answers to the cancellations and modifications that were carried out, by a hash of the request and its id.
     pub answers: Table<'t, [u8; 32], Outgoing>,
+    /// By reference and party, how the instruction named its party. Governance may since have changed those ids.
+    pub owners: Table<'t, (&'static str, &'static str), Vec<PartyId>>,
+    /// Those that a gateway of several parties has served. One that a token has lacked is reported only up to this offset.
+    pub parties: Table<'t, &'static str, Option<Offset>>,
+    /// The date that was reported of each allegement that has none, by a hash of its terms and its number.
+    undated: Table<'t, (u64, u64), String>,
 }
 
 impl Tables<'_> {
@@ -144,6 +179,44 @@ impl Tables<'_> {
     pub fn send(&mut self, message: &Outgoing) -> Result<()> {
         self.place.next_outgoing += 1;
         self.outgoing.put(self.place.next_outgoing - 1, message)
+    }
+
+    /// A request whose answer is forgotten is carried out if it comes again.
+    pub fn forget_answers_after(&mut self, offset: Offset, kept: &HashSet<[u8; 32]>) -> Result<()> {
+        let stays = |key, row: &[u8]| {
+            kept.contains(&key) || decode::<Outgoing>(row).is_ok_and(|it| it.dated() <= offset)
+        };
+        self.answers.0.retain(stays).map_err(broken)
+    }
+
+    pub fn all_parties(&self) -> Result<BTreeMap<Party, Option<Offset>>> {
+        let rows = self.parties.0.iter().map_err(broken)?.map(|row| {
+            let (party, place) = row.map_err(broken)?;
+            Ok((party.value().parse()?, decode(place.value())?))
+        });
+        rows.collect()
+    }
+
+    /// Notes the `date` that is reported of an allegement, for as long as that has none of its own.
+    pub fn note_allegement(&mut self, alleged: &OfferStatus, date: Date) -> Result<()> {
+        let key = (digest_of_terms(&alleged.terms), alleged.number);
+        match alleged.is_withdrawn || alleged.controls.settle_from.is_some() {
+            true => self.undated.remove(key),
+            false => self.undated.put(key, &date.to_string()),
+        }
+    }
+
+    /// Whether an allegement without a date was reported with these terms and this date. Each is found only once.
+    pub fn take_undated(&mut self, terms: &OfferTerms, date: Date) -> Result<bool> {
+        let (terms, mut found) = (digest_of_terms(terms), None);
+        for row in self.undated.0.range((terms, 0)..=(terms, u64::MAX)).map_err(broken)? {
+            let (key, reported) = row.map_err(broken)?;
+            if decode::<String>(reported.value())? == date.to_string() {
+                found = Some(key.value());
+                break;
+            }
+        }
+        found.map_or(Ok(false), |key| self.undated.remove(key).map(|()| true))
     }
 
     pub fn notes_changed_after(&self, offset: Offset) -> Result<Vec<(Party, Reference, Note)>> {
@@ -196,6 +269,35 @@ impl State {
 
     pub fn place(&self) -> Place {
         *self.place.borrow()
+    }
+
+    pub fn note(&self, party: &Party, reference: &Reference) -> Result<Option<Note>> {
+        let notes =
+            self.database.begin_read().map_err(broken)?.open_table(NOTES).map_err(broken)?;
+        let row = notes.get((party.as_str(), reference.as_str())).map_err(broken)?;
+        row.map(|it| decode(it.value())).transpose()
+    }
+
+    /// The parties that have instructed under this reference, each with the ids by which it named itself.
+    pub fn owners(&self, reference: &Reference) -> Result<Vec<(Party, Vec<PartyId>)>> {
+        let owners =
+            self.database.begin_read().map_err(broken)?.open_table(OWNERS).map_err(broken)?;
+        let mut found = Vec::new();
+        for row in owners.range((reference.as_str(), "")..).map_err(broken)? {
+            let (key, ids) = row.map_err(broken)?;
+            if key.value().0 != reference.as_str() {
+                break;
+            }
+            found.push((key.value().1.parse()?, decode(ids.value())?));
+        }
+        Ok(found)
+    }
+
+    /// The task must not have ended.
+    pub fn task(&self, number: u64) -> Result<Task> {
+        let tasks =
+            self.database.begin_read().map_err(broken)?.open_table(TASKS).map_err(broken)?;
+        decode(tasks.get(number).map_err(broken)?.ok_or_else(|| broken("a task is gone"))?.value())
     }
 
     /// Returns once the change is on the disk.
@@ -267,6 +369,9 @@ fn commit(database: &Database, changes: Vec<Change>) -> Result<(Place, Replies)>
             outgoing: Table::open(&transaction, OUTGOING)?,
             notes: Table::open(&transaction, NOTES)?,
             answers: Table::open(&transaction, ANSWERS)?,
+            owners: Table::open(&transaction, OWNERS)?,
+            parties: Table::open(&transaction, PARTIES)?,
+            undated: Table::open(&transaction, UNDATED)?,
         };
         let replies = changes.into_iter().map(|it| it(&mut tables)).collect::<Result<_>>()?;
         place.put((), &tables.place)?;

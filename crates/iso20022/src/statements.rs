@@ -10,11 +10,14 @@ use client::{Holdings, ReadAt, UpdateBatch};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use jiff::civil::Date;
-use ledger::{Calendar, Code, OfferFilter, Offset, Outcome, Party, Problem, TradeKey};
+use ledger::{
+    Calendar, Code, InstrumentKind, OfferFilter, Offset, Outcome, Party, Problem, TradeKey,
+};
 
 use crate::GatewayError;
 use crate::directory::{Asset, Holder};
 use crate::read::Unreadable;
+use crate::reports::branch_at;
 use crate::session::{RETRY_AFTER, Session};
 use crate::state::StatementOrder;
 use crate::write::statements::{Page, Period, Posting};
@@ -30,6 +33,8 @@ struct Run<'a> {
     owner: Holder,
     period: Period,
     asked_at: Offset,
+    /// See [`branch_at`].
+    branch: usize,
     is_repeat: bool,
 }
 
@@ -54,11 +59,11 @@ impl<T> Pages<'_, T> {
     }
 
     async fn send(&mut self, is_last: bool) -> Result<(), GatewayError> {
-        let &Run { session, ref owner, period, asked_at, is_repeat } = self.run;
+        let &Run { session, ref owner, period, asked_at, branch, is_repeat } = self.run;
         let id = |number| {
             MessageId::new(
                 self.at,
-                format_args!("{} {} {asked_at}", self.name, owner.party),
+                format_args!("{} {} {asked_at}{}", self.name, owner.party, "+".repeat(branch)),
                 number,
             )
         };
@@ -82,6 +87,7 @@ impl<'a> Run<'a> {
     }
 
     async fn balances(&self, at: Offset) -> Result<Vec<(Asset, u128)>, Problem> {
+        let at = self.session.client.offset_at(at).await?;
         let holdings = Holdings::of(&self.owner.party).at(ReadAt::Exactly(at));
         let (mut pages, mut balances) = (self.session.client.balance_pages(&holdings), Vec::new());
         while let Some(page) = pages.try_next().await? {
@@ -106,20 +112,24 @@ impl<'a> Run<'a> {
 
     async fn send_movements(&'a self, calendar: &Calendar) -> Result<(), GatewayError> {
         let (Period { opening, closing, .. }, party) = (self.period, &self.owner.party);
-        let currencies = self.balances(opening).await?.into_iter().filter(|it| it.0.is_currency());
+        let currencies = self
+            .balances(opening)
+            .await?
+            .into_iter()
+            .filter(|it| it.0.kind == InstrumentKind::Cash);
         let mut cash = BTreeMap::from_iter(
             currencies.map(|(it, units)| (it.instrument.clone(), self.cash_pages(it, units))),
         );
         let mut securities = self.pages("postings", |page, entries| page.postings(entries));
-        let (mut batches, mut reached) =
-            (self.session.client.follow_offers(party, opening), opening);
+        let after = self.session.client.offset_at(opening).await?;
+        let (mut batches, mut reached) = (self.session.client.follow_offers(party, after), opening);
         while reached < closing {
             let batch = batches.try_next().await?.expect("the stream ends only with a problem");
             reached = batch.offset;
             let postings = self.session.postings(party, &batch, calendar).await?;
             for posting in postings.into_iter().filter(|it| it.at <= closing) {
                 let asset = &posting.asset;
-                let pages = match asset.is_currency() {
+                let pages = match asset.kind == InstrumentKind::Cash {
                     true => cash
                         .entry(asset.instrument.clone())
                         .or_insert_with(|| self.cash_pages(asset.clone(), 0)),
@@ -137,7 +147,7 @@ impl<'a> Run<'a> {
     async fn send_holdings(&'a self) -> Result<(), GatewayError> {
         let mut pages = self.pages("holdings", |page, entries| page.holdings(entries));
         for balance in self.balances(self.period.closing).await? {
-            if !balance.0.is_currency() {
+            if balance.0.kind != InstrumentKind::Cash {
                 pages.add(balance).await?;
             }
         }
@@ -180,7 +190,8 @@ impl Session {
         order: &StatementOrder,
     ) -> Result<(), GatewayError> {
         let &StatementOrder { ref party, ref date, asked_at } = order;
-        let mut is_repeat = number < self.first_new_order;
+        let mut is_repeat =
+            number < self.first_new_order || asked_at < self.state.place().doubted_through;
         let problem = loop {
             match self.try_statements(party, date, asked_at, is_repeat).await {
                 Ok(()) => {
@@ -220,7 +231,8 @@ impl Session {
         let (opening, closing, is_whole_day) =
             calendar.statement_period(date, self.client.founded_at().await?, asked_at)?;
         let period = Period { date, opening, closing, is_whole_day };
-        let run = Run { session: self, owner, period, asked_at, is_repeat };
+        let branch = branch_at(&self.client.keys_without_names().await?, closing);
+        let run = Run { session: self, owner, period, asked_at, branch, is_repeat };
         run.send_movements(&calendar).await?;
         run.send_holdings().await?;
         run.send_pending().await

@@ -70,6 +70,10 @@ impl Outgoing {
         }
     }
 
+    pub fn dated(&self) -> Offset {
+        self.id.at
+    }
+
     /// No part of it comes from a user's text.
     pub fn file_name(&self) -> String {
         format!("{}.{:.8}.xml", self.id.text, self.definition)

@@ -16,6 +16,10 @@ use tree::Blinding;
 use super::registry::{key, member_id, read_directory, write_directory};
 use crate::v1;
 
+fn version_of(is_netted: bool) -> Version {
+    if is_netted { Version::OF_NETTED_RECEIPTS } else { Version::OF_RECEIPTS }
+}
+
 impl From<Receipt> for v1::Receipt {
     fn from(Receipt { finality, host_signature }: Receipt) -> Self {
         let Finality { party, trade, root, requested_at, committed_at, mediator_signature } =
@@ -46,7 +50,7 @@ impl From<Receipt> for v1::Receipt {
             root: bytes(&root),
             mediator_signature: bytes(&mediator_signature),
             host_signature: bytes(&host_signature),
-            version: Version::OF_RECEIPTS.0,
+            version: version_of(trade.batch.is_some()).0,
             sides_hash: trade.sides.as_ref().map(bytes).unwrap_or_default(),
             batch: trade.batch.as_ref().map(write_path),
         }
@@ -57,17 +61,19 @@ impl TryFrom<v1::Receipt> for Receipt {
     type Error = Problem;
 
     /// It must be just what would be written for the result, so that nothing in it goes unchecked.
-    fn try_from(message: v1::Receipt) -> Result<Self, Problem> {
+    fn try_from(mut message: v1::Receipt) -> Result<Self, Problem> {
         // Something with neither a version nor a root was never a receipt.
         if message.version > 0 || !message.root.is_empty() {
             let found = (message.version > 0).then_some(Version(message.version));
             version::check_within(
-                Version::OF_RECEIPTS..=Version::OF_RECEIPTS,
+                Version::OF_RECEIPTS..=version_of(message.batch.is_some()),
                 found,
                 "The receipt",
             )
             .map_err(seal::version_problem)?;
         }
+        // A ledger of format 5 gives every receipt the same version.
+        message.version = version_of(message.batch.is_some()).0;
         let receipt = read(&message).filter(|it| v1::Receipt::from(it.clone()) == message);
         receipt.ok_or_else(|| Problem::new(Code::InvalidReceipt, "The receipt is not well formed"))
     }

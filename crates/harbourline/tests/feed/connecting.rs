@@ -39,7 +39,7 @@ impl BackOffice {
     }
 
     /// Runs a feed until `sql` returns a row, or else returns the error with which the feed has ended.
-    async fn first_answer(&self, mut command: Command, sql: &str) -> String {
+    pub async fn first_answer(&self, mut command: Command, sql: &str) -> String {
         let log = self.test.dir().join("feed.log");
         command.current_dir(self.test.dir()).stderr(fs::File::create(&log).unwrap());
         let mut feed = Feed(command.spawn().unwrap());
@@ -279,4 +279,26 @@ async fn a_feed_outlives_its_token_only_if_its_profile_has_been_given_another() 
 
     cluster::revoke_token(&node_file, &renewed.token).unwrap();
     assert!(!eventually("the feed ends", async || feed.0.try_wait().unwrap()).await.success());
+}
+
+/// The kernel takes 0.0.0.0 for 127.0.0.1, and the feed takes it for another machine.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_on_another_machine_is_verified_unless_the_sslmode_says_otherwise() {
+    let office = BackOffice::open(&consortium(3)).await;
+    office.save("own.pem", &fs::read_to_string(office.database.authority()).unwrap());
+    let remote = office.database.relay_at("127.0.0.1").await.address + " hostaddr=0.0.0.0";
+    for (settings, system, expected) in [
+        ("", "clients/authority.pem", "invalid peer certificate"),
+        ("", "own.pem", "connected"),
+        ("sslrootcert=own.pem", "clients/authority.pem", "connected"),
+        ("sslmode=require", "clients/authority.pem", "connected"),
+    ] {
+        let (name, mut command) = (rand::random::<u64>(), office.bare_command("bank-c"));
+        command.env("HARBOURLINE_DATABASE", format!("{remote} application_name={name} {settings}"));
+        command.env("SSL_CERT_FILE", system);
+        let sql =
+            format!("SELECT 'connected' FROM pg_stat_activity WHERE application_name = '{name}'");
+        let outcome = office.first_answer(command, &sql).await;
+        assert!(outcome.contains(expected), "{settings} {system}: {outcome}");
+    }
 }

@@ -6,6 +6,7 @@ mod postgres;
 mod recovering;
 #[path = "../support/mod.rs"]
 mod support;
+mod upgrading;
 
 use std::fs;
 use std::num::NonZero;
@@ -445,6 +446,9 @@ async fn the_trades_of_one_batch_are_fed_apart_into_tables_that_an_earlier_relea
     let joined = "SELECT amount, count(*) OVER (PARTITION BY requested_at), receipt::json ->> 'trade_id' = trade_id
         FROM trades NATURAL JOIN legs NATURAL JOIN receipts ORDER BY amount";
     assert_eq!(office.database.query(joined), "1|1|t\n5000000|2|t\n5000007|2|t");
+    // A program of format 4 would drop the path through the batch from a receipt that has its own version.
+    let versions = "SELECT receipt::json ->> 'version' FROM receipts ORDER BY ledger_offset";
+    assert_eq!(office.database.query(versions), "5\n5\n4");
     assert_eq!(
         office.database.query("SELECT trade_number FROM trades WHERE trade_id = 'old'"),
         "1"

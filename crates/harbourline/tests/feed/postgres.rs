@@ -105,7 +105,11 @@ impl Postgres {
     }
 
     pub async fn relay(&self) -> Relay {
-        let listener = TcpListener::bind((&*self.host, 0)).await.unwrap();
+        self.relay_at(&self.host).await
+    }
+
+    pub async fn relay_at(&self, host: &str) -> Relay {
+        let listener = TcpListener::bind((host, 0)).await.unwrap();
         let port = format!("port={}", listener.local_addr().unwrap().port());
         let relay =
             Relay { address: self.address().replace("port=15432", &port), freeze: Arc::default() };

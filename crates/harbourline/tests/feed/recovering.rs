@@ -3,9 +3,13 @@
 use std::fs;
 use std::process::Command;
 
+use cluster::Consortium;
+use futures::StreamExt;
+use ledger::Offset;
+
 use crate::support::disaster::resume_from_the_last_replica;
-use crate::support::trading::fund;
-use crate::support::{consortium, eventually};
+use crate::support::trading::{fund, party};
+use crate::support::{consortium, eventually, instruments, participants};
 use crate::{BackOffice, Feed};
 
 impl BackOffice {
@@ -109,4 +113,81 @@ async fn a_feed_whose_tables_are_gone_waits_for_their_restore() {
     office.database.query("ALTER SCHEMA backup RENAME TO harbourline");
     office.has_reached("bank-c", office.pay("second", 1).await).await;
     office.assert_balances_are_the_nodes("bank-c").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_a_restore_adds_within_a_gap_count_once() {
+    let office = BackOffice::open(&consortium(3)).await;
+    let paid = fund(office.test.cluster(), "pension-fund", "EUR", 2).await.offset;
+    office.feed_up_to_now(false).await;
+    office.feed_up_to_now(true).await;
+    let restored = format!(
+        "INSERT INTO movements VALUES ('pension-fund', {paid}, 'pension-fund', 'EUR', 2, 0)"
+    );
+    office.database.query(&restored);
+    office.feed_up_to_now(true).await;
+    assert_eq!(office.database.query("SELECT sum(amount) FROM movements"), "2");
+    assert_eq!(office.database.query("SELECT after_offset FROM gaps"), paid.to_string());
+    assert_eq!(office.balance_and_gaps_of_the_fund(), "2|1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_published_database_gives_up_lost_trades_and_gaps() {
+    let office = BackOffice::open(&consortium(3)).await;
+    office.database.query("CREATE PUBLICATION everything FOR ALL TABLES");
+    fund(office.test.cluster(), "pension-fund", "EUR", 2).await;
+    office.test.kill_once_it_has("sequencer-2", office.pay("kept", 1).await).await;
+    fund(office.test.cluster(), "bank-b", "XS0001", 5).await;
+    office.feed_up_to_now(false).await;
+    office.feed_up_to_now(true).await;
+    resume_from_the_last_replica(&office.test).await;
+    office.feed_up_to_now(true).await;
+    assert_eq!(office.database.query("SELECT count(*) FROM trades"), "0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn feeds_start_together_whatever_the_default_isolation() {
+    let office = BackOffice::open(&consortium(3)).await;
+    // The first feed makes its tables only once the other waits for it.
+    office.database.query(
+        "ALTER DATABASE postgres SET default_transaction_isolation = 'repeatable read';
+         CREATE FUNCTION public.await_other() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+             WHILE to_regclass('harbourline.version') IS NULL AND NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted)
+             LOOP PERFORM pg_sleep(0.01); END LOOP; END $$;
+         CREATE EVENT TRIGGER await_other ON ddl_command_start WHEN TAG IN ('CREATE SCHEMA')
+             EXECUTE FUNCTION public.await_other()",
+    );
+    let mut feeds = ["bank-a", "bank-c"].map(|it| office.feed(it));
+    eventually("both run", async || {
+        assert!(feeds.iter_mut().all(|it| it.0.try_wait().unwrap().is_none()));
+        office.database.try_query("SELECT count(*) FROM progress").filter(|it| it == "2")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_that_one_twin_has_pruned_is_fetched_from_the_other() {
+    let mut participants = participants();
+    participants[4].replicas = 2;
+    let twinned = Consortium::local(3, participants, instruments()).unwrap();
+    let office = BackOffice::open(&Consortium { decision_timeout_ms: 20_000, ..twinned }).await;
+    let shorten = |file: &mut cluster::NodeFile| {
+        let cluster::RoleConfig::Participant(config) = &mut file.role else { unreachable!() };
+        config.history_seconds = 1.try_into().unwrap();
+    };
+    office.test.nodes.stop("bank-c").await.unwrap();
+    office.test.cluster().configure("bank-c", shorten).unwrap();
+    office.test.bring_up("bank-c").await;
+    office.pay("early", 1).await;
+    let mut profile = office.test.profile("bank-c");
+    profile.endpoints.truncate(1);
+    let first = client::Client::connect(&profile).await.unwrap();
+    eventually("it is pruned", async || {
+        first.follow(&party("bank-c"), Offset::ZERO).next().await?.err()
+    })
+    .await;
+    assert_eq!(
+        office.first_answer(office.command("bank-c"), "SELECT trade_id FROM trades").await,
+        "early"
+    );
 }

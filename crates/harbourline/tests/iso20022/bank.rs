@@ -134,6 +134,11 @@ impl Bank {
         self.start_again();
     }
 
+    pub fn lose_state(&mut self) {
+        self.kill();
+        fs::remove_dir_all(self.folder.join("state")).expect("it goes");
+    }
+
     pub fn start_again(&mut self) {
         self.process = self.command.spawn().expect("a gateway");
     }

@@ -60,6 +60,13 @@ async fn only_a_token_that_the_node_takes_for_the_party_reaches_its_messages() {
     assert!(status == 400 && receipt.contains("admi.007"));
     validate(&[receipt]);
     assert_eq!(first_name().await, None);
+    // A custodian's token may be this large, and the node must be the one to judge it.
+    let (mut curl, port) = (std::process::Command::new("curl"), address.port());
+    curl.current_dir(test.dir()).args(["-s", "--http2", "--noproxy", "*", "--cacert", "cert.pem"]);
+    curl.args(["--resolve", &format!("localhost:{port}:{}", address.ip())]);
+    curl.args(["-H", &format!("Authorization: Bearer {}", "a".repeat(48_000))]);
+    let answer = curl.arg(format!("https://localhost:{port}/v1/bank-b/outbox")).output().unwrap();
+    assert!(String::from_utf8_lossy(&answer.stdout).contains("UNAUTHENTICATED"));
 
     assert_eq!(call(Method::POST, "bank-b/inbox", &own, SELL).await.0, 202);
     let path = format!("bank-b/outbox/{}", eventually("an answer", first_name).await);

@@ -9,6 +9,7 @@ mod decimals;
 mod faults;
 mod folders;
 mod https;
+mod losses;
 mod refusing;
 mod settling;
 mod statements;

@@ -84,3 +84,30 @@ async fn a_file_is_read_once_it_is_whole_and_refused_only_once_its_writer_has_st
     bank.expect("admi.007", &[">link<", "no readable file"]).await;
     bank.expect("admi.007", &[">tomorrow.statements<", "Give a date"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn utf_16_needs_no_mark_and_a_value_date_may_be_the_day_of_a_settlement_time() {
+    let test = market().await;
+    let mut bank = Bank::start(&test, "bank-b", "");
+    let time = ("SttlmDt", "<Dt><DtTm>2090-01-02T09:00:00Z</DtTm></Dt>");
+    let dated = |day| {
+        with(SELL, &[time, ("TxId", day)])
+            .replace("</SttlmAmt>", &format!("<ValDt><Dt>{day}</Dt></ValDt></SttlmAmt>"))
+    };
+    let wide = |id, order: fn(u16) -> [u8; 2]| {
+        let xml = with(SELL, &[("TxId", id)]).replace("UTF-8", id);
+        Vec::from_iter(xml.encode_utf16().flat_map(order))
+    };
+    let files = [
+        wide("UTF-16BE", u16::to_be_bytes),
+        wide("UTF-16LE", u16::to_le_bytes),
+        dated("2090-01-02").into(),
+        dated("2090-01-03").into(),
+    ];
+    let mut are_accepted = Vec::new();
+    for bytes in files {
+        std::fs::write(bank.folder.join("inbox/next.xml"), bytes).unwrap();
+        are_accepted.push(bank.expect("", &[]).await.contains("<AckdAccptd>"));
+    }
+    assert_eq!(are_accepted, [true, true, true, false]);
+}

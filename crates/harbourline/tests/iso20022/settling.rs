@@ -1,5 +1,6 @@
 //! The life of an instruction.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::process::Command;
 
@@ -8,7 +9,7 @@ use crate::bank::{
     run, schemas, validate, with,
 };
 use crate::support::trading::{balance, fund};
-use crate::support::{binary, scratch};
+use crate::support::{binary, eventually, scratch};
 
 #[test]
 fn the_example_settles_at_the_deliverers_amount_and_answers_a_broken_file() {
@@ -231,4 +232,88 @@ async fn isos_own_example_settles() {
         balance(test.cluster(), "123", "GBP", ledger::Offset::ZERO).await,
         500_000_000 - 404_715_130
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_brings_the_status_although_its_party_has_another_bic_by_now() {
+    let test = market().await;
+    let mut seller = Bank::start(&test, "bank-b", "");
+    seller.send(SELL);
+    seller.expect("sese.024", &[]).await;
+    std::fs::write(test.dir().join("bics.csv"), "name,host,bic\nbank-b,custodian,CCCCFRPP\n")
+        .unwrap();
+    run(&test, "govern add-parties bics.csv --correct");
+    // Without its state, it cannot tell a repeat from another instruction.
+    for (loses_state, rejections) in [(false, vec![]), (true, vec!["REFE"])] {
+        if loses_state {
+            seller.lose_state();
+        }
+        seller.restart();
+        seller.send(SELL);
+        seller.send(&modification(&format!("after-{loses_state}"), "S/204", HOLD));
+        seller.expect("sese.031", &[&format!("after-{loses_state}")]).await;
+        seller.collect();
+        let codes = seller.of_kind("sese.024").into_iter().map(|it| field(it, "Rjctd/Cd/Cd"));
+        assert_eq!(Vec::from_iter(codes.filter(|it| !it.is_empty())), rejections);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_passes_instructions_that_wait_for_a_quota() {
+    let test = market().await;
+    let mut seller = Bank::start(&test, "bank-b", "");
+    seller.send(SELL);
+    seller.expect("sese.024", &[]).await;
+    run(&test, "govern set-quota custodian --bytes-per-s 1 --burst-bytes 10000");
+    (0..4000).for_each(|it| seller.send(&with(SELL, &[("TxId", &it.to_string())])));
+    seller.send(&modification("urgent", "S/204", HOLD));
+    seller.expect("sese.031", &["<Cmpltd>"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_answer_to_a_cancellation_has_the_last_name() {
+    let test = market().await;
+    let mut banks = ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, ""));
+    let ids = Vec::from_iter((1..=200).map(|it| it.to_string()));
+    let have_all = async |banks: &mut [Bank; 2], kind, status| {
+        for bank in banks {
+            eventually(status, async || {
+                bank.collect();
+                let fitting = bank.of_kind(kind).into_iter().filter(|it| it.contains(status));
+                let references = BTreeSet::from_iter(fitting.map(|it| field(it, "AcctOwnrTxId")));
+                (references.len() == ids.len()).then_some(())
+            })
+            .await;
+        }
+    };
+    for id in &ids {
+        banks[0].send(&with(BUY, &[("TxId", id), ("FaceAmt", id)]));
+        banks[1].send(&with(SELL, &[("TxId", id), ("FaceAmt", id)]));
+    }
+    have_all(&mut banks, "sese.024", "<Mtchd>").await;
+    for id in &ids {
+        banks[0].send(&cancellation(id, id, "RECE"));
+        banks[1].send(&cancellation(id, id, "DELI"));
+    }
+    have_all(&mut banks, "sese.027", "<Canc>").await;
+    for bank in &banks {
+        let mut answers = bank.of_kind("sese.027");
+        answers.sort_by_key(|it| field(it, "BizMsgIdr"));
+        let last = BTreeMap::from_iter(answers.into_iter().map(|it| (field(it, "CxlReqRef"), it)));
+        assert!(last.values().all(|it| it.contains("<Canc>")));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_terms_of_an_allegement_match_it_although_its_offer_has_no_date() {
+    let test = market().await;
+    let mut buyer = Bank::start(&test, "bank-a", "");
+    run(
+        &test,
+        "offer deliver 100000 XS0001 --to bank-a --settle-within 1h --as bank-b --reference S",
+    );
+    let alleged = buyer.expect("sese.028", &[]).await;
+    let date = ("SttlmDt/Dt/Dt", field(&alleged, "SttlmDt/Dt/Dt"));
+    buyer.send(&with(BUY, &[date, ("Pmt", "FREE"), ("Amt", "0")]));
+    buyer.expect("sese.024", &["<Mtchd>"]).await;
 }

@@ -109,3 +109,16 @@ async fn offers_from_the_api_that_strain_isos_types_still_make_valid_messages() 
     );
     buyer.expect("admi.007", &["NSNT", "sese.028", "3 LU0001"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cash_whose_name_is_no_currency_is_reported_as_not_sent() {
+    let test = market().await;
+    run(&test, "govern add-instrument EURC --kind cash --issuer central-bank");
+    run(&test, "mandate grant central-bank EURC --limit 500 --as bank-a");
+    run(&test, "issue 500 EURC --to bank-a --as central-bank");
+    let mut bank = Bank::start(&test, "bank-a", "");
+    let notice = bank.expect("admi.007", &["NSNT", "camt.054", "500 EURC"]).await;
+    bank.write(&format!("{:.10}.statements", field(&notice, "CreDt")), "");
+    bank.expect("admi.007", &["NSNT", "camt.053"]).await;
+    assert!(!bank.expect("semt.002", &[]).await.contains("EURC"));
+}

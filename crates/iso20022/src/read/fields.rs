@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Reason;
 use super::tree::Element;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PartyId {
     Bic(String),
     /// A proprietary id, which is the party's name in the directory.

@@ -157,8 +157,11 @@ fn cash(
     if cash.token("CdtDbtInd") != Some(expected) {
         return refuse(&format!("SttlmAmt/CdtDbtInd must be {expected}, since the receiver pays"));
     }
-    if cash.at("ValDt").is_some() && when(cash, "ValDt", "DDAT")? != settles {
-        return Err(unsupported("DDAT", "SttlmAmt/ValDt on another day than SttlmDt"));
+    let day = body.token("TradDtls/SttlmDt/Dt/DtTm").and_then(fields::leading_date).map(When::On);
+    if cash.at("ValDt").is_some()
+        && ![Some(settles), day].contains(&Some(when(cash, "ValDt", "DDAT")?))
+    {
+        return Err(unsupported("DDAT", "SttlmAmt/ValDt other than SttlmDt or its day"));
     }
     let currency = cash.at("Amt").and_then(|it| it.currency.clone());
     Ok(Some((currency.ok_or_else(|| Reason::new("NCRR", "SttlmAmt/Amt needs Ccy"))?, amount)))

@@ -3,10 +3,11 @@
 use ledger::{Amendment, Code, InstructionState, OfferStatus, Problem};
 
 use super::{Case, Stop};
+use crate::GatewayError;
 use crate::directory::Holder;
 use crate::read::{Cancellation, Reason, Request};
 use crate::session::Session;
-use crate::state::Task;
+use crate::state::{Tables, Task};
 use crate::write::Outgoing;
 use crate::write::answers::{Verdict, cancellation_status, modification_status};
 
@@ -64,7 +65,7 @@ impl Session {
         loop {
             let verdict = cancellation_verdict(&offer);
             let document = cancellation_status(name, reference.as_str(), &verdict);
-            let answer = case.answer(self.now().await?, Some(owner), document);
+            let answer = case.answer(offer.offset, Some(owner), document);
             let (party, reference, name) = (party.clone(), reference.clone(), name.to_owned());
             let (number, as_of) = (case.number, offer.offset);
             let is_answered = self.state.change(move |tables| {
@@ -75,10 +76,12 @@ impl Session {
                     if as_of < note.changed_at {
                         return Ok(false);
                     }
+                    note.cancellations.retain(|it| it.0 != name);
                     note.cancellations.truncate(MAX_WAITING - 1);
                     note.cancellations.push((name, as_of));
                     tables.notes.put(offer, &note)?;
                 }
+                tables.note_consent((party.as_str(), reference.as_str()), Some(true), key)?;
                 key.map_or(Ok(()), |key| tables.answers.put(key, &answer))?;
                 tables.send(&answer).and(tables.tasks.remove(number)).map(|()| true)
             });
@@ -116,7 +119,9 @@ impl Session {
         };
         let document = modification_status(case.name(), reference.as_str(), amendment, &verdict);
         let answer = case.answer(self.now().await?, Some(owner), document);
+        let (party, reference) = (owner.party.clone(), reference.clone());
         let finish = self.finish(case.number, move |tables| {
+            tables.note_consent((party.as_str(), reference.as_str()), amendment.hold, key)?;
             key.map_or(Ok(()), |key| tables.answers.put(key, &answer))?;
             tables.send(&answer)
         });
@@ -178,5 +183,25 @@ impl Session {
             Ok(units) if whole_or_rest.contains(&units.get()) => Ok(()),
             _ => differs("TxDtls/SttlmQty"),
         }
+    }
+}
+
+impl Tables<'_> {
+    /// Notes a hold or cancellation, or a release, whose answer has this key.
+    fn note_consent(
+        &mut self,
+        offer: (&str, &str),
+        withholds: Option<bool>,
+        key: Option<[u8; 32]>,
+    ) -> Result<(), GatewayError> {
+        let Some(withholds) = withholds else { return Ok(()) };
+        let mut note = self.notes.get(offer)?.unwrap_or_default();
+        let consent = &mut note.consent;
+        consent.is_withheld = withholds;
+        match withholds {
+            true => consent.overruled_releases.append(&mut consent.releases),
+            false => consent.releases.extend(key),
+        }
+        self.notes.put(offer, &note)
     }
 }

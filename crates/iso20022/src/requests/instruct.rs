@@ -10,7 +10,7 @@ use prost::Message;
 use super::{Case, Stop};
 use crate::GatewayError;
 use crate::directory::{Asset, Holder};
-use crate::read::{Instruction, QuantityForm, Reason, Request, When};
+use crate::read::{Action, Instruction, QuantityForm, Reason, Request, When};
 use crate::session::Session;
 use crate::state::{Note, broken, digest};
 use crate::write::Outgoing;
@@ -24,6 +24,11 @@ fn tolerance(currency: &Asset, amount: Amount) -> u64 {
         "EUR" => euros(25),
         _ => 0,
     }
+}
+
+/// If a later release prints an instruction otherwise, the node judges the repeat.
+fn digest_of(instruction: &Instruction) -> u64 {
+    digest(&format!("{instruction:?}"))
 }
 
 /// What has become of a task's instruction, once it has been compared with the note under its reference.
@@ -48,15 +53,17 @@ impl Session {
         };
         let (number, mut task, particulars) =
             (case.number, case.task.clone(), instruction.particulars.clone());
-        // If a later release prints an instruction otherwise, the node judges the repeat.
-        let instruction = Some(digest(&format!("{instruction:?}")));
+        let (is_lost, now) = (self.is_lost(request, owner).await?, self.now().await?);
+        let (settles, ids) = (instruction.settles, request.owner.clone());
+        let instruction = Some(digest_of(instruction));
         let (party, reference) = (owner.party.clone(), request.reference.clone());
         // The note must be there before the stream can report the offer.
         let noted = self.state.change(move |tables| {
             let key = (party.as_str(), reference.as_str());
-            let note = tables.notes.get(key)?;
+            let mut note = tables.notes.get(key)?;
+            let consent = note.take_if(|_| is_lost).map(|it| it.consent).unwrap_or_default();
             let stands = |it: &Note| it.instruction == instruction && it.changed_at != Offset::ZERO;
-            let offer = match offer {
+            let mut offer = match offer {
                 _ if note.as_ref().is_some_and(stands) => return Ok(Noted::Repeat),
                 Ok(offer) => offer,
                 Err(reason) => return Ok(Noted::Rejected(reason)),
@@ -69,8 +76,18 @@ impl Session {
                 Some(_) => {}
                 None => {
                     let (made_by, particulars) = (Some(number), Some(particulars));
-                    let note = Note { made_by, particulars, instruction, ..Note::default() };
+                    // It could otherwise settle before its hold or cancellation has come again.
+                    offer.controls.is_held |= consent.is_withheld;
+                    // ISO's messages always have a date, and an offer without one matches only another such.
+                    if let When::On(date) = settles
+                        && offer.controls.settle_from <= Some(now)
+                        && tables.take_undated(&offer.terms, date)?
+                    {
+                        offer.controls.settle_from = None;
+                    }
+                    let note = Note { made_by, particulars, instruction, consent, ..Note::default() };
                     tables.notes.put(key, &note)?;
+                    tables.owners.put((key.1, key.0), &ids)?;
                 }
             }
             task.offer = Some(hex::encode(MakeOfferRequest::from(&offer).encode_to_vec()));
@@ -84,6 +101,35 @@ impl Session {
                 let answer = self.status_answer(case, owner, status).await?;
                 Ok(self.finish(number, move |tables| tables.send(&answer)).await?)
             }
+        }
+    }
+
+    /// Whether the ledger has given up the offer that was made under the request's reference.
+    async fn is_lost(&self, request: &Request, owner: &Holder) -> Result<bool, Stop> {
+        if !self.state.note(&owner.party, &request.reference)?.is_some_and(|it| it.is_void) {
+            return Ok(false);
+        }
+        match self.latest(request, owner).await {
+            Err(Problem { code: Code::UnknownOffer, .. }) => Ok(true),
+            offer => Ok(offer.map(|_| false)?),
+        }
+    }
+
+    /// Any code but `REFE` would tell the bank that nothing can settle under the reference.
+    pub(super) async fn why_rejected(
+        &self,
+        request: &Request,
+        owner: Option<&Holder>,
+        reason: Reason,
+    ) -> Result<Reason, GatewayError> {
+        let Some(owner) = owner.filter(|_| reason.code != "REFE") else { return Ok(reason) };
+        match self.latest(request, owner).await {
+            Ok(_) => {
+                let why = format!("An earlier instruction with this TxId stands. {}", reason.text);
+                Ok(Reason::new("REFE", why))
+            }
+            Err(problem) if crate::is_own_trouble(&problem) => Err(problem.into()),
+            Err(_) => Ok(reason),
         }
     }
 
@@ -125,8 +171,21 @@ impl Session {
             ),
             Err(Stop::Failed(error)) => return Err(error),
         };
+        let given = match &case.request.action {
+            Action::Instruct(Ok(it)) if is_made => Some((it.particulars.clone(), digest_of(it))),
+            _ => None,
+        };
+        let ids = case.request.owner.clone();
         let is_answered = self.state.change(move |tables| {
             let key = (party.as_str(), reference.as_str());
+            // The node has taken it as a repeat of an offer that this state knew only from the stream.
+            if let Some((particulars, instruction)) = given
+                && let Some(mut note @ Note { particulars: None, .. }) = tables.notes.get(key)?
+            {
+                (note.particulars, note.instruction) = (Some(particulars), Some(instruction));
+                tables.notes.put(key, &note)?;
+                tables.owners.put((key.1, key.0), &ids)?;
+            }
             let note = tables.notes.get(key)?.filter(|it| it.made_by == Some(number));
             let is_streamed = note.as_ref().is_some_and(|it| it.changed_at != Offset::ZERO);
             match note {

@@ -36,7 +36,7 @@ pub fn rejection(reference: &str, reason: Reason) -> Document {
 pub fn retraction(reference: &str, after: Offset) -> Document {
     let why = format!(
         "The ledger has given up its history after {}. Earlier messages about this instruction \
-         that are dated later are void. Send the instruction again, which is safe.",
+         that are dated later are void. Send it again, which is safe, and then its changes.",
         time(after)
     );
     status_advice(reference, |x| {

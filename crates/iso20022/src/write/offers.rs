@@ -20,6 +20,8 @@ pub struct Described {
     pub security: Asset,
     pub currency: Option<Asset>,
     pub calendar: Arc<Calendar>,
+    /// It tells the ids of its messages from those about a lost history that had the same offset.
+    pub branch: usize,
     /// An offer that was not made through this gateway has none.
     pub particulars: Option<Particulars>,
 }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, optional, v1};
+use base::version::Version;
 use ledger::{InFlight, Offset, Party, Problem, TradeKey, TradeStatus};
 use participant::LedgerSnapshot;
-use seal::Receipt;
 
 use crate::service::paging::{Listing, PageSizes};
 use crate::service::{Caller, reach};
@@ -34,11 +34,16 @@ pub async fn get_receipt(
     shared: &Arc<Shared>,
     caller: Caller,
     body: v1::GetReceiptRequest,
-) -> Result<Receipt, Problem> {
+) -> Result<v1::Receipt, Problem> {
     let party = caller.reading(&body.party)?;
     let key = trade_key(&party, &body.submitter, &body.trade_id)?;
     reach(shared, &caller, body.min_offset).await?;
-    shared.ask(|snapshot| snapshot.receipt(&party, &key))
+    let mut receipt = v1::Receipt::from(shared.ask(|snapshot| snapshot.receipt(&party, &key))?);
+    // Builds of format 5 take no other version, and may be in use for as long as that format is in force.
+    if shared.ask(|snapshot| Ok(snapshot.context().protocol().version()))? <= Version(5) {
+        receipt.version = Version::OF_RECEIPTS.0;
+    }
+    Ok(receipt)
 }
 
 pub async fn list_trades_by_id(

@@ -66,7 +66,13 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let (founded_at, present) = (client.founded_at().await?, client.offset().await?);
         let (opening, closing, is_final) =
             client.calendar().await?.statement_period(date, founded_at, present)?;
-        let statement = Statement { connection: &connection, party, instrument, opening, closing };
+        let statement = Statement {
+            connection: &connection,
+            party,
+            instrument,
+            opening: client.offset_at(opening).await?,
+            closing,
+        };
         let mut printer =
             Printer::new(client, output, csv, (party, date), (opening, closing, is_final));
         statement.balances(Section::Opening, opening, &mut printer).await?;
@@ -89,7 +95,8 @@ impl Statement<'_> {
         printer: &mut Printer<'_>,
     ) -> Result<(), Failure> {
         let holdings = Holdings { instrument: self.instrument.clone(), ..Holdings::of(self.party) };
-        let mut pages = self.client().balance_pages(&holdings.at(ReadAt::Exactly(at)));
+        let holdings = holdings.at(ReadAt::Exactly(self.client().offset_at(at).await?));
+        let mut pages = self.client().balance_pages(&holdings);
         while let Some(page) = pages.try_next().await? {
             let entries = page.value.into_iter().map(|it| {
                 Entry::balance(

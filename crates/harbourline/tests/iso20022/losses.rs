@@ -1,0 +1,234 @@
+//! What a bank is told after the ledger has lost history, or the gateway its state or a party.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use ledger::{BusinessDay, Code, Offset};
+
+use crate::bank::{
+    BUY, Bank, HOLD, RELEASE, SELL, cancellation, field, market, market_with_history, modification,
+    run, with,
+};
+use crate::support::disaster::resume_from_the_last_replica;
+use crate::support::trading::{fund, party};
+use crate::support::{TestCluster, eventually};
+
+fn named(xml: &str, id: &str) -> String {
+    with(xml, &[("TxId", id), ("FaceAmt", id)])
+}
+
+async fn begin_to_lose(test: &TestCluster) {
+    let kept = fund(test.cluster(), "pension-fund", "EUR", 1).await.offset;
+    test.kill_once_it_has("sequencer-2", kept).await;
+}
+
+async fn has_pruned(test: &TestCluster, offset: Offset) {
+    let client = test.client("bank-a").await;
+    eventually("it is pruned", async || {
+        let problem = client.follow_offers(&party("bank-a"), offset).next().await?.err()?;
+        (problem.code == Code::HistoryPruned).then_some(())
+    })
+    .await;
+}
+
+/// Lists 2090-01-02, which closes soon, and the day after it. Returns the close.
+async fn close_in(test: &TestCluster, span: Duration) -> Offset {
+    let folder = test.dir().join("governance");
+    let mut governance = cluster::Governance::open(test.cluster().clone(), &folder).await.unwrap();
+    let now = test.client("bank-a").await.now().await.unwrap();
+    let day = |date: &str, opens_at, closes_at| BusinessDay {
+        date: date.into(),
+        opens_at,
+        cash_cut_off: closes_at,
+        closes_at,
+    };
+    let (close, end) = (now.plus(span), now.plus(Duration::from_secs(86_400)));
+    let days = vec![day("2090-01-02", now, close), day("2090-01-03", close, end)];
+    governance.enact(seal::Change::SetCalendar(days.try_into().unwrap()).into()).await.unwrap();
+    close
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn void_requests_are_carried_out_when_they_come_again_and_nothing_settles_before() {
+    let test = market().await;
+    let mut seller = Bank::start(&test, "bank-b", "--accept-gaps");
+    begin_to_lose(&test).await;
+    let (cancel, release) =
+        (cancellation("cancel", "1", "DELI"), modification("release", "2", RELEASE));
+    let urge = modification("urge", "2", "<Prty><Nmrc>0001</Nmrc></Prty>");
+    let messages = [named(SELL, "1"), cancel, named(SELL, "2"), release, urge];
+    messages.iter().for_each(|it| seller.send(it));
+    seller.send(&modification("hold", "2", HOLD));
+    seller.expect("sese.027", &["<Canc>"]).await;
+    seller.expect("sese.031", &[">urge<"]).await;
+    seller.expect("sese.031", &[">hold<"]).await;
+    resume_from_the_last_replica(&test).await;
+
+    seller.expect("admi.007", &["VOID"]).await;
+    messages.iter().for_each(|it| seller.send(it));
+    seller.expect("sese.027", &["<Canc>"]).await;
+    seller.expect("sese.031", &[">urge<", "<Cmpltd>"]).await;
+    let [first, second] = [1, 2].map(|it| run(&test, &format!("offers show {it} --as bank-b")));
+    assert!(first["state"].as_str().unwrap().ends_with("CANCELLED"), "{first}");
+    assert_eq!((&second["hold"], &second["priority"]), (&true.into(), &"PRIORITY_HIGH".into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancellation_that_was_pending_in_lost_history_gets_its_final_answer() {
+    let test = market().await;
+    let [mut buyer, mut seller] =
+        ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, "--accept-gaps"));
+    buyer.send(BUY);
+    seller.send(SELL);
+    seller.expect("sese.024", &["<Mtchd>"]).await;
+    begin_to_lose(&test).await;
+    seller.send(&cancellation("asks", "S/204", "DELI"));
+    seller.expect("sese.027", &["<PdgCxl>"]).await;
+    seller.expect("sese.024", &["<PdgCxl>"]).await;
+    resume_from_the_last_replica(&test).await;
+
+    seller.expect("admi.007", &["VOID"]).await;
+    buyer.send(&cancellation("agrees", "P-77", "RECE"));
+    assert!(seller.expect("sese.027", &[">asks<"]).await.contains("<Canc>"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_state_repeats_under_the_same_ids_although_the_ledger_once_lost_history() {
+    let test = market().await;
+    let mut bank = Bank::start(&test, "bank-a", "--accept-gaps");
+    begin_to_lose(&test).await;
+    bank.send(&named(BUY, "1"));
+    bank.expect("sese.024", &[]).await;
+    resume_from_the_last_replica(&test).await;
+    bank.expect("admi.007", &["VOID"]).await;
+    bank.send(BUY);
+    let status = bank.expect("sese.024", &["P-77"]).await;
+    fund(test.cluster(), "bank-a", "EUR", 7).await;
+    let credit = bank.expect("camt.054", &[]).await;
+
+    bank.lose_state();
+    bank.restart();
+    for (kind, first) in [("sese.024", status), ("camt.054", credit)] {
+        let repeat = bank.expect(kind, &["<PssblDplct>true"]).await;
+        assert_eq!(field(&repeat, "BizMsgIdr"), field(&first, "BizMsgIdr"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_state_confirms_only_the_part_that_moves_and_learns_its_type_from_a_repeat() {
+    let test = market_with_history(1).await;
+    fund(test.cluster(), "bank-a", "EUR", 10_000_000).await;
+    let [mut buyer, mut seller] =
+        ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, "--accept-gaps"));
+    let parts = [(
+        "SttlmParams",
+        "<SctiesTxTp><Cd>REPU</Cd></SctiesTxTp><PrtlSttlmInd>PART</PrtlSttlmInd>",
+    )];
+    buyer.send(&with(BUY, &parts));
+    seller.send(&with(SELL, &parts));
+    buyer.expect("sese.024", &[]).await;
+    fund(test.cluster(), "bank-b", "XS0001", 40_000).await;
+    let first = buyer.expect("sese.025", &[]).await;
+    buyer.lose_state();
+    has_pruned(&test, Offset(field(&first, "BizMsgIdr")[..16].parse::<u64>().unwrap() - 1)).await;
+
+    buyer.restart();
+    buyer.send(&with(BUY, &parts));
+    buyer.send(&modification("after", "P-77", RELEASE));
+    buyer.expect("sese.031", &[]).await;
+    run(&test, "issue 60000 XS0001 --to bank-b --as registrar");
+    let last = buyer.expect("sese.025", &[]).await;
+    let paths = ["SttldQty/FaceAmt", "PrevslySttldQty/FaceAmt", "SttldAmt/Amt", "SctiesTxTp/Cd"];
+    assert_eq!(paths.map(|it| field(&last, it)), ["60000", "40000", "59700.00", "REPU"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_gateway_passes_over_all_that_was_pruned_before_it_began() {
+    let test = market_with_history(1).await;
+    let paid = fund(test.cluster(), "bank-a", "EUR", 7).await.offset;
+    run(&test, "offer deliver 1 XS0001 --to bank-b --settle-within 1h --as bank-a --reference old");
+    run(&test, "offers cancel old --as bank-a");
+    has_pruned(&test, paid).await;
+    let mut bank = Bank::start(&test, "bank-a", "");
+    bank.expect("admi.007", &["GAPS"]).await;
+    bank.send(BUY);
+    bank.expect("sese.024", &["P-77", "<AckdAccptd>"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_party_gets_what_it_has_missed_while_the_token_lacked_it() {
+    let test = market().await;
+    let use_profile = |name: &str| {
+        std::fs::copy(test.dir().join(name), test.dir().join("clients/participants/gateway.toml"))
+            .unwrap()
+    };
+    let (wide, narrow) = ("clients/participants/custodian.toml", "narrow.toml");
+    std::fs::write(test.dir().join(narrow), test.profile("bank-b").to_toml().unwrap()).unwrap();
+    use_profile(wide);
+    let mut bank =
+        Bank::start(&test, "bank-b", "--all --profile clients/participants/gateway.toml");
+    fund(test.cluster(), "pension-fund", "EUR", 100).await;
+    bank.expect("camt.054", &["pension-fund", ">1.00<"]).await;
+
+    use_profile(narrow);
+    bank.restart();
+    run(&test, "issue 200 EUR --to pension-fund --as central-bank");
+    fund(test.cluster(), "bank-b", "EUR", 300).await;
+    bank.expect("camt.054", &["bank-b", ">3.00<"]).await;
+    use_profile(wide);
+    bank.restart();
+    run(&test, "issue 400 EUR --to pension-fund --as central-bank");
+    bank.expect("camt.054", &["pension-fund", ">4.00<"]).await;
+    bank.collect();
+    assert_eq!(bank.of_kind("camt.054").iter().filter(|it| it.contains(">2.00<")).count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_close_in_lost_history_has_statements_and_a_new_state_repeats_them() {
+    let test = market().await;
+    let mut bank = Bank::start(&test, "bank-a", "--accept-gaps");
+    fund(test.cluster(), "bank-a", "EUR", 100).await;
+    close_in(&test, Duration::from_secs(15)).await;
+    begin_to_lose(&test).await;
+    run(&test, "issue 200 EUR --to bank-a --as central-bank");
+    let void = bank.expect("camt.053", &["2090-01-02"]).await;
+    resume_from_the_last_replica(&test).await;
+
+    let closing = "CLBD</Cd></CdOrPrtry></Tp><Amt Ccy=\"EUR\">1.00<";
+    let fresh = bank.expect("camt.053", &["2090-01-02", closing]).await;
+    assert_ne!(field(&fresh, "BizMsgIdr"), field(&void, "BizMsgIdr"));
+    for date in ["2090-01-02", "2090-01-03"] {
+        run(&test, &format!("statement {date} --as bank-a"));
+    }
+    bank.lose_state();
+    bank.restart();
+    bank.expect("camt.053", &[field(&fresh, "Document"), "<PssblDplct>true"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_state_sends_the_statements_of_a_close_that_it_has_missed() {
+    let test = market().await;
+    fund(test.cluster(), "bank-a", "EUR", 100).await;
+    let (close, client) =
+        (close_in(&test, Duration::from_secs(3)).await, test.client("bank-a").await);
+    eventually("the close", async || client.offset().await.ok().filter(|it| close < *it)).await;
+    Bank::start(&test, "bank-a", "").expect("camt.053", &["CLBD", ">1.00<"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fail_is_reported_although_the_node_was_away_before_the_cut_off() {
+    let test = market().await;
+    close_in(&test, Duration::from_secs(20)).await;
+    let mut bank = Bank::start(&test, "bank-a", "");
+    bank.send(&with(BUY, &[("SttlmDt/Dt/Dt", "2090-01-02")]));
+    bank.expect("sese.024", &["<AckdAccptd>"]).await;
+    test.nodes.kill("bank-a").unwrap();
+    let client = test.client("bank-b").await;
+    let back_at = client.now().await.unwrap().plus(Duration::from_secs(8));
+    eventually("some reviews have failed", async || {
+        client.offset().await.ok().filter(|it| back_at < *it)
+    })
+    .await;
+    test.bring_up("bank-a").await;
+    bank.expect("sese.024", &["<Flng>"]).await;
+}

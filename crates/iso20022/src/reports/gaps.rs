@@ -1,0 +1,146 @@
+//! Goes on after history that the node has pruned, or that the ledger has given up, and says so.
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+
+use client::ConsortiumKeys;
+use ledger::{Code, Offset, Party, Problem};
+
+use crate::GatewayError;
+use crate::session::Session;
+use crate::state::{Note, Tables};
+use crate::write::answers::{receipt, retraction};
+use crate::write::xml::time;
+use crate::write::{MessageId, Outgoing};
+
+/// How many lost histories may have had this offset too. What was sent about those is void, so ids must differ from
+/// theirs. The ledger alone decides this, so that a gateway with a new state gives the same ids.
+pub fn branch_at(keys: &ConsortiumKeys, at: Offset) -> usize {
+    let begun = keys.abandoned.iter().filter(|it| it.shared_through < at);
+    begun.filter(|it| at < it.before || it.doubts(at)).count()
+}
+
+impl Note {
+    /// Takes back what followed `shared`. By `now`, the node has made the offer's cancellation again.
+    fn wind_back(&mut self, shared: Offset, now: Offset) {
+        self.confirmed.retain(|it| it.0 <= shared);
+        self.cancellations.extend(self.decided.extract_if(.., |it| shared < it.1));
+        self.cancellations.iter_mut().filter(|it| shared < it.1).for_each(|it| it.1 = now);
+        (self.changed_at, self.streamed, self.sent, self.is_void) = (shared, 0, 0, true);
+    }
+}
+
+impl Tables<'_> {
+    fn retract_after(&mut self, shared: Offset, now: Offset) -> Result<(), GatewayError> {
+        // A release that comes again must still not lift the hold that followed it.
+        let mut overruled = HashSet::new();
+        for (party, reference, mut note) in self.notes_changed_after(shared)? {
+            note.wind_back(shared, now);
+            overruled.extend(note.consent.overruled_releases.iter().copied());
+            self.notes.put((party.as_str(), reference.as_str()), &note)?;
+            let id = MessageId::new(now, format_args!("void {party} {reference}"), 0);
+            let mut message =
+                Outgoing::new(id, None, "NONREF", retraction(reference.as_str(), shared));
+            message.to = Some(party);
+            self.send(&message)?;
+        }
+        self.forget_answers_after(shared, &overruled)?;
+        for (party, _) in self.all_parties()?.into_iter().filter(|it| Some(shared) < it.1) {
+            self.parties.put(party.as_str(), &Some(shared))?;
+        }
+        let place = &mut self.place;
+        place.offset = shared.min(place.offset);
+        // The statements of a close in the lost time are void too, and are sent afresh.
+        (place.stated_after, place.closed_date) = (Some(place.offset), 0);
+        place.retractions += 1;
+        Ok(())
+    }
+}
+
+impl Session {
+    /// What the stream would say if the ledger has given up history that has been reported.
+    pub fn abandonment(&self) -> Option<Problem> {
+        let offset = self.state.place().offset;
+        let hit = self.keys.abandoned.iter().filter(|it| it.contains(offset) || it.doubts(offset));
+        Some(Problem::offset_abandoned(offset, hit.map(|it| it.shared_through).min()?))
+    }
+
+    /// Moves the gateway's offset if the stream has ended at a gap that may be passed over.
+    pub async fn pass_over(&self, error: GatewayError) -> Result<Infallible, GatewayError> {
+        let GatewayError::Node(Problem { code, earliest_offset: Some(earliest), .. }) = error
+        else {
+            return Err(error);
+        };
+        let place = self.state.place();
+        let is_new = place.offset < place.doubted_through;
+        match code {
+            Code::HistoryPruned if is_new || self.gateway.accepts_gaps => {
+                self.skip_to(earliest).await?
+            }
+            Code::OffsetAbandoned if self.gateway.accepts_gaps => {
+                self.retract_after(earliest).await?
+            }
+            _ => return Err(error),
+        }
+        Err(GatewayError::Moved(earliest))
+    }
+
+    /// An admi.007 to each party, about the gateway's own place in the ledger's history.
+    async fn notices(
+        &self,
+        parties: &[Party],
+        status: &str,
+        what: &str,
+    ) -> Result<Vec<Outgoing>, Problem> {
+        tracing::warn!("{what}");
+        let mut notices = Vec::new();
+        for party in parties {
+            let id = MessageId::new(self.now().await?, format_args!("{status} {party}"), 0);
+            let document = receipt(&id, "NONREF", status, what);
+            match self.holder(party).await {
+                // The ledger may have given up the very change that added it.
+                Err(Problem { code: Code::UnknownParty, .. }) => {}
+                holder => notices.push(Outgoing::new(id, Some(&holder?), "NONREF", document)),
+            }
+        }
+        Ok(notices)
+    }
+
+    pub(super) async fn notices_of_gap(
+        &self,
+        parties: &[Party],
+        end: Offset,
+    ) -> Result<Vec<Outgoing>, Problem> {
+        let what = format!(
+            "The node has pruned its history up to {}, so some of that is not reported",
+            time(end)
+        );
+        self.notices(parties, "GAPS", &what).await
+    }
+
+    async fn skip_to(&self, earliest: Offset) -> Result<(), GatewayError> {
+        let notices = self.notices_of_gap(&self.parties().await?, earliest).await?;
+        let skip = self.state.change(move |tables| {
+            tables.place.offset = earliest;
+            notices.iter().try_for_each(|it| tables.send(it))
+        });
+        skip.await
+    }
+
+    async fn retract_after(&self, shared: Offset) -> Result<(), GatewayError> {
+        let what = format!(
+            "The ledger has given up its history after {}. What was reported of that is void",
+            time(shared)
+        );
+        let mut told = self.state.change(|tables| tables.all_parties()).await?;
+        told.retain(|_, reached| reached.is_none_or(|it| shared < it));
+        told.extend(self.parties().await?.into_iter().map(|it| (it, None)));
+        let notices = self.notices(&Vec::from_iter(told.into_keys()), "VOID", &what).await?;
+        let now = self.now().await?;
+        let retract = self.state.change(move |tables| {
+            notices.iter().try_for_each(|it| tables.send(it))?;
+            tables.retract_after(shared, now)
+        });
+        retract.await
+    }
+}

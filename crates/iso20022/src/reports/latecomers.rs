@@ -1,0 +1,86 @@
+//! Reports what a party has missed while the token of a gateway of several parties lacked it.
+//!
+//! **Invariant: the gateway's offset moves only once the state says where each party that the token lacks has stayed.**
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ledger::{Code, Offset, Party, Problem};
+
+use super::News;
+use crate::GatewayError;
+use crate::session::Session;
+use crate::state::Tables;
+
+const PARTIES_AT_ONCE: usize = 16;
+
+impl Tables<'_> {
+    /// Returns those of the `readable` parties that are behind the gateway's offset, each with its own.
+    fn serve_only(
+        &mut self,
+        readable: &BTreeSet<Party>,
+    ) -> Result<Vec<(Party, Offset)>, GatewayError> {
+        let (known, offset) = (self.all_parties()?, self.place.offset);
+        for (party, _) in known.iter().filter(|it| it.1.is_none() && !readable.contains(it.0)) {
+            self.parties.put(party.as_str(), &Some(offset))?;
+        }
+        let mut behind = Vec::new();
+        for party in readable {
+            match known.get(party) {
+                None if known.is_empty() => self.parties.put(party.as_str(), &None)?,
+                None => behind.push((party.clone(), Offset::ZERO)),
+                Some(reached) => behind.extend(reached.map(|it| (party.clone(), it))),
+            }
+        }
+        Ok(behind)
+    }
+}
+
+impl Session {
+    pub(super) async fn take_on_parties(&self) -> Result<(), GatewayError> {
+        let readable = BTreeSet::from_iter(self.parties().await?);
+        let behind = self.state.change(move |tables| tables.serve_only(&readable)).await?;
+        let each = stream::iter(behind).map(|(party, after)| self.report_missed(party, after));
+        each.buffer_unordered(PARTIES_AT_ONCE).try_collect().await
+    }
+
+    async fn report_missed(&self, party: Party, mut after: Offset) -> Result<(), GatewayError> {
+        let (end, was_served) = (self.state.place().offset, after != Offset::ZERO);
+        let (calendar, mut batches) =
+            (self.calendar().await?, self.client.follow_offers(&party, after));
+        while after < end {
+            let mut news = News::default();
+            let reached = match batches.next().await.expect("the stream ends only with a problem") {
+                Ok(mut batch) => {
+                    let reached = batch.offset.min(end);
+                    batch.updates.retain(|it| it.offset <= end);
+                    batch.offers.retain(|it| it.offset <= end);
+                    self.gather(&mut news, &party, batch, &calendar).await?;
+                    reached
+                }
+                Err(Problem {
+                    code: Code::HistoryPruned, earliest_offset: Some(earliest), ..
+                }) => {
+                    news.notifications =
+                        self.notices_of_gap(std::slice::from_ref(&party), earliest).await?;
+                    batches = self.client.follow_offers(&party, earliest);
+                    earliest.min(end)
+                }
+                Err(problem) => return Err(problem.into()),
+            };
+            if was_served {
+                for date in calendar.dates_closing(after, reached) {
+                    news.add_close(&calendar, date, vec![party.clone()])?;
+                }
+            }
+            let party = party.clone();
+            let report = self.state.change(move |tables| {
+                tables.report_news(news)?;
+                tables.parties.put(party.as_str(), &Some(reached))
+            });
+            report.await?;
+            after = reached;
+        }
+        self.state.change(move |tables| tables.parties.put(party.as_str(), &None)).await
+    }
+}

@@ -1,0 +1,16 @@
+# 2409: a hold waited behind instructions over quota
+
+**Who found it.** An independent, model-run test of the connectors.
+
+**How it showed.** A hold came after 10,000 instructions that were over quota, and its sale settled.
+
+**The cause.** Tasks began strictly in order, and 2,048 that waited for the quota filled the window.
+
+**The fix.** Holds and cancellations have a lane of their own. A task that waits takes only its number and reference in memory, so the inbox is
+emptied up to about a million tasks. Over HTTPS, other requests are still refused beyond 16,384.
+
+**What is left.** A hold still waits for earlier messages with its own `TxId`, as their order demands.
+
+**Which test shows it.** `a_hold_passes_instructions_that_wait_for_a_quota`.
+
+**What it cost.** Each message is parsed once more.
