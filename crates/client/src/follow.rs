@@ -240,10 +240,17 @@ impl<R: Follow> Follower<R> {
     async fn next(&mut self) -> Result<R::Batch, Problem> {
         let (mut backoff, mut pruned_at) = (Backoff::default(), None);
         let may_be_kept = self.has_moved && self.client.has_twins();
+        let (twins, mut beginnings) = (self.client.shared.replicas.len(), Vec::new());
         let mut is_worth_a_try = |problem: &Problem| {
-            problem.retryable()
-                || problem.code == Code::HistoryPruned
-                    && may_be_kept
+            if problem.code != Code::HistoryPruned {
+                return problem.retryable();
+            }
+            // Every twin is asked, and the one with the longest history has the last word.
+            beginnings.push(problem.earliest_offset);
+            let is_longest =
+                beginnings.iter().rev().take(twins).all(|it| problem.earliest_offset <= *it);
+            beginnings.len() < if is_longest { twins } else { 2 * twins }
+                || may_be_kept
                     && pruned_at.get_or_insert_with(Instant::now).elapsed() < FIND_HISTORY_WITHIN
         };
         loop {
@@ -255,6 +262,8 @@ impl<R: Follow> Follower<R> {
                     tracing::debug!(%problem, "resuming the updates");
                     if let Some((_, turn)) = self.open.take() {
                         self.client.move_over(turn);
+                    } else if problem.code == Code::HistoryPruned {
+                        self.client.move_over(self.client.turn());
                     }
                     self.stalled_for = Duration::ZERO;
                     backoff.wait(problem.retry_after).await;
