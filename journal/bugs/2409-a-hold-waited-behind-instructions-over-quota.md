@@ -8,6 +8,7 @@
 
 **The fix.** Holds and cancellations have a lane of their own. A task that waits takes only its number and reference in memory, so the inbox is
 emptied up to about a million tasks. Over HTTPS, other requests are still refused beyond 16,384.
+A look-up that catches up waits for the member's quota too, so holds and cancellations take names as the node has read them.
 
 **What is left.** A hold still waits for earlier messages with its own `TxId`, as their order demands.
 

@@ -79,6 +79,7 @@ struct Found {
 pub struct Directory {
     client: Client,
     accounts: BTreeMap<Party, String>,
+    catches_up: bool,
     renewals: AtomicU64,
     /// A name is kept under the count of renewals before its look-up.
     cache: Cache<(u64, Key), Arc<Found>>,
@@ -88,7 +89,12 @@ pub struct Directory {
 impl Directory {
     pub fn new(client: Client, accounts: BTreeMap<Party, String>) -> Self {
         let (cache, calendar) = (Cache::new(CACHED_NAMES), Default::default());
-        Self { client, accounts, renewals: AtomicU64::new(0), cache, calendar }
+        Self { client, accounts, catches_up: true, renewals: AtomicU64::new(0), cache, calendar }
+    }
+
+    /// It answers with what the node has read, and so waits for neither the sequencers nor the member's quota.
+    pub fn without_catching_up(self) -> Self {
+        Self { catches_up: false, ..self }
     }
 
     /// Later answers are as of this call or later. Governance may change reference data, so call
@@ -172,7 +178,10 @@ impl Directory {
             Key::Instrument(it) => query.instruments.push(it),
             Key::Isin(it) => query.isins.push(it),
         }
-        let found = self.client.look_up(&query).await?.directory;
+        let found = match self.catches_up {
+            true => self.client.look_up(&query).await?.directory,
+            false => self.client.look_up_as_read(&query).await?.directory,
+        };
         let holders = found.parties.iter().map(|(party, _)| Holder {
             party: party.clone(),
             bic: found.details.bics.get(&party).cloned(),

@@ -208,7 +208,7 @@ impl Session {
         else {
             return Ok(());
         };
-        self.directory.renew();
+        self.renew_names();
         let (calendar, mut news, mut parties) =
             (self.calendar().await?, News::default(), Vec::new());
         for (party, batch) in batches.into_iter().flat_map(|it| it.parties) {

@@ -16,7 +16,7 @@ use ledger::{Code, Offset, Party, Problem};
 pub(crate) use self::changes::cancellation_verdict;
 use self::queue::Queue;
 use crate::GatewayError;
-use crate::directory::Holder;
+use crate::directory::{Directory, Holder};
 use crate::read::{Action, PartyId, Reason, Request, Unreadable, decode, read, read_text};
 use crate::session::Session;
 use crate::state::{Tables, Task, broken};
@@ -116,7 +116,7 @@ impl Session {
     pub async fn keep_working(&self) -> Result<Infallible, GatewayError> {
         let batches = futures::stream::unfold(0, async |mut next| {
             let tasks = self.state.tasks(&mut next, TASKS_PER_READ).await;
-            self.directory.renew();
+            self.renew_names();
             Some(((tasks, next), next))
         });
         let mut batches = std::pin::pin!(batches);
@@ -148,7 +148,7 @@ impl Session {
             if let Some(offer) = &case.task.offer {
                 return Box::pin(self.resume(case, offer)).await;
             }
-            let found = self.owner(owner.clone(), request).await?;
+            let found = self.owner(owner.clone(), case).await?;
             let owner = &*owner.insert(found);
             match &request.action {
                 Action::Instruct(Ok(it)) => self.instruct(case, request, owner, it).await,
@@ -178,11 +178,18 @@ impl Session {
         self.finish(case.number, move |tables| tables.send(&answer)).await
     }
 
-    async fn owner(&self, known: Option<Holder>, request: &Request) -> Result<Holder, Stop> {
-        let found = match known.clone() {
-            Some(holder) => holder.checked_against(&request.owner),
-            None => self.persist(|| self.directory.holder_named(&request.owner)).await?,
+    async fn owner(&self, known: Option<Holder>, case: &Case) -> Result<Holder, Stop> {
+        let request = &case.request;
+        let find = async |directory: &Directory| match &known {
+            Some(it) => Ok(directory.holder(&it.party).await?.checked_against(&request.owner)),
+            None => directory.holder_named(&request.owner).await,
         };
+        if case.withholds()
+            && let Ok(holder) = self.persist(|| find(&self.directory_as_read)).await?
+        {
+            return Ok(holder);
+        }
+        let found = self.persist(|| find(&self.directory)).await?;
         let why = match found {
             Ok(holder) => return Ok(holder),
             Err(why) => Reason::new("SAFE", format!("The account's owner {why}")),

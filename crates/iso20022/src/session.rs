@@ -31,6 +31,8 @@ pub struct Session {
     /// Callers' tokens are checked on a connection of their own, since a node slows one that shows bad tokens.
     pub token_checker: Client,
     pub directory: Directory,
+    /// For what only shows names, and for holds and cancellations, which nothing may delay.
+    pub directory_as_read: Directory,
     /// They say what the ledger had given up when the session began.
     pub keys: ConsortiumKeys,
     /// Statements with lower numbers may have been begun by an earlier session.
@@ -74,6 +76,8 @@ impl Session {
         }
         Ok(Self {
             directory: Directory::new(client.clone(), gateway.accounts.clone()),
+            directory_as_read: Directory::new(client.clone(), gateway.accounts.clone())
+                .without_catching_up(),
             keys: client.keys_without_names().await?,
             token_checker: Client::connect(profile).await?,
             client,
@@ -154,16 +158,21 @@ impl Session {
         self.persist(|| self.client.offset()).await
     }
 
+    pub fn renew_names(&self) {
+        self.directory.renew();
+        self.directory_as_read.renew();
+    }
+
     pub async fn calendar(&self) -> Result<Arc<Calendar>, Problem> {
         self.persist(|| self.directory.calendar()).await
     }
 
     pub async fn holder(&self, party: &Party) -> Result<Holder, Problem> {
-        self.persist(|| self.directory.holder(party)).await
+        self.persist(|| self.directory_as_read.holder(party)).await
     }
 
     pub async fn asset(&self, instrument: &ledger::Instrument) -> Result<Asset, Problem> {
-        self.persist(|| self.directory.asset(instrument)).await
+        self.persist(|| self.directory_as_read.asset(instrument)).await
     }
 
     pub async fn addressee(&self, party: Option<&Party>) -> Result<Option<Holder>, Problem> {

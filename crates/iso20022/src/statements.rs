@@ -223,7 +223,7 @@ impl Session {
         asked_at: Offset,
         is_repeat: bool,
     ) -> Result<(), GatewayError> {
-        self.directory.renew();
+        self.renew_names();
         let (owner, calendar) = (self.holder(party).await?, self.calendar().await?);
         let date = date.parse().ok().filter(|it: &Date| it.year() > 1970 && it.to_string() == date);
         let date = date

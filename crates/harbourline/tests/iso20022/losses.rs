@@ -133,9 +133,13 @@ async fn a_new_state_confirms_only_the_part_that_moves_and_learns_its_type_from_
     has_pruned(&test, Offset(field(&first, "BizMsgIdr")[..16].parse::<u64>().unwrap() - 1)).await;
 
     buyer.restart();
+    buyer.send(&named(BUY, "1"));
+    buyer.expect("sese.024", &["<AcctOwnrTxId>1<"]).await;
+    buyer.send(&modification("before", "P-77", HOLD));
+    buyer.expect("sese.024", &["PREA"]).await;
     buyer.send(&with(BUY, &parts));
     buyer.send(&modification("after", "P-77", RELEASE));
-    buyer.expect("sese.031", &[]).await;
+    buyer.expect("sese.031", &[">after<"]).await;
     run(&test, "issue 60000 XS0001 --to bank-b --as registrar");
     let last = buyer.expect("sese.025", &[]).await;
     let paths = ["SttldQty/FaceAmt", "PrevslySttldQty/FaceAmt", "SttldAmt/Amt", "SctiesTxTp/Cd"];

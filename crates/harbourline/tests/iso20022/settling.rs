@@ -274,7 +274,7 @@ async fn a_hold_passes_instructions_that_wait_for_a_quota() {
 async fn the_last_answer_to_a_cancellation_has_the_last_name() {
     let test = market().await;
     let mut banks = ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, ""));
-    let ids = Vec::from_iter((1..=200).map(|it| it.to_string()));
+    let ids = Vec::from_iter((1..=600).map(|it| it.to_string()));
     let have_all = async |banks: &mut [Bank; 2], kind, status| {
         for bank in banks {
             eventually(status, async || {
@@ -291,7 +291,10 @@ async fn the_last_answer_to_a_cancellation_has_the_last_name() {
         banks[1].send(&with(SELL, &[("TxId", id), ("FaceAmt", id)]));
     }
     have_all(&mut banks, "sese.024", "<Mtchd>").await;
+    // At this pace, one side's cancellation often takes effect while the other's is being answered.
+    let mut pace = tokio::time::interval(std::time::Duration::from_millis(10));
     for id in &ids {
+        pace.tick().await;
         banks[0].send(&cancellation(id, id, "RECE"));
         banks[1].send(&cancellation(id, id, "DELI"));
     }

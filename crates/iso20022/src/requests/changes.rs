@@ -4,7 +4,7 @@ use ledger::{Amendment, Code, InstructionState, OfferStatus, Problem};
 
 use super::{Case, Stop};
 use crate::GatewayError;
-use crate::directory::Holder;
+use crate::directory::{Directory, Holder};
 use crate::read::{Cancellation, Reason, Request};
 use crate::session::Session;
 use crate::state::{Tables, Task};
@@ -54,7 +54,10 @@ impl Session {
             return Ok(());
         }
         let (party, reference, name) = (&owner.party, &request.reference, case.name());
-        self.check_meant(&self.latest(request, owner).await?, meant).await?;
+        let standing = self.latest(request, owner).await?;
+        if self.check_meant(&self.directory_as_read, &standing, meant).await.is_err() {
+            self.check_meant(&self.directory, &standing, meant).await?;
+        }
         let id = change_id(case, key);
         let client = self.client.with_optional_ties();
         let cancel = || client.cancel_offer_as(&id, party, reference);
@@ -165,7 +168,12 @@ impl Session {
         }
     }
 
-    async fn check_meant(&self, offer: &OfferStatus, meant: &Cancellation) -> Result<(), Stop> {
+    async fn check_meant(
+        &self,
+        directory: &Directory,
+        offer: &OfferStatus,
+        meant: &Cancellation,
+    ) -> Result<(), Stop> {
         let differs = |what| {
             Err(Reason::new("OTHR", format!("{what} differs from the instruction's")).into())
         };
@@ -174,7 +182,7 @@ impl Session {
             return differs("SctiesMvmntTp or Pmt");
         }
         let Some((id, quantity)) = &meant.securities else { return Ok(()) };
-        let security = self.persist(|| self.directory.security(id)).await?;
+        let security = self.persist(|| directory.security(id)).await?;
         let Some(security) = security.filter(|it| it.instrument == terms.instrument) else {
             return differs("TxDtls/FinInstrmId");
         };
