@@ -820,3 +820,27 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 2952: [withdrawing a request to cancel lifted an earlier hold](bugs/2952-withdrawing-a-request-to-cancel-lifted-an-earlier-hold.md)
 - 3028: [a client could not hold or cancel after `resume-log`](bugs/3028-a-client-could-not-hold-or-cancel-after-resume-log.md)
 - 3228: [a change of priority put a deadline back](bugs/3228-a-change-of-priority-put-a-deadline-back.md)
+- 2354: [a repeated instruction was rejected and settled](bugs/2354-a-repeated-instruction-was-rejected-and-settled.md)
+- 2400: [no failing status came after a restart of the node](bugs/2400-no-failing-status-came-after-a-restart-of-the-node.md)
+- 2402: [a part was confirmed twice](bugs/2402-a-part-was-confirmed-twice.md)
+- 2403: [the feed lacked offers after the upgrade](bugs/2403-the-feed-lacked-offers-after-the-upgrade.md)
+- 2405: [a new gateway stopped at pruned history](bugs/2405-a-new-gateway-stopped-at-pruned-history.md)
+- 2406: [confirmations were lost while a token lacked a party](bugs/2406-confirmations-were-lost-while-a-token-lacked-a-party.md)
+- 2408: [a cancellation ended as pending](bugs/2408-a-cancellation-ended-as-pending.md)
+- 2409: [a hold waited behind instructions over quota](bugs/2409-a-hold-waited-behind-instructions-over-quota.md)
+- 2410: [a void cancellation was confirmed and the trade settled](bugs/2410-a-void-cancellation-was-confirmed-and-the-trade-settled.md)
+- 2411: [the old feed could not be put back](bugs/2411-the-old-feed-could-not-be-put-back.md)
+- 2412: [cash with another name moved unreported](bugs/2412-cash-with-another-name-moved-unreported.md)
+- 2414: [a close during a lost log wedged the gateway](bugs/2414-a-close-during-a-lost-log-wedged-the-gateway.md)
+- 2416: [a repo was confirmed as a trade](bugs/2416-a-repo-was-confirmed-as-a-trade.md)
+- 2500: [an old client exported a false receipt](bugs/2500-an-old-client-exported-a-false-receipt.md)
+- 2805: [the gateway refused a large token](bugs/2805-the-gateway-refused-a-large-token.md)
+- 2807: [a published database kept a lost trade](bugs/2807-a-published-database-kept-a-lost-trade.md)
+- 2808: [sound instructions were rejected for a false reason](bugs/2808-sound-instructions-were-rejected-for-a-false-reason.md)
+- 2809: [feeds that started together ended under repeatable read](bugs/2809-feeds-that-started-together-ended-under-repeatable-read.md)
+- 3021: [a new state repeated confirmations under new ids](bugs/3021-a-new-state-repeated-confirmations-under-new-ids.md)
+- 3024: [a new state skipped the statements of a close](bugs/3024-a-new-state-skipped-the-statements-of-a-close.md)
+- 3027: [a pending cancellation was never answered after void](bugs/3027-a-pending-cancellation-was-never-answered-after-void.md)
+- 3029: [an allegement made up a date that never matched](bugs/3029-an-allegement-made-up-a-date-that-never-matched.md)
+- 3031: [a foreign key stopped the feed's upgrade](bugs/3031-a-foreign-key-stopped-the-feeds-upgrade.md)
+- 3032: [a feed skipped history that the other twin had](bugs/3032-a-feed-skipped-history-that-the-other-twin-had.md)
