@@ -12,6 +12,7 @@ pub mod hardware;
 pub mod health;
 mod knock;
 pub mod metrics;
+mod names;
 mod net;
 pub mod objects;
 mod pacing;
