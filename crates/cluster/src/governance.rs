@@ -384,7 +384,8 @@ impl Governance {
                     return Ok((offset, sent.is_some()));
                 }
                 Standing::Send(submission) => {
-                    sent = Some(changes::note_sent(&self.credentials.folder, &submission)?);
+                    let brief_until = self.governor.offset().plus(PATIENCE);
+                    sent = Some(changes::note_sent(&self.credentials, &submission, brief_until)?);
                     while self.link.send(submission.clone()).is_err() {
                         self.read(deadline).await?;
                     }

@@ -25,14 +25,33 @@ fn sent_file(folder: &Path, digest: Fingerprint) -> PathBuf {
     folder.join(FOLDER).join(format!("{digest}.sent"))
 }
 
-/// Returns its digest.
-pub(super) fn note_sent(folder: &Path, change: &Submission) -> Result<Fingerprint, ClusterError> {
-    let digest = Amendment::decode(&change.common).expect("it has just been drafted").digest();
+/// Returns its digest. If its signature lapses by `brief_until`, it was made for this one send. The copy then gets
+/// one that lasts, since another governor may have to hand it in, and cannot renew it.
+pub(super) fn note_sent(
+    credentials: &Credentials,
+    sent: &Submission,
+    brief_until: Offset,
+) -> Result<Fingerprint, ClusterError> {
+    let mut change = Amendment::decode(&sent.common).expect("it has just been drafted");
+    if change.approval.valid_until <= brief_until {
+        sign_for_good(&mut change, credentials)?;
+    }
+    let (folder, digest) = (&credentials.folder, change.digest());
     if !folder.join(FOLDER).exists() {
         files::create_folder(&folder.join(FOLDER)).and_then(|()| files::sync(folder))?;
     }
-    let text = hex::encode(encode(change)) + "\n";
+    let text = hex::encode(encode(&change.submission(sent.parts.clone(), sent.expires_at))) + "\n";
     files::replace(&sent_file(folder, digest), &text, Readers::Anyone).map(|()| digest)
+}
+
+/// It does nothing unless this governor alone has signed the change.
+fn sign_for_good(change: &mut Amendment, credentials: &Credentials) -> Result<(), ClusterError> {
+    let (subject, signed) = (change.subject(), &change.approval);
+    if signed.signatures.len() == 1 && signed.is_signed_by(credentials.signing_key(), subject) {
+        change.approval = Approval::until(Offset::MAX);
+        credentials.sign(&mut change.approval, subject)?;
+    }
+    Ok(())
 }
 
 /// The log has that change, at this offset or before. It does nothing for one that somebody else sent.
@@ -106,11 +125,7 @@ pub(super) fn made_after(
         // The log had the one before it, even if that one's command did not live to see it.
         let earlier = folders.iter().map(|folder| sent_file(folder, change.previous));
         paths.extend(earlier.filter(|it| it.exists()));
-        let (subject, signed) = (change.subject(), &change.approval);
-        if signed.signatures.len() == 1 && signed.is_signed_by(credentials.signing_key(), subject) {
-            change.approval = Approval::until(Offset::MAX);
-            credentials.sign(&mut change.approval, subject)?;
-        }
+        sign_for_good(&mut change, credentials)?;
         changes.push(change.submission(kept.parts, Offset::MAX));
     }
     changes.reverse();
