@@ -844,3 +844,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3029: [an allegement made up a date that never matched](bugs/3029-an-allegement-made-up-a-date-that-never-matched.md)
 - 3031: [a foreign key stopped the feed's upgrade](bugs/3031-a-foreign-key-stopped-the-feeds-upgrade.md)
 - 3032: [a feed skipped history that the other twin had](bugs/3032-a-feed-skipped-history-that-the-other-twin-had.md)
+- 1530: [a real disk was outvoted by old ones](bugs/1530-a-real-disk-was-outvoted-by-old-ones.md)
+- 2001: [what was taken back is lost with every copy](bugs/2001-what-was-taken-back-is-lost-with-every-copy.md)
+- 2101: [slow name look-ups halted the ledger](bugs/2101-slow-name-look-ups-halted-the-ledger.md)
+- 2102: [a leader that no member reached kept the lead](bugs/2102-a-leader-that-no-member-reached-kept-the-lead.md)
+- 2103: [`resume-log` failed after a large change](bugs/2103-resume-log-failed-after-a-large-change.md)
+- 2352: [damage passed for a torn write](bugs/2352-damage-passed-for-a-torn-write.md)
+- 3040: [another governor's change had lapsed when the log was resumed](bugs/3040-another-governors-change-had-lapsed.md)
+- 3340: [damage to the last write before a loss of power passes for a torn one](bugs/3340-damage-to-the-last-write-before-a-loss-of-power.md)
+- 3341: [copies from before a ledger's first start go unnoticed](bugs/3341-copies-from-before-the-first-start-go-unnoticed.md)

@@ -24,9 +24,9 @@ The starter compares the clocks in the answers, its own included, with that.
 | The survivors must have committed together since the others went away | It halts the ledger if a site is lost while a replica is being patched or replaced. A longer history still beats it: the site goes away, the snapshot is taken, and the site comes back just as the two stand still |
 | The same, and a site that comes back counts only once all the survivors know | It leaves no such loss. But four sound replicas would then halt if one site came back as another went away, which plain Raft survives |
 
-## What is left
+## What that left
 
-All of these must hold at once. The manual states it as a limit.
+All of these had to hold at once.
 
 1. One holder starts on an old or empty disk, a second has run on from a snapshot, and all other holders are away.
 2. No clock shows it. Either the machine was put back within 0.6 s of its snapshot, or every replica within reach, the starter too, has a clock that lost the same time, and those that ran saw no stall.
@@ -40,3 +40,18 @@ So any rule that survives that loss of a site loses this commit. With a snapshot
 **Which tests show it.** Three tests in `sequencer/src/tests/unseen.rs` whose names have `misleads_no` fail without the rule. Two beside them pin the remainder. Two in `sites.rs` check that a wrong clock and a partition halt nothing for good.
 
 **What it cost.** While a site and one more replica are down, a stall of 0.6 s in a third now halts the log until the site is back, where it took a second before. An answer is about 20 bytes longer.
+
+## A suspect disk needs more
+
+**The fix.** The fourth option above now holds for a starter whose disk is known to be empty, damaged or old, with four or six replicas. Each voucher says which replicas it has heard and has not seen the log go on without, by 0.2 s of commits.
+A bare quorum does not count if one of those is absent, unless it is retired. A successor starts on an empty disk too, so its quorum and the starter's would each have to be the last to leave the other behind.
+
+A first attempt went by a second of heartbeats. It halted runs of the simulator in which a disk is lost half a second after a site. So did a second, in seed 160000000002, which took late copies of a dead replica's messages for signs of life.
+
+**Which tests show it.** `a_snapshot_that_no_clock_shows_misleads_no_empty_disk` and `a_replaced_process_misleads_no_empty_disk_and_no_old_one_once_its_successor_is_known` take the place of the two that asserted the loss. The model was not extended.
+
+**What it cost.** If half of the replicas go away with no commits in between, and one comes back on an empty disk, it waits until another is back, replaced or retired. A test had demanded that it go on.
+That test now has a whole disk, and `on_an_empty_disk_it_waits_until_the_site_is_back_or_replaced` shows the cost. An answer has a new form, so the fix waits for format 6.
+
+**What is left.** A copy of the starter's disk that is newer than all that the vouchers know passes for whole. The same rule would catch it, but a restart on a whole disk would then need an operator whenever two of four had died together.
+`a_replaced_process_misleads_no_disk_that_was_copied_after_it_was_cut_off` is expected to fail. By reading, a snapshot that no clock shows also still misleads an empty disk if it was taken during an earlier absence of the same site.

@@ -10,7 +10,7 @@ The first guess had been that the refill was slow. After the site's loss, the ne
 
 **Which test shows it.** `commits_resume_as_soon_as_an_empty_survivor_is_refilled_and_the_lead_then_stays`, in `sequencer/src/tests/sites.rs`, failed before the fix. The run on separate machines has not been repeated.
 
-**What is left.** While the object store hangs, such an election gives it a second to object. That second stays, since the store is the last guard against [an unseen snapshot](1330-a-snapshot-misled-an-empty-disk.md#what-is-left).
+**What is left.** While the object store hangs, such an election gives it a second to object. That second stays, since the store is the last guard against [an unseen snapshot](1330-a-snapshot-misled-an-empty-disk.md#what-that-left).
 
 **On real processes.** One `bench --sequencers 6 --sites 3 --scale 0.08 --down 2`, in a development build on four busy cores, froze the leader's site. A follower was then killed for 0.5 s, and later the leader was wiped.
 Commits stopped for 1.6 s and 1.9 s, the half second included, with one change of leader each. Every guarantee held. The store of such a run is never lost.

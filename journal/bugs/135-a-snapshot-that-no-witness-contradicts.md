@@ -74,4 +74,9 @@ Another judged the change to `a_majority_goes_on_whenever_the_others_die`. It as
 
 The argument above takes V and B for a majority. With four replicas they are not, and any third voter has the commit. So the ledger now has four or six by default, with [the prefix rule](../prefix-rule.md),
 and an older one [can grow](../growing-the-sequencers.md). The two tests pass with four and six, in `sequencer/src/tests/unseen.rs`: ordering waits for the absent replicas, and then goes on with the commit.
-`three_or_five_replicas_cannot_tell_an_unseen_snapshot_from_a_failover` asserts the limit with the same runs, and `status` tells such a ledger of it.
+`three_or_five_replicas_lose_no_commit_to_an_unseen_snapshot` has the same runs, and is expected to fail, and `status` tells such a ledger of it.
+
+## A second reading of the argument
+
+A model that had not written it checked it, by reading. **It stands.** The only copies of the entry are at L and M, which are silent, and V's machine holds nothing that the snapshot does not put back.
+The one way out that it does not name is a larger quorum, for commits or for elections. With three replicas that is all three, so one death would halt the ledger. Five could ask four, and would then survive one failure, as four replicas do.

@@ -1,6 +1,6 @@
 # Bugs 1530 to 1533: five seeds of the last sweep
 
-**These bugs are open, and none has been traced.** They came up at `013bb4be`, among 46,760 new seeds from `simulate --skip 1470000`. Each has an expected failure in `simulator/tests/seeds.rs`.
+**This entry has the first sightings. Bug 1530 has since been [traced and fixed](1530-a-real-disk-was-outvoted-by-old-ones.md), and the README says which of the others are open.** They came up at `013bb4be`, among 46,760 new seeds from `simulate --skip 1470000`. Each got a test in `simulator/tests/seeds.rs`.
 Those tests name seeds, so a change of timing can make one pass without a cure. The first four pass at `6ccecffb`, where they draw other runs, so that says nothing of the bugs' age.
 
 | bug | seeds | what happened | a guess |

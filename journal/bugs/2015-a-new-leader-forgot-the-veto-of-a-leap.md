@@ -10,4 +10,5 @@
 
 **Cost.** No message or format changes.
 
-**What is left.** By reading, a replica that is elected within those 4.2 s of its own start does not know of the veto.
+**A leader that has just started.** One that was elected within those 4.2 s of its own start did not know of the veto, so a rolling restart made time leap. A leader now makes a gap up on the replicas' word alone only if it saw the gap open.
+For an older one, the members' clocks must agree. `a_veto_binds_a_leader_that_is_elected_just_after_its_own_start` failed without that.

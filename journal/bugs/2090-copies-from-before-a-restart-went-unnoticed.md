@@ -13,4 +13,4 @@
 **An attempt that was taken back.** At first the rule held for the ledger's very first start too. That moved the timing of every seeded test, and five then failed: three staged tests of the sequencer, seed 7 of
 `nothing_is_lost_while_replicas_that_still_run_are_retired_and_reinstated`, where a replica ended with `LOG_ABANDONED`, and the simulator's seed 58081000516. None was traced, and the last two may show bugs of their own.
 
-**What is left.** Copies from before the very first start pass if all die within a second of it. So do any others if the store takes no note after they were made, which is [bug 2353](2353-a-store-that-was-away-vouches-for-old-disks.md).
+**What is left.** Copies from before the very first start pass if all die within a second of it, which is [bug 3341](3341-copies-from-before-the-first-start-go-unnoticed.md). So do any others if the store takes no note after they were made, which is [bug 2353](2353-a-store-that-was-away-vouches-for-old-disks.md).

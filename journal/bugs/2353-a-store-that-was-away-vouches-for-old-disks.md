@@ -3,6 +3,13 @@
 **This bug is open.** It was found by an independent, model-run test of clients' records against the promises, at `85bf3a9d`. The store went away as the sequencers' disks were copied, and the ledger traded on for 15 s.
 The copies were put back while the members that had traded were down. The store vouched, and the log forked.
 
-**Why no rule seems to serve.** Nobody but its author has checked this argument. Take two histories that are the same until the copy. In one, every machine loses power at that moment. The other is the case above.
+**Why no rule serves.** Take two histories that are the same until the copy. In one, every machine loses power at that moment. The other is the case above.
 At the next start, the disks, the store and the members that are up hold the same bytes in both. So a rule must go on in both, or wait in both. To wait is to let absent members halt an ordinary restart with whole disks and a sound store.
 The only other way is to confirm nothing while the store is away, and the ledger promises to trade through that.
+
+**A second reading,** by a model that had not written the argument. **It stands.** Whatever the ledger writes after the store has gone is on the disks that are put back, or at the members that are away.
+
+**What was tried.** The store was made to vouch only once most participants had connected. The staged case then held, though it would not if most had been off all along. But one absent member of two then halted an ordinary restart,
+and 14 of the sequencer's tests of cold starts and old disks failed, among them `only_the_start_of_a_majority_waits_for_a_dead_member_and_not_for_long`. It was taken back.
+
+**Which test shows it.** `a_store_that_went_away_as_the_disks_were_copied_does_not_vouch_for_them` is expected to fail.

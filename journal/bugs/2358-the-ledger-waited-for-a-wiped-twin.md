@@ -10,4 +10,5 @@
 
 **Cost.** No format changes. Old disks now go on without an operator if the only witness against them was the disk that is lost.
 
-**What is left.** If the store's notes are stale and a member has lost the disks of all its nodes, the ledger still waits for `govern resume-log`.
+**A member that has lost every disk.** It has no twin to speak for it, so the ledger still waited. Now any member does that has read to within 3 s of the log's end, which is what a note must show.
+If none has, the lost disks may have been the only witness, and the ledger rightly waits for `govern resume-log`. `a_member_that_has_read_to_the_end_speaks_for_one_that_has_lost_every_disk` has both cases, and failed without the fix.

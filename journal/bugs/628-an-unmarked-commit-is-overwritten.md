@@ -47,6 +47,19 @@ in `sequencer/src/tests/put_back.rs`, fail without the fix. `a_deposed_leader_is
 A disk that has no room for that copy loses it if the process ends just after it has installed a snapshot.
 [A second reading](../reviews/review-resumption.md#bug-1120-the-last-copy-was-set-aside-in-silence-and-later-deleted) has since made the first two cases raise an alarm, and keep their copy.
 
+## The copy could be deleted
+
+**How it showed.** An independent, model-run reading of the known issues found both cases. If the others had run on from snapshots of their memory, the copy looked like a deposed leader's, and the ninth later one deleted it. A full disk installed a snapshot before it had made the copy.
+
+**How it was fixed.** No sequencer deletes a copy any more. Its name has the offsets of its first and last entry, so that a shorter one cannot replace it. A full disk renames the segments that hold the entries before it installs the snapshot, and removes them only once it has the copy.
+A real disk that is back while the log is still in doubt now [halts it](1530-a-real-disk-was-outvoted-by-old-ones.md).
+
+**Which tests show it.** `a_deposed_leader_is_refilled_however_long_its_tail_and_deletes_no_copy_of_one` and `a_full_disk_keeps_what_a_snapshot_overwrites_wherever_the_write_is_cut_short` failed without the fix. The first had required the deletion.
+
+**What it cost.** One file stays for each restart of a leader with submissions that were never committed, until an operator removes it.
+
+**What is left.** Nothing reads a copy back, since the log has forked by then. A replica that has kept running makes no copy, which matters only in the case of [135](135-a-snapshot-that-no-witness-contradicts.md).
+
 ## A damaged log
 
 **How it showed.** A start cut the log at the first bad record, and removed every later segment, before any leader was heard. Those may have been the last copy of commits.
@@ -59,4 +72,4 @@ The damaged segment itself is copied and then cut. Renaming it and writing its s
 **Which tests show it.** `a_start_destroys_nothing_of_a_damaged_log_wherever_it_is_cut_short_and_however_full_the_disk` failed before the fix. `a_loss_of_power_at_any_step_keeps_all_that_was_reported_and_mixes_nothing` now also requires that nothing is set aside.
 `a_damaged_segment_is_kept_and_raises_an_alarm_until_an_operator_removes_it` checks the alarm on real files.
 
-**What it cost.** A damaged disk holds up to twice its log until an operator acts. Damage within the last unmarked moment of the last segment still looks like a torn write.
+**What it cost.** A damaged disk holds up to twice its log until an operator acts. Damage within the last unmarked moment was [bug 2352](2352-damage-passed-for-a-torn-write.md).

@@ -44,3 +44,9 @@ Its check of the named offset then failed seeds 9500000005 and 52080000912, as i
 The tests on real processes no longer let a second or two pass before they kill the sequencer whose disk is to survive.
 
 **What it cost.** If a successor has left no trace on any disk, in the store or at any running member, a trade that it had aborted can commit. That trade is after the named offset, where no outcome is promised, and a client that follows again is told of it.
+
+## A second reading of that cost
+
+A model that had not written the argument checked it, by reading. **It stands.** The lone disk, the store and the members that are up are the same whether its tail was committed or passed over, so a rule keeps both or cuts both.
+To cut loses a confirmed commit that a disk still has, and to keep revives a trade after the named offset. A second sync does not help: the disk that is left may be one that had the entry and not yet the mark.
+Only a successor that waits for the object store before it decides anything would leave a trace, and the ledger promises to trade without the store. `what_a_successor_passed_over_stays_out_of_a_resumed_log` is expected to fail.

@@ -6,7 +6,7 @@
 //! | `base` | the registry, and the checkpoint that it was complete at |
 //! | `next-base` | as much of a large base as has been written. Nothing reads it |
 //! | `start-0`, `start-1` | in turn, where the last two discards ended, and each member's last envelope before there |
-//! | `intact` | committed indices that the log has reached, each with how far the other disks had. Without it, the disk may have lost entries |
+//! | `intact` | indices that the log has reached, each with how far the other disks had. Without it, the disk may have lost entries |
 //! | `loss` | the latest proof that committed entries were lost, if there has been any |
 //! | `replay` | the lost changes to the registry that came with the latest order to resume the log, if any did |
 //! | `retired` | the latest order that retired or reinstated a replica, if there has been any |
@@ -14,7 +14,7 @@
 //! | `reserve` | noise, which holds the room that a discard needs on a full disk |
 //! | `N.log` | a header naming the checkpoint at index `N`, then the entries of one segment |
 //! | `N.free` | the file of a discarded segment, which a later one will be written over |
-//! | `overwritten-OFFSET` | the last entries that the log had at a start, if a leader has replaced them. Nothing reads it, and the latest eight stay |
+//! | `overwritten-FIRST-LAST` | the last entries that the log had at a start, if a leader has replaced them. Nothing reads it, and only an operator removes it |
 //! | `NAME.aside-N` | a file that was damaged or could not be read at a start, or that was cut off by one, or overwritten entries that may have been committed. Only an operator removes it |
 //!
 //! Files are read at a start. From then on the replica serves from memory, unless the archive's backlog has outgrown that.

@@ -535,8 +535,8 @@ fn a_robbed_node_that_gets_an_old_disk_between_rotations_keeps_its_anchor() {
     passing([57_001_470_342], 1);
 }
 
+/// The dice have shifted since this seed failed. Bug 1533 is open, and its script shows it.
 #[test]
-#[should_panic(expected = "known issue 1533")]
 fn a_survivor_of_four_sequencers_becomes_ready_without_a_witness() {
-    showing("known issue 1533", "waits for another replica or a witness", &[160_001_470_590]);
+    passing([160_001_470_590], 1);
 }

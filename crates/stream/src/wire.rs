@@ -12,6 +12,8 @@ use crate::{
 
 /// Room for the largest submission and its recipients.
 pub const MAX_REQUEST_BYTES: usize = MAX_SUBMISSION_BYTES + (64 << 10);
+/// Replicas pass all of the lost changes on in one message.
+pub const MAX_REPLAY_WEIGHT: usize = 256 << 20;
 
 /// Room for a full batch that ends in the largest entry.
 pub const MAX_REPLY_BYTES: usize = 2 * MAX_SUBMISSION_BYTES;
@@ -91,7 +93,7 @@ pub enum Request {
     /// comes before an outbox opens, since the replica that is dialled may be the next to lead.
     Saturated,
     /// Before `Resume`: signed changes to the registry that were lost, oldest first. Those that still
-    /// count are the first that the resumed log orders.
+    /// count are the first that the resumed log orders. Several such requests add up, to [`MAX_REPLAY_WEIGHT`].
     Replay(Vec<Submission>),
     /// As a connection begins, after any `Show`, and to the leader every second: the member's wall clock.
     /// It bears witness to a long outage or suspension, and never sets the log's time.

@@ -39,6 +39,12 @@ pub enum Feature {
     StoredProtocol,
     /// Each upload of a backup's part has a name of its own, which the catalog records.
     UniquePartNames,
+    /// A replica that vouches for an empty or old disk says without which others it has seen the log go on.
+    WitnessedAbsence,
+    /// Each write to a sequencer's log says how far that was synced before it.
+    SyncedThrough,
+    /// Replicas tell their leader of the members that cannot reach it, and it gives way.
+    UnreachedLeader,
     /// Twins name an offer by what is the same at both.
     StableOffers,
     /// Two nodes come to agree on an instruction or an offer, whatever either has dropped or has read too late.
@@ -67,6 +73,9 @@ impl Feature {
             Self::DirectoryRows => Version(5),
             Self::SharedExpiry => Version(5),
             Self::SuspensionObstacles => Version(5),
+            Self::WitnessedAbsence => Version(6),
+            Self::SyncedThrough => Version(6),
+            Self::UnreachedLeader => Version(6),
             Self::StableOffers => Version(6),
             Self::AgreeingEnds => Version(6),
             Self::CurrentParts => Version(6),

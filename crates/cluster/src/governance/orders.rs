@@ -9,8 +9,8 @@ use ledger::Offset;
 use link::ask_once;
 use shell::Addresses;
 use shell::tls::Tls;
-use stream::wire::{Reply, Request, Resumption};
-use stream::{Approval, Charter, Order, Submission};
+use stream::wire::{MAX_REPLAY_WEIGHT, Reply, Request, Resumption};
+use stream::{Approval, Charter, MAX_SUBMISSION_BYTES, Order, Submission};
 
 use super::proposal::{not_approved, wall_clock};
 use super::{Credentials, Governance, PATIENCE, changes, sequencer_addresses};
@@ -19,6 +19,8 @@ use crate::processes::POLL_INTERVAL;
 use crate::{Cluster, ClusterError, Role};
 
 const REPLY_PATIENCE: Duration = Duration::from_secs(2);
+/// An order to resume the log is repeated about so often before it succeeds, each time with the lost changes.
+const STEPS_OF_AN_ORDER: u32 = 8;
 /// Far longer than a resumed log takes to get its changes back, even if it is halted once more meanwhile.
 const REPLAYED_WITHIN: Duration = Duration::from_secs(24 * 3600);
 
@@ -45,11 +47,33 @@ impl Replicas {
     /// `None` if it does not answer.
     async fn ask(&self, replica: u8, request: &Request, approval: &Approval) -> Option<Reply> {
         let mut requests = vec![Request::Approve(approval.clone())];
-        requests.extend((!self.lost.is_empty()).then(|| Request::Replay(self.lost.clone())));
+        requests.extend(replays(&self.lost));
         requests.push(request.clone());
         let asking = ask_once(&self.addresses, &self.tls, replica, &requests);
-        tokio::time::timeout(REPLY_PATIENCE, asking).await.ok()?.ok()
+        tokio::time::timeout(REPLY_PATIENCE + self.time_to_send(), asking).await.ok()?.ok()
     }
+
+    /// For the lost changes, at 1 MB a second.
+    fn time_to_send(&self) -> Duration {
+        Duration::from_micros(self.lost.iter().map(Submission::weight).sum::<usize>() as u64)
+    }
+}
+
+/// How many of the first `changes` weigh no more than `limit` together.
+fn count_within(limit: usize, changes: &[Submission]) -> usize {
+    let totals = changes.iter().scan(0, |total, change| {
+        *total += change.weight();
+        Some(*total)
+    });
+    totals.take_while(|total| *total <= limit).count()
+}
+
+/// As few requests as will hold the `changes`.
+fn replays(mut changes: &[Submission]) -> impl Iterator<Item = Request> {
+    std::iter::from_fn(move || {
+        let count = count_within(MAX_SUBMISSION_BYTES, changes).max(1);
+        Some(Request::Replay(changes.split_off(..count)?.to_vec()))
+    })
 }
 
 /// An order that has been given, and how it ended.
@@ -85,19 +109,22 @@ pub(super) async fn give(
                 cluster.dir(),
                 &Credentials::load(cluster, folder)?,
             )?;
-            let replicas = Replicas { lost, ..replicas };
+            // Any that do not fit are sent once the log has been resumed.
+            let replicas = Replicas {
+                lost: lost[..count_within(MAX_REPLAY_WEIGHT, &lost)].to_vec(),
+                ..replicas
+            };
             let mut resumed = resume_log(&replicas, Some(lost_after), approval).await?;
             if let Resumed::At { offset, changes, are_restored, .. } = &mut resumed
-                && !replicas.lost.is_empty()
+                && !lost.is_empty()
             {
                 // The log has been resumed, whatever becomes of the note.
                 let through = offset.unwrap_or_else(wall_clock).plus(REPLAYED_WITHIN);
                 let _ = changes::note_resumed(folder, lost_after, through);
                 // One of them may have removed this very governor, which then cannot tell.
-                let restoring = async {
-                    Governance::open(cluster.clone(), folder).await?.restore(&replicas.lost).await
-                };
-                (*changes, *are_restored) = (replicas.lost.len(), restoring.await.unwrap_or(false));
+                let restoring =
+                    async { Governance::open(cluster.clone(), folder).await?.restore(&lost).await };
+                (*changes, *are_restored) = (lost.len(), restoring.await.unwrap_or(false));
             }
             Ok(Obeyed::Resumption(resumed))
         }
@@ -221,7 +248,8 @@ async fn resume_log(
     approval: &Approval,
 ) -> Result<Resumed, ClusterError> {
     let count = replicas.count;
-    let (deadline, request) = (Instant::now() + PATIENCE, Request::Resume { lost_after });
+    let deadline = Instant::now() + PATIENCE + STEPS_OF_AN_ORDER * replicas.time_to_send();
+    let request = Request::Resume { lost_after };
     let (mut replica, mut begun, mut not_halted) = (0, None, 0);
     let (mut obstacles, mut going_on) = (BTreeMap::new(), BTreeSet::new());
     loop {

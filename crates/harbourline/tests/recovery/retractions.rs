@@ -1,6 +1,6 @@
 //! What was revoked, cancelled, retired or removed stays so when the log is resumed from before that (bug 415).
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -650,4 +650,60 @@ async fn a_change_whose_command_was_cut_short_comes_back_with_those_that_followe
         (after.roster.members == before.roster.members).then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_governors_change_comes_back_after_the_signature_that_it_was_sent_with_has_lapsed()
+{
+    let test = market(support::consortium(3)).await;
+    let (alice, file) = (test.dir().join("alice"), test.dir().join("alice.governor"));
+    let made = success(harbourline().args(["new-governor", "alice", "--dir"]).arg(&alice));
+    std::fs::write(&file, made["file"].as_str().unwrap()).unwrap();
+    run(&test, &["govern", "set-governors", "--add", file.to_str().unwrap(), "--threshold", "1"]);
+    lay_over(&test.dir().join("governors/alice"), &alice);
+    begin_the_loss(&test).await;
+    take_the_archive_away(&test);
+    let suspend = ["govern", "suspend", "--party", "pension-fund", "--dir"];
+    let made = success(harbourline().args(suspend).arg(&alice))["offset"].as_u64().unwrap();
+    for seconds in [10, 20, 30] {
+        let time = Offset(made).plus(Duration::from_secs(seconds));
+        health_when(&test, "bank-a", "the signature lapses", |it| it.offset > time.0).await;
+    }
+    let before = test.client("bank-a").await.refresh_registry().await.unwrap();
+    lay_over(&alice.join("governance/changes"), &test.dir().join("governance/changes"));
+    resume_from_the_third(&test).await;
+    are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
+    pay(&test, "after", 1).await;
+    let after = test.client("bank-a").await.refresh_registry().await.unwrap();
+    assert_eq!(after.directory, before.directory);
+}
+
+fn lay_over(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-R").arg(from.join(".")).arg(to).status().unwrap().success());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_changes_come_back_that_are_too_large_for_one_request() {
+    let test = market(support::consortium(3)).await;
+    begin_the_loss(&test).await;
+    take_the_archive_away(&test);
+    ["bank-a", "bank-c", "central-bank"].iter().for_each(|it| test.nodes.kill(it).unwrap());
+    let rows = (0..200_000).map(|number| format!("BOND-SERIES-{number:07},bond,central-bank\n"));
+    let file = test.dir().join("securities.csv");
+    std::fs::write(&file, format!("name,kind,issuer\n{}", String::from_iter(rows))).unwrap();
+    let add = || {
+        success(
+            harbourline()
+                .args(["govern", "add-instruments"])
+                .arg(&file)
+                .arg("--dir")
+                .arg(test.dir()),
+        );
+        let copies = files(&test.dir().join("governance/changes"));
+        copies.iter().map(|it| it.metadata().unwrap().len() as usize / 2).sum::<usize>()
+    };
+    let sent_bytes = add();
+    assert!(sent_bytes > stream::wire::MAX_REQUEST_BYTES);
+    resume_from_the_third(&test).await;
+    assert_eq!(add(), sent_bytes, "some had to be made again");
 }

@@ -90,7 +90,13 @@ impl Consensus {
             let fittest = self.detector.fittest_peer(now, has_store);
             fittest.or_else(|| self.seat.others().find(|peer| has_store(*peer)))
         };
-        self.lacks_store_alone(now).then(with_store).flatten().or_else(|| self.deputy(now))
+        let sought =
+            self.better_placed.filter(|it| self.keeps_up(*it) && !self.would_hand_back(now, *it));
+        self.lacks_store_alone(now)
+            .then(with_store)
+            .flatten()
+            .or(sought)
+            .or_else(|| self.deputy(now))
     }
 
     /// Whether that peer would soon give the lead up again, for want of the object store or as it has before.

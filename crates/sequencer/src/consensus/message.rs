@@ -1,6 +1,7 @@
 //! What replicas say to each other. Raft's messages are spelt out here and built field by field on
 //! arrival, so that its protobuf code never parses a byte and its local commands cannot be sent.
 
+use base::version::{Feature, Protocol};
 use bytes::Bytes;
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{self, MessageType};
@@ -13,7 +14,7 @@ use super::lease::{Grant, LeaseRequest};
 use crate::consensus::rollback::contact::{Digest, Stretch};
 use crate::consensus::rollback::doubt::Assurance;
 use crate::consensus::rollback::marks::{Marks, PassedOver};
-use crate::consensus::rollback::quorum::{ClockLeads, CrashVector};
+use crate::consensus::rollback::quorum::{ClockLeads, Company, CrashVector};
 use crate::consensus::rollback::restart::Claim;
 use crate::consensus::rollback::retirement::{Consultation, Retirement};
 use crate::consensus::rollback::survey::{Loss, Report};
@@ -106,6 +107,22 @@ impl PeerMessage {
         }
     }
 
+    /// Puts an answer in the form in which it travels. Nothing can be added to it afterwards.
+    pub(crate) fn pack_answer(&mut self, protocol: Protocol) {
+        if let Body::Answer { nonce, report } = &mut self.body {
+            let company = std::mem::take(&mut report.company);
+            if protocol.allows(Feature::WitnessedAbsence) {
+                self.body = Body::AnswerAmong { nonce: *nonce, report: report.clone(), company };
+            }
+        }
+    }
+
+    pub(crate) fn unpack_answer(&mut self) {
+        if let Body::AnswerAmong { nonce, ref report, company } = self.body {
+            self.body = Body::Answer { nonce, report: Report { company, ..**report }.into() };
+        }
+    }
+
     pub(crate) fn snapshot_mut(&mut self) -> Option<&mut Base> {
         match &mut self.body {
             Body::Raft { call: Call::Snapshot(base), .. } => Some(base),
@@ -185,6 +202,12 @@ pub(super) enum Body {
     Consultation(Box<Consultation>),
     /// From the leader: the lapse with this nonce is over.
     Readmitted(u64),
+    /// The form in which an answer travels from format 6 on.
+    AnswerAmong {
+        nonce: u64,
+        report: Box<Report>,
+        company: Company,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use crate::{Now, Output, Write};
 
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
 const MAX_UNSYNCED_ITEMS: usize = 4096;
-/// How often a write also notes how far the disk reaches. Damage beyond that passes for a torn tail.
+/// How often a write also notes how far the other disks reach.
 const MARK_EVERY: Duration = Duration::from_millis(100);
 
 /// A write that the disk has yet to finish, and what waits for it.

@@ -7,4 +7,5 @@ pub(crate) mod leader;
 pub(crate) mod pending_sessions;
 pub(crate) mod previews;
 pub(crate) mod resends;
+pub(crate) mod seekers;
 pub(crate) mod twins;

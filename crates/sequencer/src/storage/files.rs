@@ -28,7 +28,7 @@ pub const REPLAY: &str = "replay";
 pub const RETIRED: &str = "retired";
 pub const SPARE: &str = "spare";
 pub const RESERVE: &str = "reserve";
-/// Followed by the offset of the first entry in the file.
+/// Followed by the offsets of the first and the last entry in the file.
 pub const OVERWRITTEN: &str = "overwritten-";
 /// Where a file is written before it is renamed into place.
 pub const DRAFT: &str = "draft";
@@ -86,6 +86,30 @@ pub fn put_end(buffer: &mut Vec<u8>, salt: Salt) {
     checked::put_salted(buffer, salt, &[]);
 }
 
+/// After the end of a write: the log was synced through `index` before that write began, so no bad record up to
+/// there is a torn one. It is no part of the log, and the next write begins over it.
+pub fn put_synced_through(buffer: &mut Vec<u8>, salt: Salt, index: u64) {
+    checked::put_salted(buffer, salt, &[&index.to_le_bytes()]);
+}
+
+/// The latest that [`put_synced_through`] has left in `bytes`, wherever their records begin.
+fn find_synced_through(bytes: &Bytes, salt: Salt) -> Option<u64> {
+    let mut end = Vec::new();
+    put_end(&mut end, salt);
+    let ends = bytes.windows(end.len()).enumerate().filter(|(_, it)| *it == end);
+    let take = |at| checked::take_salted(&mut bytes.slice(at..), salt)?.try_get_u64_le().ok();
+    ends.filter_map(|(at, _)| take(at + end.len())).max()
+}
+
+/// Whether entries were written after this header, which is then damaged and not torn if it cannot be read.
+pub fn was_written_to(disk: &mut impl Disk, header: &Header) -> Result<bool, NodeError> {
+    let disk = &mut Reading { disk, unreadable: Vec::new() };
+    let bytes = read_if_present(disk, &segment_name(header.after.id.index))?.unwrap_or_default();
+    let versions = (Version::OLDEST.0..=Version::newest().0).map(Version);
+    let mut salts = versions.map(|version| put_header(&mut Vec::new(), version, header));
+    Ok(salts.any(|salt| find_synced_through(&bytes, salt).is_some()))
+}
+
 pub fn put_entry(buffer: &mut Vec<u8>, salt: Salt, entry: &Entry) {
     let LogId { term, index } = entry.id;
     checked::put_salted(buffer, salt, &[&term.to_le_bytes(), &index.to_le_bytes(), &entry.data]);
@@ -106,6 +130,8 @@ pub struct SegmentFile {
     pub salt: Salt,
     /// Whether the entries stop anywhere but at the end of a write.
     pub is_torn: bool,
+    /// An index that the log once reached, if what follows the entries shows one.
+    pub synced_through: Option<u64>,
 }
 
 impl SegmentFile {
@@ -128,7 +154,11 @@ impl SegmentFile {
         let mut rest = whole.slice(ends[entries.len()] as usize..);
         let is_torn = !rest.is_empty()
             && checked::take_salted(&mut rest, salt).is_none_or(|record| !record.is_empty());
-        Ok(Some(Self { header, entries, ends, salt, is_torn }))
+        let mut file = Self { header, entries, ends, salt, is_torn, synced_through: None };
+        if file.end().is_none() {
+            file.synced_through = find_synced_through(&rest, salt);
+        }
+        Ok(Some(file))
     }
 
     /// Where the next segment begins, if this one is complete.

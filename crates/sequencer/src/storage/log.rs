@@ -5,8 +5,9 @@
 //! because entries are only added or cut at the end, each cut is synced before anything is
 //! written over it, and recovery keeps only an unbroken run of entries from a whole base.
 //!
-//! A torn tail looks like damage, so a high-water mark is kept in a file of its own. A log that ends
-//! short of the mark, or has none, is known to be damaged or new, and stays so across restarts until
+//! A torn tail looks like damage, so each write is followed by a high-water mark in a file of its own. A loss of
+//! power may take the last marks, so each write also says how far the log was synced before it. A log that ends
+//! short of either, or has no mark, is known to be damaged or new, and stays so across restarts until
 //! it is marked again. A disk that is merely old looks intact, so the restart rule still treats every
 //! disk as one that may have forgotten something.
 
@@ -14,7 +15,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use base::NodeError;
-use base::version::{Protocol, Version};
+use base::version::{Feature, Protocol, Version};
 use stream::{MemberId, ONCE_WINDOW, Submission, Timestamp};
 
 use super::Disk;
@@ -34,10 +35,8 @@ use crate::{Seat, upgrades};
 
 /// The file of marks is begun afresh once it holds this many.
 const MAX_MARKS: usize = 1024;
-/// Marks come ten times a second at most, so this costs at most one write in ten a second sync.
+/// Of those that come with a [`Write`], ten times a second at most.
 const MARKS_PER_SYNC: usize = 10;
-/// Each holds no more than a leader has in flight.
-const MAX_OVERWRITTEN_FILES: usize = 8;
 
 /// Changes to make durable. They must be made in order, alone or [merged](Self::merge).
 #[derive(Clone, Debug, Default)]
@@ -76,6 +75,11 @@ impl Write {
 
     pub fn entries(&self) -> &[Entry] {
         &self.entries
+    }
+
+    fn name_of_overwritten(&self) -> Option<String> {
+        let offsets = || self.overwritten.iter().filter_map(|it| Some(it.stamp()?.position.offset));
+        Some(format!("{OVERWRITTEN}{:020}-{:020}", offsets().min()?.0, offsets().max()?.0))
     }
 
     /// See [`upgrades::newest`].
@@ -166,6 +170,10 @@ pub struct Log<D> {
     has_failed: bool,
     /// How many more marks may be appended to their file.
     marks_left: usize,
+    /// How many of [`MARKS_PER_SYNC`] have come since that file was synced.
+    unsynced_marks: usize,
+    /// The highest mark that a start may find, unless the disk is suspect.
+    marked: Option<(u64, Marks)>,
     /// Which of [`STARTS`] a recovery does not need.
     unused_start: usize,
     /// The offset of the last excerpt in their file, and the bytes of all, if it can be appended to.
@@ -266,10 +274,10 @@ impl<D: Disk> Log<D> {
         let last = last.map_or(base.checkpoint.id, |entry| entry.id);
         // The mark lags, and cannot say what a file that follows the log held.
         let is_cut = unreadable.iter().any(|name| files::segment_index(name) >= Some(last.index));
-        let is_intact =
-            term > 0 && !is_cut && intact_through.is_some_and(|(mark, _)| mark <= last.index);
+        let reached = index_once_reached(&mut disk, seat, base.checkpoint, &segments)?;
+        let marked_index = intact_through.map(|(index, _)| index.max(reached));
+        let is_intact = term > 0 && !is_cut && marked_index.is_some_and(|it| it <= last.index);
         let marks = intact_through.unwrap_or_default().1;
-        let marked_index = intact_through.map(|(index, _)| index);
         let found = Findings { kept: &segments, last_index: last.index, marked_index, unreadable };
         if quarantine::set_aside(&mut disk, found, is_intact).map_err(unusable)? == Kept::Fewer {
             return Self::open_within(disk, seat, resident_bytes);
@@ -296,6 +304,8 @@ impl<D: Disk> Log<D> {
             has_failed: false,
             unused_start,
             marks_left: 0,
+            unsynced_marks: 0,
+            marked: intact_through.filter(|_| is_intact),
             spare_end: None,
         };
         log.tidy(base.checkpoint, &segments).map_err(unusable)?;
@@ -428,7 +438,7 @@ impl<D: Disk> Log<D> {
         // Before the rest, because on a full disk this is what makes room.
         self.go_on_discarding(write)?;
         if write.is_suspect {
-            self.marks_left = 0;
+            (self.marks_left, self.marked) = (0, None);
             self.disk.remove(INTACT)?;
             self.disk.sync_directory()?;
         }
@@ -439,11 +449,13 @@ impl<D: Disk> Log<D> {
         if let Some(lost) = &write.lost_changes {
             self.replace(REPLAY, |buffer, version| checked::put_value(buffer, version, lost))?;
         }
+        self.lower_mark_for(write)?;
         match (self.keep_overwritten(write), &write.snapshot) {
             (Ok(()), None) => {}
             (Ok(()), Some(base)) => self.install(base)?,
             // The log that the snapshot replaces may be what fills the disk.
             (Err(error), Some(base)) if is_for_want_of_room(&error) => {
+                self.set_overwritten_segments_aside(write)?;
                 self.install(base)?;
                 self.keep_overwritten(write)?;
             }
@@ -464,32 +476,46 @@ impl<D: Disk> Log<D> {
             self.reserve.fill(&mut self.disk, log_bytes);
         }
         self.append(&write.entries)?;
-        write.intact_through.map_or(Ok(()), |mark| self.mark(mark))
+        self.mark_after(write)
+    }
+
+    /// Until there is room for a copy of the overwritten entries, the segments that hold them stand in for it.
+    fn set_overwritten_segments_aside(&mut self, write: &Write) -> io::Result<()> {
+        let Some(stem) = write.name_of_overwritten() else { return Ok(()) };
+        let names = self.disk.list()?;
+        for OpenSegment { after_index, ends, .. } in self.segments.iter().rev() {
+            let (name, held) =
+                (segment_name(*after_index), after_index + 1..after_index + ends.len() as u64);
+            let aside = format!("{stem}-in-{name}{ASIDE}1");
+            if write.overwritten.iter().any(|it| held.contains(&it.id.index))
+                && names.contains(&name)
+                && !names.contains(&aside)
+            {
+                self.disk.rename(&name, &aside)?;
+                self.disk.sync_directory()?;
+            }
+        }
+        Ok(())
     }
 
     /// It never spends the reserve, which it would not give back.
     fn keep_overwritten(&mut self, write: &Write) -> io::Result<()> {
+        let Some(stem) = write.name_of_overwritten() else { return Ok(()) };
+        let name = if write.may_be_last_copy { format!("{stem}{ASIDE}1") } else { stem.clone() };
         let entries = &write.overwritten;
-        let offsets = || entries.iter().filter_map(|it| Some(it.stamp()?.position.offset));
-        let Some((first, last)) = offsets().min().zip(offsets().max()) else { return Ok(()) };
-        let suffix = if write.may_be_last_copy { format!("{ASIDE}1") } else { String::new() };
-        let name = format!("{OVERWRITTEN}{:020}{suffix}", first.0);
-        let mut earlier = self.disk.list()?;
-        earlier.retain(|it| it.starts_with(OVERWRITTEN) && !it.contains(ASIDE) && *it != name);
-        earlier.sort_unstable();
-        for oldest in earlier.iter().rev().skip(MAX_OVERWRITTEN_FILES - 1) {
-            self.disk.remove(oldest)?;
-        }
         let mut buffer = Vec::new();
         entries
             .iter()
             .for_each(|entry| checked::put_value(&mut buffer, self.protocol.version(), entry));
         replace_file(&mut self.disk, &name, &buffer)
             .inspect_err(|_| _ = self.disk.remove(DRAFT))?;
+        for stand_in in self.disk.list()?.iter().filter(|it| it.starts_with(&format!("{stem}-in-")))
+        {
+            self.disk.remove(stand_in)?;
+            self.disk.sync_directory()?;
+        }
         tracing::warn!(
             name,
-            %first,
-            %last,
             "set aside entries that the leader lacks; they were never committed, unless most \
              sequencers have been put back to old copies since"
         );
@@ -510,23 +536,43 @@ impl<D: Disk> Log<D> {
         }
     }
 
-    /// Most marks are not synced. One that is lost leaves an earlier one, which is true.
-    fn mark(&mut self, mark: (u64, Marks)) -> io::Result<()> {
-        match std::mem::take(&mut self.marks_left).checked_sub(1) {
-            Some(left) => {
-                let mut buffer = Vec::new();
-                files::put_mark(&mut buffer, self.protocol.version(), &mark);
-                self.disk.append(INTACT, &buffer)?;
-                if left.is_multiple_of(MARKS_PER_SYNC) {
-                    self.disk.sync(INTACT)?;
-                }
-                self.marks_left = left;
-            }
-            None => {
-                self.replace(INTACT, |buffer, version| files::put_mark(buffer, version, &mark))?;
-                self.marks_left = MAX_MARKS;
-            }
+    /// Entries that are marked need not be committed, so a leader may replace them.
+    fn lower_mark_for(&mut self, write: &Write) -> io::Result<()> {
+        let snapshot = write.snapshot.as_ref().map(|base| base.checkpoint.id.index);
+        let kept = snapshot.or(write.entries.first().map(|first| first.id.index - 1));
+        match self.marked.zip(kept) {
+            Some(((index, marks), kept)) if kept < index => self.begin_marks((kept, marks)),
+            _ => Ok(()),
         }
+    }
+
+    /// Most marks are not synced. One that is lost leaves an earlier one, which is true.
+    fn mark_after(&mut self, write: &Write) -> io::Result<()> {
+        let last = write.entries.last().map(|entry| entry.id.index);
+        let Some((index, marks)) = write.intact_through.or(last.and(self.marked)) else {
+            return Ok(());
+        };
+        let reached = last.max(self.marked.map(|(index, _)| index));
+        let mark = *self.marked.insert((index.max(reached.unwrap_or(0)), marks));
+        let Some(left) = std::mem::take(&mut self.marks_left).checked_sub(1) else {
+            return self.begin_marks(mark);
+        };
+        let mut buffer = Vec::new();
+        files::put_mark(&mut buffer, self.protocol.version(), &mark);
+        self.disk.append(INTACT, &buffer)?;
+        self.unsynced_marks += usize::from(write.intact_through.is_some());
+        if self.unsynced_marks >= MARKS_PER_SYNC {
+            self.disk.sync(INTACT)?;
+            self.unsynced_marks = 0;
+        }
+        self.marks_left = left;
+        Ok(())
+    }
+
+    fn begin_marks(&mut self, mark: (u64, Marks)) -> io::Result<()> {
+        self.marks_left = 0;
+        self.replace(INTACT, |buffer, version| files::put_mark(buffer, version, &mark))?;
+        (self.marks_left, self.unsynced_marks, self.marked) = (MAX_MARKS, 0, Some(mark));
         Ok(())
     }
 
@@ -558,6 +604,9 @@ impl<D: Disk> Log<D> {
                 segment.ends.push(start + buffer.len() as u64);
             }
             files::put_end(&mut buffer, segment.salt);
+            if self.protocol.allows(Feature::SyncedThrough) {
+                files::put_synced_through(&mut buffer, segment.salt, run[0].id.index - 1);
+            }
             self.disk.write_at(&name, start, &buffer)?;
             self.disk.sync(&name)?;
             let last = &run[run.len() - 1];
@@ -690,6 +739,19 @@ impl<D: Disk> Log<D> {
         fill(&mut buffer, self.protocol.version());
         self.reserve.spend_on(&mut self.disk, |disk| replace_file(disk, name, &buffer))
     }
+}
+
+/// As far as what follows the last sound record shows.
+fn index_once_reached(
+    disk: &mut impl Disk,
+    seat: Seat,
+    base: Checkpoint,
+    segments: &[SegmentFile],
+) -> Result<u64, NodeError> {
+    let Some(end) = segments.last().map_or(Some(base), SegmentFile::end) else {
+        return Ok(segments.last().and_then(|file| file.synced_through).unwrap_or(0));
+    };
+    Ok(end.id.index + u64::from(files::was_written_to(disk, &Header::new(seat, end))?))
 }
 
 pub(super) fn replace_file(disk: &mut impl Disk, name: &str, bytes: &[u8]) -> io::Result<()> {

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use base::Fingerprint;
-use stream::{MemberId, Policy};
+use stream::{MemberId, Policy, Start};
 
 use super::lost_disks::running;
 use super::old_disks::{admit, copy_disks, halts_before_anything_new, join_a_latecomer, roll_back};
 use super::sites::commits_within;
 use super::world::World;
-use crate::Retention;
+use crate::{Disk, Retention};
 
 fn six_with_an_absent_participant() -> (World, usize) {
     let (mut world, member) = running(6, Retention::default());
@@ -109,6 +109,19 @@ fn copies_from_before_a_start_are_noticed_however_soon_after_its_first_commit_al
 }
 
 #[test]
+#[should_panic(expected = "known issue 3341")]
+fn copies_from_before_the_very_first_start_are_noticed_too() {
+    let mut world = World::new(4, Retention::default(), 0);
+    let (copies, member) = (copy_disks(&world), world.join_from_the_beginning(2, 0));
+    world.say(member, "paid");
+    world.members[member].is_frozen = true;
+    roll_back(&mut world, &copies, 0..4);
+    let latecomer = join_a_latecomer(&mut world);
+    world.run_ms(10_000);
+    assert!(!world.members[latecomer].has_read("forked"), "known issue 3341");
+}
+
+#[test]
 fn a_store_that_hangs_once_it_has_vouched_holds_a_start_up_for_seconds_only() {
     let (mut world, member) = six_with_an_absent_participant();
     (0..6).for_each(|replica| world.restart(replica, |_, _| {}));
@@ -137,4 +150,60 @@ fn a_twin_speaks_for_one_that_has_lost_its_disk_once_the_store_answers() {
     assert!((0..4).all(|replica| !world.health(replica).ready));
     world.store_is_away = false;
     world.say(member, "with no operator");
+}
+
+#[test]
+fn a_member_that_has_read_to_the_end_speaks_for_one_that_has_lost_every_disk() {
+    for has_read_to_the_end in [true, false] {
+        let (mut world, member) = six_with_an_absent_participant();
+        world.store_is_away = true;
+        world.members[member].is_frozen = !has_read_to_the_end;
+        let stale = world.members[member].position;
+        world.run_ms(5000);
+        (0..6).for_each(|replica| world.restart(replica, |_, _| {}));
+        world.join_from_the_beginning(3, 0);
+        world.store_is_away = false;
+        if has_read_to_the_end {
+            world.say(member, "with no operator");
+        } else {
+            let returned = world.join(2, Start::After(stale), 0);
+            world.members[returned].position = stale;
+            waits_and_names(&mut world, "`govern resume-log`");
+        }
+    }
+}
+
+#[test]
+fn damage_to_the_last_commit_on_every_disk_halts_the_log() {
+    let (mut world, member) = six_with_an_absent_participant();
+    world.say(member, "paid");
+    world.say(member, "and then");
+    world.members[member].is_frozen = true;
+    (0..6).for_each(|replica| world.lose_power(replica));
+    for replica in 0..6 {
+        world.restart(replica, |disk, _| {
+            let name = disk.list().unwrap().into_iter().rfind(|it| it.ends_with(".log")).unwrap();
+            let at = disk.read(&name).unwrap().windows(4).position(|it| it == b"paid").unwrap();
+            disk.write_at(&name, at as u64, b"void").unwrap();
+        });
+    }
+    let latecomer = join_a_latecomer(&mut world);
+    halts_before_anything_new(&mut world, latecomer);
+}
+
+/// The disks, the store and the member that is up are just as they would be had all lost power when the copies were made.
+#[test]
+#[should_panic(expected = "known issue 2353")]
+fn a_store_that_went_away_as_the_disks_were_copied_does_not_vouch_for_them() {
+    let (mut world, member) = six_with_an_absent_participant();
+    let copies = copy_disks(&world);
+    world.store_is_away = true;
+    world.say(member, "paid");
+    world.run_ms(15_000);
+    world.members[member].is_frozen = true;
+    roll_back(&mut world, &copies, 0..6);
+    world.store_is_away = false;
+    let latecomer = join_a_latecomer(&mut world);
+    world.run_ms(20_000);
+    assert!(!world.members[latecomer].has_read("forked"), "known issue 2353");
 }

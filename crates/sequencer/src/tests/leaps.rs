@@ -83,6 +83,20 @@ fn a_veto_binds_a_leader_that_is_elected_long_after_it() {
     assert_eq!(lead_s(&mut world, member), 1);
 }
 
+#[test]
+fn a_veto_binds_a_leader_that_is_elected_just_after_its_own_start() {
+    let (mut world, member) = with_clocks(&[0; 4]);
+    set_clocks(&mut world, &[3; 4]);
+    world.run_ms(115_000);
+    let leader = world.leader();
+    for turn in 1..=4 {
+        world.restart((leader + turn) % 4, |_, _| {});
+        world.all_ready();
+    }
+    world.run_ms(5000);
+    assert_eq!(lead_s(&mut world, member), 1);
+}
+
 /// At chrony's pace, which is one part in twelve.
 #[test]
 fn one_slewed_clock_does_not_move_the_logs_time_whether_it_leads_or_takes_over() {

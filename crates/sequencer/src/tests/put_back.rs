@@ -178,8 +178,8 @@ fn set_aside(disk: &mut FakeDisk) -> Vec<String> {
     texts
 }
 
-/// The old disks have held an election, and the real one is there when they start again. It then looks just like
-/// a deposed leader's, and is refilled once the copy of the store has vouched for the others.
+/// The old disks go on while that replica is down, so no other disk makes a mark in its seat. The real one then
+/// looks just like a deposed leader's, and is refilled.
 #[test]
 fn a_commit_that_a_real_disk_has_yet_to_mark_is_set_aside_before_it_is_overwritten() {
     for (retention, is_full) in
@@ -195,13 +195,12 @@ fn a_commit_that_a_real_disk_has_yet_to_mark_is_set_aside_before_it_is_overwritt
         roll_back(&mut world, &copies, 0..3);
         world.run_ms(3000);
 
-        assert_eq!(turn_up(&mut world, turns_up, real.clone()), None);
-        real.0.borrow_mut().room_bytes = is_full.then(|| real.all_bytes() + 200);
-        // No entries reach it for so long that, with the small segments, the leader sends a snapshot.
-        (world.machines[turns_up].is_cut_off, world.store_is_away) = (true, false);
+        // It is down for so long that, with the small segments, the leader sends a snapshot.
+        world.lose_power(turns_up);
+        world.store_is_away = false;
         world.run_ms(15_000);
-        world.machines[turns_up].is_cut_off = false;
-        world.run_ms(3000);
+        real.0.borrow_mut().room_bytes = is_full.then(|| real.all_bytes() + 200);
+        assert_eq!(turn_up(&mut world, turns_up, real.clone()), None);
         real.0.borrow_mut().room_bytes = None;
         world.all_ready();
         world.restart(turns_up, |_, _| {});
@@ -213,7 +212,7 @@ fn a_commit_that_a_real_disk_has_yet_to_mark_is_set_aside_before_it_is_overwritt
         if !is_full {
             let latecomer = world.join_from_the_beginning(3, 0);
             (0..60).for_each(|_| refill_a_deposed_leader(&mut world, latecomer));
-            assert_eq!(overwritten_count(&mut real.clone()), 1 + 8);
+            assert!(overwritten_count(&mut real.clone()) > 1 + 8);
             assert_eq!(files_set_aside(&mut real.clone()).unwrap(), quarantined);
         }
     }
@@ -275,12 +274,13 @@ fn refill_a_deposed_leader(world: &mut World, member: usize) {
     world.all_ready();
 }
 
+/// Had the others run on from snapshots of their memory, any of those tails could be the last copy of a commit.
 #[test]
-fn a_deposed_leader_is_refilled_however_long_its_tail_and_keeps_only_the_last_few() {
+fn a_deposed_leader_is_refilled_however_long_its_tail_and_deletes_no_copy_of_one() {
     let (mut world, member) = running(3, Retention::default());
     (0..30).for_each(|_| refill_a_deposed_leader(&mut world, member));
     let kept = world.machines.iter_mut().map(|machine| overwritten_count(&mut machine.disk));
-    assert_eq!(kept.max(), Some(8));
+    assert_eq!(kept.sum::<usize>(), 30);
     assert_no_alarm(&mut world);
 }
 

@@ -72,6 +72,8 @@ fn after_every_failure(mut check: impl FnMut(Log<FakeDisk>, &Write, &[u64], &[u6
     for (done, (write, after)) in script.iter().enumerate() {
         for steps in 0.. {
             let (mut log, _) = Log::open(FakeDisk::default(), SEAT).unwrap();
+            let intact_through = Some((0, Default::default()));
+            log.write(&Write { term: Some(1), intact_through, ..Write::default() }).unwrap();
             script[..done].iter().for_each(|(write, _)| log.write(write).unwrap());
             log.disk().0.borrow_mut().fails_after = Some(steps);
             if log.write(write).is_ok() {
@@ -90,6 +92,7 @@ fn a_loss_of_power_at_any_step_keeps_all_that_was_reported_and_mixes_nothing() {
         for _ in 0..10 {
             let disk = log.disk().copy();
             disk.lose_power(&mut rng);
+            assert!(Log::open(disk.copy(), SEAT).unwrap().1.is_intact);
             let (term, ids) = recover(&disk);
             let agreed = before.iter().zip(after).take_while(|(old, new)| old == new).count();
             assert!(lies_on(&ids, before) || lies_on(&ids, after), "{ids:?}");
@@ -240,6 +243,93 @@ fn a_start_destroys_nothing_of_a_damaged_log_wherever_it_is_cut_short_and_howeve
     }
 }
 
+/// Entries 10 and 11 are in the last segment, each from a write of its own, and none is known to be committed.
+/// Returns where the header and the first lie in the file, and where the second does.
+fn disk_with_an_uncommitted_tail() -> (FakeDisk, [std::ops::Range<usize>; 2]) {
+    let (mut log, _) = Log::open(FakeDisk::default(), SEAT).unwrap();
+    let (term, intact_through) = (Some(1), Some((9, Default::default())));
+    log.write(&Write { term, entries: entries(1, 1..=9), intact_through, ..Write::default() })
+        .unwrap();
+    let end = |log: &mut Log<FakeDisk>| {
+        let mut trimmed = log.disk().copy();
+        recover(&trimmed);
+        trimmed.read(&segment_file(9)).unwrap().len()
+    };
+    let places = [10, 11].map(|index| {
+        let start = end(&mut log);
+        log.write(&Write { entries: entries(1, index..=index), ..Write::default() }).unwrap();
+        start..end(&mut log)
+    });
+    (log.into_disk(), [0..places[0].end, places[1].clone()])
+}
+
+fn is_a_bad_byte_noticed(disk: &FakeDisk, at: usize) -> bool {
+    let (mut disk, name) = (disk.copy(), segment_file(9));
+    let byte = disk.read(&name).unwrap()[at];
+    disk.write_at(&name, at as u64, &[!byte]).unwrap();
+    !Log::open(disk.clone(), SEAT).unwrap().1.is_intact
+        && asides(&disk).contains(&format!("{name}.aside-1"))
+}
+
+#[test]
+fn after_a_crash_no_damage_to_a_reported_write_passes_for_a_torn_one() {
+    let (disk, places) = disk_with_an_uncommitted_tail();
+    for at in places.into_iter().flatten() {
+        assert!(is_a_bad_byte_noticed(&disk, at), "byte {at}");
+        let mut cut = disk.copy();
+        cut.truncate(&segment_file(9), at as u64).unwrap();
+        assert!(!Log::open(cut, SEAT).unwrap().1.is_intact, "cut at {at}");
+    }
+}
+
+fn is_damage_noticed_after_a_loss_of_power(write: usize) -> bool {
+    let (mut rng, (disk, places)) = (ChaCha8Rng::seed_from_u64(0), disk_with_an_uncommitted_tail());
+    places[write].clone().all(|at| {
+        let disk = disk.copy();
+        disk.lose_power(&mut rng);
+        is_a_bad_byte_noticed(&disk, at)
+    })
+}
+
+#[test]
+fn after_a_loss_of_power_a_later_write_shows_that_a_bad_record_was_not_torn() {
+    assert!(is_damage_noticed_after_a_loss_of_power(0));
+}
+
+/// Only a second sync for each commit could record that the first had ended.
+#[test]
+#[should_panic(expected = "known issue 3340")]
+fn after_a_loss_of_power_damage_to_the_very_last_write_is_noticed() {
+    assert!(is_damage_noticed_after_a_loss_of_power(1), "known issue 3340");
+}
+
+#[test]
+fn a_full_disk_keeps_what_a_snapshot_overwrites_wherever_the_write_is_cut_short() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    for (snapshot_index, steps) in [9, 15].into_iter().flat_map(|it| (0..80).map(move |n| (it, n)))
+    {
+        let (mut log, _) = Log::open(FakeDisk::default(), SEAT).unwrap();
+        log.write(&script()[0].0).unwrap();
+        // This fills the reserve.
+        log.write(&Write::default()).unwrap();
+        let (mut disk, overwritten) = (log.disk().clone(), entries(1, 9..=10));
+        let room_bytes = disk.all_bytes();
+        disk.0.borrow_mut().room_bytes = Some(room_bytes);
+        disk.0.borrow_mut().fails_after = Some(steps);
+        let write = Write { snapshot: base(3, snapshot_index), overwritten, ..Write::default() };
+        let is_done = log.write(&write).is_ok();
+        assert!(is_done || steps < 79);
+        disk.lose_power(&mut rng);
+        recover(&disk);
+        assert!(!is_done || asides(&disk).is_empty());
+        let files = Vec::from_iter(disk.list().unwrap().iter().map(|it| disk.read(it).unwrap()));
+        for Entry { data, .. } in &write.overwritten {
+            let is_kept = files.iter().any(|file| file.windows(data.len()).any(|it| it == data));
+            assert!(is_kept, "after {steps} steps");
+        }
+    }
+}
+
 fn segment_file(after_index: u64) -> String {
     format!("{after_index:020}.log")
 }
@@ -277,9 +367,13 @@ fn in_a_recycled_file_a_torn_tail_is_told_from_a_write_that_the_disk_has_lost() 
     for is_marked in [false, true] {
         let mut log = log_in_a_recycled_file();
         let before = log.disk().read(&segment_file(12)).unwrap();
-        let intact_through = Some((if is_marked { 14 } else { 13 }, Default::default()));
-        log.write(&Write { entries: entries(1, 14..=14), intact_through, ..Write::default() })
+        log.write(&Write { intact_through: Some((13, Default::default())), ..Write::default() })
             .unwrap();
+        let marks = log.disk().read("intact").unwrap();
+        log.write(&Write { entries: entries(1, 14..=14), ..Write::default() }).unwrap();
+        if !is_marked {
+            log.disk().truncate("intact", marks.len() as u64).unwrap();
+        }
         log.disk().write_at(&segment_file(12), 0, &before).unwrap();
         let (_, recovered) = Log::open(log.into_disk(), SEAT).unwrap();
         assert_eq!(recovered.entries.last().unwrap().id.index, 13);

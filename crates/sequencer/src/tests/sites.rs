@@ -152,17 +152,41 @@ fn a_survivor_that_starts_with_its_clock_further_ahead_waits_only_until_that_is_
     }
 }
 
+/// Replica 0 goes down together with a site, and a survivor is then cut off for a while.
+fn with_half_lost_at_once(count: usize) -> World {
+    let (mut world, member) = running(count, Retention::default());
+    admit(&mut world, member, Policy::default());
+    world.store_is_away = true;
+    (0..count / 2).for_each(|replica| world.lose_power(replica));
+    world.machines[count - 1].is_cut_off = true;
+    world.run_ms(5000);
+    world.machines[count - 1].is_cut_off = false;
+    world
+}
+
 #[test]
-fn a_replica_that_was_down_when_the_site_was_lost_rejoins_on_an_empty_disk_despite_a_partition() {
+fn a_replica_that_was_down_when_the_site_was_lost_rejoins_on_its_own_disk_despite_a_partition() {
     for count in [4, 6] {
-        let (mut world, member) = running(count, Retention::default());
-        admit(&mut world, member, Policy::default());
-        world.store_is_away = true;
-        (0..count / 2).for_each(|replica| world.lose_power(replica));
-        world.machines[count - 1].is_cut_off = true;
-        world.run_ms(5000);
-        world.machines[count - 1].is_cut_off = false;
+        let mut world = with_half_lost_at_once(count);
+        world.start(0);
+        assert!(commits_within(&mut world, Duration::from_secs(3)));
+    }
+}
+
+/// For all that the survivors know, that half has replaced one of them, and gone on.
+#[test]
+fn on_an_empty_disk_it_waits_until_the_site_is_back_or_replaced() {
+    for (count, is_replaced) in [(4, false), (4, true), (6, false), (6, true)] {
+        let mut world = with_half_lost_at_once(count);
         world.restart(0, |disk, _| *disk = FakeDisk::default());
+        assert!(!commits_within(&mut world, Duration::from_secs(5)));
+        assert!(world.health(0).waiting_for.unwrap().contains("no commit without sequencer-1"));
+        for replica in 1..count / 2 {
+            if is_replaced {
+                world.machines[replica].disk = FakeDisk::default();
+            }
+            world.start(replica);
+        }
         assert!(commits_within(&mut world, Duration::from_secs(3)));
     }
 }
@@ -342,7 +366,10 @@ impl Survivors {
         if !world.members[latecomer].has_read("later") {
             lost.iter().for_each(|it| world.start(*it));
             world.store_is_away = false;
-            world.resume_log();
+            world.run_ms(5000);
+            if !world.members[latecomer].has_read("later") {
+                world.resume_log();
+            }
         }
         world.whole_log().contains(&"repaid".to_owned())
     }

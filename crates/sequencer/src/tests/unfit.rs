@@ -317,3 +317,29 @@ fn a_replica_that_starts_on_a_full_disk_waits_for_room() {
     world.all_ready();
     assert_eq!(world.whole_log().len(), 4);
 }
+
+/// Of a mediator and three participants, those with these ids cannot reach the leader. Returns who leads from then on.
+fn leaders_when_unreached_by(ids: &[u16]) -> (World, BTreeSet<usize>) {
+    let mut world = World::new(4, Retention::default(), 0);
+    (1..=4).for_each(|id| _ = world.join_from_the_beginning(id, 0));
+    world.say(1, "ready");
+    let leader = world.leader();
+    let cut_off = world.members.iter_mut().filter(|it| ids.contains(&it.id.0));
+    cut_off.for_each(|member| member.cannot_reach = Some(leader));
+    let leaders = leaders_during(&mut world, 40, |_| {});
+    (world, leaders)
+}
+
+#[test]
+fn a_leader_gives_way_once_if_the_mediator_or_most_participants_reach_only_its_followers() {
+    for ids in [&[1, 2, 3, 4][..], &[1], &[2, 3]] {
+        let (mut world, leaders) = leaders_when_unreached_by(ids);
+        assert_eq!(leaders.len(), 2, "{ids:?}");
+        world.say(1, "under the next");
+    }
+}
+
+#[test]
+fn one_participant_that_does_not_reach_the_leader_does_not_move_the_lead() {
+    assert_eq!(leaders_when_unreached_by(&[4]).1.len(), 1);
+}

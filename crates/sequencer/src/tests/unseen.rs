@@ -163,49 +163,71 @@ fn a_snapshot_misleads_no_empty_disk_if_a_clock_shows_it_that_only_the_starter_h
     }
 }
 
-/// This is a limit. Every input is that of one replica which starts on an empty disk just as a site is lost.
+/// Every input is that of one replica which starts on an empty disk just as a site is lost.
 #[test]
-fn a_snapshot_misleads_an_empty_disk_only_if_no_clock_shows_it() {
+fn a_snapshot_that_no_clock_shows_misleads_no_empty_disk() {
     let wipe = |world: &mut World, holder, _| wipe_with_a_slow_clock(world, holder);
     let wakes = Wakes::WithClocksBehind;
     let kept = [4, 6].map(|it| is_paid_kept_despite(it, 5000, wakes, Store::GoesAway, wipe));
-    assert_eq!(kept, [false; 2]);
+    assert_eq!(kept, [true; 2]);
 }
 
-/// This is the same limit. An old process that has been cut off since it was replaced is just like such a snapshot.
+/// A replica is replaced, and its old process runs on, cut off. "paid" is committed without it and the last replicas.
+/// One holder then starts on a bad disk, and reaches only those. Returns whether it waits for the other holders.
+fn waits_despite_a_replaced_process(
+    count: usize,
+    is_successor_known: bool,
+    is_empty: bool,
+) -> bool {
+    let (mut world, _, member) = with_snapshots(count);
+    let (starter, moved, mut old) = (count / 2 - 1, count / 2, Default::default());
+    let cut_off_the_rest = |world: &mut World, is_cut_off| {
+        world.machines[moved + 1..].iter_mut().for_each(|it| it.is_cut_off = is_cut_off);
+    };
+    world.store_is_away = true;
+    cut_off_the_rest(&mut world, !is_successor_known);
+    world.run_ms(3000);
+    world.swap_machine(moved, &mut old);
+    world.start(moved);
+    world.until("the successor is ready", |world| world.health(moved).ready);
+    cut_off_the_rest(&mut world, true);
+    let bad = if is_empty { FakeDisk::default() } else { world.machines[starter].disk.copy() };
+    world.say(member, "paid");
+    world.members[member].is_frozen = true;
+    (0..starter).for_each(|replica| world.lose_power(replica));
+    world.swap_machine(moved, &mut old);
+    world.machines[moved].may_end = true;
+    world.tell_of_running(moved);
+    cut_off_the_rest(&mut world, false);
+    world.restart(starter, |disk, _| *disk = bad);
+    world.run_ms(5000);
+    world.is_waiting_for(starter, "sequencer-")
+}
+
 #[test]
-fn a_replaced_process_misleads_an_empty_disk_only_if_all_that_it_reaches_have_missed_the_successor()
-{
-    for (count, is_successor_known) in [(4, true), (6, true), (4, false), (6, false)] {
-        let (mut world, _, member) = with_snapshots(count);
-        let (wiped, moved, mut old) = (count / 2 - 1, count / 2, Default::default());
-        let cut_off_the_rest = |world: &mut World, is_cut_off| {
-            world.machines[moved + 1..].iter_mut().for_each(|it| it.is_cut_off = is_cut_off);
-        };
-        world.store_is_away = true;
-        cut_off_the_rest(&mut world, !is_successor_known);
-        world.swap_machine(moved, &mut old);
-        world.start(moved);
-        world.until("the successor is ready", |world| world.health(moved).ready);
-        cut_off_the_rest(&mut world, true);
-        world.say(member, "paid");
-        world.members[member].is_frozen = true;
-        (0..wiped).for_each(|replica| world.lose_power(replica));
-        world.swap_machine(moved, &mut old);
-        world.machines[moved].may_end = true;
-        world.tell_of_running(moved);
-        cut_off_the_rest(&mut world, false);
-        world.restart(wiped, |disk, _| *disk = FakeDisk::default());
-        world.run_ms(5000);
-        assert_eq!(world.is_waiting_for(wiped, "sequencer-"), is_successor_known, "{count}");
+fn a_replaced_process_misleads_no_empty_disk_and_no_old_one_once_its_successor_is_known() {
+    for count in [4, 6] {
+        for (is_successor_known, is_empty) in [(true, true), (true, false), (false, true)] {
+            assert!(waits_despite_a_replaced_process(count, is_successor_known, is_empty));
+        }
     }
 }
 
-/// This is the limit that `status` tells such a ledger of. They could wait only if every failover waited too.
+/// The copy is newer than all that those within reach know. So every input is that of a restart on a whole disk just as a site is lost.
 #[test]
-fn three_or_five_replicas_cannot_tell_an_unseen_snapshot_from_a_failover() {
-    assert_eq!([3, 5].map(survives_a_short_stall), [false; 2]);
-    assert_eq!([3, 5].map(survives_clocks_that_go_back), [false; 2]);
+#[should_panic(expected = "known issue 1330")]
+fn a_replaced_process_misleads_no_disk_that_was_copied_after_it_was_cut_off() {
+    let waits = [4, 6].map(|count| waits_despite_a_replaced_process(count, false, false));
+    assert_eq!(waits, [true; 2], "known issue 1330");
+}
+
+/// They could wait only if every failover waited too. `status` tells such a ledger so.
+#[test]
+#[should_panic(expected = "known issue 135")]
+fn three_or_five_replicas_lose_no_commit_to_an_unseen_snapshot() {
+    let kept = [3, 5].map(|it| [survives_a_short_stall(it), survives_clocks_that_go_back(it)]);
+    assert!(kept.as_flattened().contains(&true), "known issue 135");
+    assert_eq!(kept, [[true; 2]; 2]);
 }
 
 /// A leader that has been put back, and so has made two branches of its term. "paid" is committed on one of them.

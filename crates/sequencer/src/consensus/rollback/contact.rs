@@ -17,12 +17,14 @@ use std::time::Duration;
 
 use raft::{StateRole, Storage};
 use serde::{Deserialize, Serialize};
-use stream::Position;
+use stream::{Position, Timestamp};
 
 use crate::config::MAX_REPLICAS;
 use crate::consensus::Consensus;
 use crate::consensus::entries::{from_raft, to_raft};
 use crate::consensus::message::{Body, Call, PeerMessage};
+use crate::consensus::rollback::doubt::OVERTAKES_FOR;
+use crate::consensus::rollback::quorum::Company;
 use crate::entry::{Entry, LogId, Stamp};
 use crate::{Now, lineage};
 
@@ -30,6 +32,8 @@ use crate::{Now, lineage};
 pub const LAPSES_AFTER: Duration = Duration::from_millis(600);
 /// An election takes a process that has not run for this long for one that may have been put back. A busy machine causes shorter gaps.
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
+/// Ten probes missed.
+const LEFT_BEHIND_AFTER: Duration = Duration::from_millis(200);
 /// No leader has it.
 const FOUNDING_TERM: u64 = 1;
 
@@ -56,6 +60,8 @@ pub struct Stretch {
 pub struct Contact {
     /// By replica, when it last heard that one.
     peer_heard_at: [Option<Duration>; MAX_REPLICAS],
+    /// By replica, that one's clock in its newest message, and the index at which this log ended when that came.
+    end_when_heard: [Option<(Timestamp, u64)>; MAX_REPLICAS],
     /// By replica, since when it has heard that one on one connection, with no gap in which to put it back.
     unbroken_since: [Option<Duration>; MAX_REPLICAS],
     /// By replica, what that one last said of the same, and when it began to say so.
@@ -321,10 +327,25 @@ impl Consensus {
         self.restart.survey_began.is_some_and(|since| self.have_heard_each_other(now, peer, since))
     }
 
+    pub(crate) fn company(&self) -> Company {
+        let committed = self.commit_position().offset;
+        let is_recent = |(_, index)| {
+            committed.since(self.stamped_at(index).1.position.offset) < LEFT_BEHIND_AFTER
+        };
+        let mut company = self.contact.end_when_heard.map(|end| end.is_some_and(is_recent));
+        self.retired().into_iter().for_each(|retired| company[usize::from(retired)] = false);
+        company
+    }
+
     /// For every message of a run that is heard, before anything is done with it.
     pub fn note_contact(&mut self, now: Duration, from: u8, message: &PeerMessage) {
         self.step_down_if_isolated(now);
         self.contact.hear(now, from, message.stretch);
+        let (sent, last) = (message.wall_clock, self.last_index());
+        let heard = &mut self.contact.end_when_heard[usize::from(from)];
+        if heard.is_none_or(|(newest, _)| !(newest.minus(OVERTAKES_FOR)..=newest).contains(&sent)) {
+            *heard = Some((sent, last));
+        }
         // Raft compares ids alone, so it would elect a leader for the entries that it has made twice.
         if let Some((last, digest)) = message.end
             && (self.doubt.is_assured() || self.has_made_both(last, &message.body))

@@ -22,7 +22,7 @@ use crate::Seat;
 use crate::consensus::message::{Body, PeerMessage};
 
 /// A replica whose clock has gone back seems to send late messages too, and is heard again after this long.
-const OVERTAKES_FOR: Duration = Duration::from_secs(10);
+pub(super) const OVERTAKES_FOR: Duration = Duration::from_secs(10);
 
 /// What every message says of its sender.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

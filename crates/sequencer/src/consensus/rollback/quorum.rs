@@ -14,6 +14,10 @@
 //! In a *bare* quorum, a single replica may be all that vouches for a decision, and its machine may have run on from a snapshot.
 //! That takes [`LAPSES_AFTER`] at least, so its process seems to have stalled for as long, or else its clock has fallen behind.
 //! **A bare quorum counts only while no clock in the round shows either, since each replica last had every commit.**
+//!
+//! No clock shows the old process of a replica that was replaced. Its successor may have joined on the word of the asker and of
+//! those that are absent, if the vouchers lost them all at once. **So for a suspect disk, a bare quorum of an even count must also
+//! have seen the log go on without the absent ones.** Two such quorums cannot each have been the last to leave the other behind.
 
 use std::time::Duration;
 
@@ -33,6 +37,9 @@ pub type Incarnations = [u64; MAX_REPLICAS];
 /// By how much each replica's wall clock is ahead of this one's, in their order, unless it has never been heard.
 pub type ClockLeads = [Option<Duration>; MAX_REPLICAS];
 
+/// The replicas that one has heard, and has not seen the log go on without since, in their order.
+pub type Company = [bool; MAX_REPLICAS];
+
 /// What every message says of incarnations.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CrashVector {
@@ -46,9 +53,9 @@ pub struct CrashVector {
 
 impl Survey {
     /// Whether the asker may do without the absent replicas. Any sign of a disaster needs the answers of all.
-    pub fn has_quorum(&self, known: &Incarnations) -> bool {
+    pub fn has_quorum(&self, asker: u8, known: &Incarnations) -> bool {
         self.are_enough(self.vouchers(known).count())
-            && self.sign_of_a_snapshot(known).is_none()
+            && self.objection_to_bare_quorum(asker, known).is_none()
             && !self.must_halt()
             && !self.has_chosen()
     }
@@ -62,7 +69,7 @@ impl Survey {
     }
 
     /// Why a bare quorum does not count, in words for an operator.
-    pub fn sign_of_a_snapshot(&self, known: &Incarnations) -> Option<String> {
+    pub fn objection_to_bare_quorum(&self, asker: u8, known: &Incarnations) -> Option<String> {
         let count = self.vouchers(known).count();
         if !self.are_enough(count) || self.are_enough(count - 1) {
             return None;
@@ -70,6 +77,15 @@ impl Survey {
         self.vouchers(known).find_map(|(voucher, report)| {
             if report.has_stalled {
                 return Some(format!("sequencer-{voucher} was paused, as after a snapshot"));
+            }
+            let is_missed = |(other, is_company): (&Report, bool)| other.is_absent && is_company;
+            if self.0[usize::from(asker)].is_suspect
+                && self.0.len().is_multiple_of(2)
+                && let Some(other) = self.0.iter().zip(report.company).position(is_missed)
+            {
+                return Some(format!(
+                    "this disk is empty or old, and sequencer-{voucher} has seen no commit without sequencer-{other}"
+                ));
             }
             let has_gained = |(other, usual): (&Report, Option<Duration>)| {
                 let lead = other.clock_origin.since(report.clock_origin);

@@ -36,6 +36,10 @@ const ANSWER_LASTS: Duration = Duration::from_millis(300);
 /// In case the clocks are slow.
 const LEAST_TERMS_SKIPPED: u64 = 64;
 
+fn holds_submissions(entry: &Entry) -> bool {
+    entry.records().is_some_and(|it| !it.is_empty())
+}
+
 impl Consensus {
     fn report(&self, now: Now) -> Report {
         let is_restarting = self.restart.waiting_for().is_some();
@@ -57,6 +61,7 @@ impl Consensus {
             vouches_as: self.vouches_as(),
             time: None,
             has_stalled: self.contact.has_stalled,
+            company: self.company(),
             usual_leads: Default::default(),
             clock_origin: now.wall.minus(now.monotonic),
             marks: self.marks,
@@ -263,10 +268,7 @@ impl Consensus {
                     self.rejoin(now.monotonic, term);
                 }
                 // Old disks that have held an election would win, and overwrite one that is put back.
-                let survey = self.restart.survey();
-                if let Some(loss) =
-                    survey.and_then(|it| it.loss_among_old_disks(self.committed_before_start))
-                {
+                if let Some(loss) = self.loss_among_old_disks() {
                     return self.declare_loss(now.monotonic, loss);
                 }
                 self.check_floor(now.monotonic);
@@ -282,6 +284,15 @@ impl Consensus {
             }
             None => {}
         }
+    }
+
+    fn loss_among_old_disks(&self) -> Option<Loss> {
+        let has_submissions_after = |offset| {
+            let is_later = |it: &&Entry| it.stamp().is_none_or(|it| it.position.offset > offset);
+            self.node.store().entries.iter().rev().take_while(is_later).any(holds_submissions)
+        };
+        let (committed, own) = (self.committed_before_start, self.seat.replica);
+        self.restart.survey()?.loss_among_old_disks(committed, own, has_submissions_after)
     }
 
     fn rejoin(&mut self, now: Duration, term: u64) {
@@ -404,7 +415,7 @@ impl Consensus {
         let log = self.node.store();
         let known = self.last_known_from_log().index - log.base.index;
         let tail = log.entries.range(known as usize..).filter(is_lost);
-        tail.filter(|entry| entry.records().is_some_and(|it| !it.is_empty())).cloned().collect()
+        tail.filter(|entry| holds_submissions(entry)).cloned().collect()
     }
 
     /// Whether what replaces the `overwritten` entries may be the work of old disks, which no order has accepted.

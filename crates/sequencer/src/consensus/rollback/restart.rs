@@ -408,8 +408,8 @@ impl Restart {
     }
 
     /// Why the open round cannot make do with the bare quorum that it has.
-    pub fn sign_of_a_snapshot(&self) -> Option<String> {
-        self.round.as_ref()?.survey.sign_of_a_snapshot(&self.known)
+    pub fn objection_to_bare_quorum(&self) -> Option<String> {
+        self.round.as_ref()?.survey.objection_to_bare_quorum(self.seat.replica, &self.known)
     }
 
     /// Whether Raft is waiting for the round with this nonce.
@@ -481,7 +481,7 @@ impl Restart {
         round.survey.0[usize::from(self.seat.replica)] = own;
         let round = self.round.take_if(|round| {
             round.unanswered.is_empty()
-                || (may_do_with_quorum && round.survey.has_quorum(&self.known))
+                || (may_do_with_quorum && round.survey.has_quorum(self.seat.replica, &self.known))
         })?;
         if round.purpose == Purpose::DrawLines {
             for (replica, line) in self.lines.iter_mut().enumerate() {

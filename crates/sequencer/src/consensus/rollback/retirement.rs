@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stream::{Approval, EpochHistory, Order, Submission, Timestamp};
+use stream::{Approval, EpochHistory, MemberId, Order, Submission, Timestamp};
 
 use crate::consensus::Consensus;
 use crate::consensus::message::{Body, PeerMessage};
@@ -51,6 +51,8 @@ pub enum Consultation {
         at: Timestamp,
         changes: Vec<Submission>,
     },
+    /// To the leader: the members that keep coming back to the sender, although it sends them on.
+    Seekers(Vec<MemberId>),
 }
 
 impl Consensus {

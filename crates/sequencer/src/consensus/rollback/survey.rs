@@ -15,7 +15,7 @@ use stream::{Position, Timestamp};
 use crate::config::MAX_REPLICAS;
 use crate::consensus::lease::Grant;
 use crate::consensus::rollback::marks::{Marks, PassedOver};
-use crate::consensus::rollback::quorum::ClockLeads;
+use crate::consensus::rollback::quorum::{ClockLeads, Company};
 use crate::entry::{LogId, Resumed};
 use crate::lineage;
 use crate::replica::MAX_ENTRIES_IN_FLIGHT;
@@ -81,6 +81,9 @@ pub struct Report {
     pub time: Option<Timestamp>,
     /// Its process has stood still for long enough to be put back, since it last had every commit.
     pub has_stalled: bool,
+    /// Without one that is retired. It travels beside the report, and not at all before format 6.
+    #[serde(skip)]
+    pub company: Company,
     /// How the clocks stood when it last had every commit. The replica fills it in.
     pub usual_leads: ClockLeads,
     /// Its wall clock, less the asker's monotonic clock when the answer came. The asker fills it in.
@@ -218,8 +221,14 @@ impl Survey {
     }
 
     /// The loss, if the log that Raft would go on from lacks an entry that was `committed` before the round,
-    /// or is in doubt and could find no majority without overwriting a log that ends later.
-    pub fn loss_among_old_disks(&self, committed: LogId) -> Option<Loss> {
+    /// or is in doubt and would overwrite a log that ends later. One such log is enough if it is the `asker`'s,
+    /// and has submissions after that end. Otherwise there must be so many that they leave no majority.
+    pub fn loss_among_old_disks(
+        &self,
+        committed: LogId,
+        asker: u8,
+        has_submissions_after: impl Fn(Timestamp) -> bool,
+    ) -> Option<Loss> {
         let floor = self.0.iter().max_by_key(|it| it.synced)?;
         // With an even count, the prefix rule settles which of two branches of one epoch goes on, until one has been elected.
         let may_settle = self.0.len().is_multiple_of(2) && floor.synced == floor.stamped;
@@ -230,9 +239,12 @@ impl Survey {
                 || is_branch(it)
         };
         let willing = self.0.iter().filter(|it| !it.is_absent && is_willing(it));
-        let is_outvoted = self.is_doubtful() && 2 * willing.count() <= self.0.len();
+        let is_outvoted = 2 * willing.count() <= self.0.len();
+        let may_be_last_copy =
+            || !is_willing(&self.0[usize::from(asker)]) && has_submissions_after(floor.end.offset);
+        let is_contested = self.is_doubtful() && (is_outvoted || may_be_last_copy());
         let loss = Loss { through: self.end(), after: Some(floor.end.offset), proof: None };
-        (floor.stamped < committed || is_outvoted).then_some(loss)
+        (floor.stamped < committed || is_contested).then_some(loss)
     }
 
     pub fn suspects(&self) -> Vec<u8> {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use base::Fingerprint;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use stream::wire::Reply;
+use stream::wire::{MAX_REPLAY_WEIGHT, Refusal, Reply};
 use stream::{
     Approval, Delivery, MAX_PASSES, MemberId, Policy, Position, RotationHash, RotationHashes,
     RotationSecret, Submission,
@@ -29,6 +29,7 @@ struct Connection {
     shown: Vec<RotationHash>,
     approval: Approval,
     replay: Vec<Submission>,
+    replay_weight: usize,
     basis: Position,
     unflushed_weight: usize,
 }
@@ -62,9 +63,17 @@ impl Connections {
             };
             self.close(existing.into_iter().min_by_key(claim).expect("there are many"));
         }
-        let (shown, approval, replay, basis, unflushed_weight) = Default::default();
-        let open =
-            Connection { member, certificate, shown, approval, replay, basis, unflushed_weight };
+        let (shown, approval, replay, replay_weight, basis, unflushed_weight) = Default::default();
+        let open = Connection {
+            member,
+            certificate,
+            shown,
+            approval,
+            replay,
+            replay_weight,
+            basis,
+            unflushed_weight,
+        };
         self.open.insert(connection, open);
         self.by_member.insert((member, connection));
     }
@@ -100,14 +109,21 @@ impl Connections {
         self.open.get(&connection).map(|open| open.approval.clone()).unwrap_or_default()
     }
 
-    /// See [`Request::Replay`]. Returns what was there before.
-    pub fn swap_replay(
+    /// See [`Request::Replay`].
+    pub fn add_to_replay(
         &mut self,
         connection: ConnectionId,
         changes: Vec<Submission>,
-    ) -> Vec<Submission> {
+    ) -> Result<(), Refusal> {
+        let Some(open) = self.open.get_mut(&connection) else { return Ok(()) };
+        open.replay_weight += changes.iter().map(Submission::weight).sum::<usize>();
+        open.replay.extend(changes);
+        if open.replay_weight > MAX_REPLAY_WEIGHT { Err(Refusal::TooLarge) } else { Ok(()) }
+    }
+
+    pub fn take_replay(&mut self, connection: ConnectionId) -> Vec<Submission> {
         let open = self.open.get_mut(&connection);
-        open.map(|open| std::mem::replace(&mut open.replay, changes)).unwrap_or_default()
+        open.map(|open| std::mem::take(&mut open.replay)).unwrap_or_default()
     }
 
     /// See [`Policy::pins`].

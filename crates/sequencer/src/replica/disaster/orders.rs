@@ -109,6 +109,9 @@ impl Replica {
         let (last, _) = self.consensus.stamped_at(u64::MAX);
         let (nonce, objection) = match consultation {
             Consultation::Replay { at, changes } => return self.on_replay(now, at, changes),
+            Consultation::Seekers(members) => {
+                return self.seekers.hear(now.monotonic, from, members);
+            }
             Consultation::Branches(shown) => {
                 return shown.into_iter().for_each(|epochs| self.note_epochs(epochs));
             }

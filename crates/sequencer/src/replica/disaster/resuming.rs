@@ -67,8 +67,7 @@ impl Replica {
         confirmed: Option<Timestamp>,
         approval: &Approval,
     ) -> Reply {
-        self.inquiry.take_if(|it| now.monotonic >= it.repeated_at + INQUIRY_LAPSES_AFTER);
-        self.inquiry.iter_mut().for_each(|it| it.repeated_at = now.monotonic);
+        self.prolong_inquiry(now.monotonic);
         // What it last heard from the others may be out of date, and they would not follow it.
         if self.consensus.retired() == Some(self.consensus.seat().replica) {
             return waiting("an operator to reinstate it");
@@ -167,6 +166,12 @@ impl Replica {
         );
         self.inquiry = None;
         Reply::Resumption(Resumption::Begun { at, kept_through: end })
+    }
+
+    /// The operator has been heard from.
+    pub(crate) fn prolong_inquiry(&mut self, now: Duration) {
+        self.inquiry.take_if(|it| now >= it.repeated_at + INQUIRY_LAPSES_AFTER);
+        self.inquiry.iter_mut().for_each(|it| it.repeated_at = now);
     }
 
     fn look_for(&mut self, inquiry: Inquiry) -> Reply {

@@ -305,6 +305,11 @@ impl Leader {
         self.member_sessions.contains_key(&connection)
     }
 
+    /// Once for each of its nodes that has a session.
+    pub fn members(&self) -> impl Iterator<Item = MemberId> {
+        self.member_sessions.values().map(|session| session.member)
+    }
+
     /// The queues of a replica that is behind hold up no trade, since its twin votes and sends.
     pub fn is_behind(&self, member: MemberId, connection: ConnectionId) -> bool {
         self.twins.role(member, connection) == Role::Behind

@@ -2,7 +2,8 @@
 //!
 //! To the replicas, that looks the same as wall clocks that are all ahead by mistake, and a wrong jump ends deadlines
 //! early. So [the members](crate::replica::time::clock_witnesses) are asked. A short gap is made up on the word of all
-//! replicas, unless most of all the participants keep the log's time. For a long one, or if a replica is away, the members must agree.
+//! replicas, unless most of all the participants keep the log's time. For a long one, for one that is
+//! older than the leader's process, or if a replica is away, the members must agree.
 //!
 //! **Invariant.** Time jumps only to where every replica that is heard says it has got. A leader whose own
 //! wall clock has stepped stamps nothing until it has heard the others' again.
@@ -34,6 +35,8 @@ pub struct LostTime {
     /// They have found that the replicas' clocks are wrong. Only most of all the participants can take that
     /// back, so that the few who are left in a partition cannot.
     is_refuted: bool,
+    /// It has seen some clock that was not ahead of the log. Until then, a gap may be one that was refuted before its start.
+    has_seen_no_gap: bool,
     /// Since when another leader has stamped, although every clock is ahead of the log.
     ignored_since: Option<Duration>,
     /// Some replica's clock has jumped since this one last heard the witnesses.
@@ -58,6 +61,7 @@ impl Replica {
         let has_gap =
             is_ahead(&now.wall) && self.clock.walls_heard_lately(now).iter().all(is_ahead);
         let lost = &mut self.lost_time;
+        lost.has_seen_no_gap |= !has_gap;
         lost.ignored_since = has_gap.then(|| lost.ignored_since.unwrap_or(now.monotonic));
         lost.is_refuted = lost.ignored_since.is_some_and(|since| {
             lost.is_refuted || now.monotonic >= since + SETTLES_WITHIN + WAIT_FOR_OTHERS
@@ -71,6 +75,7 @@ impl Replica {
         let seat = self.consensus.seat();
         let ahead_by = |gap| walls.iter().filter(|wall| wall.since(counted) > gap).count();
         let ahead = ahead_by(LEAST_GAP);
+        lost.has_seen_no_gap |= ahead < walls.len();
         if lost.is_unaudited && seat.is_majority(ahead_by(LEAST_OWN_STEP)) {
             self.audit.begin_hearing(now.monotonic, false);
             self.leader.take().into_iter().for_each(|it| it.resign(None, &mut self.connections));
@@ -90,7 +95,8 @@ impl Replica {
         let has_waited = now.monotonic >= since + WAIT_FOR_OTHERS;
         let (witnesses, policy) = (&self.clock_witnesses, &self.history.policy);
         // After a veto the log is steered away from the members' clocks, so they soon cease to show its time.
-        if ahead == usize::from(seat.replica_count) && gap <= FAR_APART && !lost.is_refuted {
+        let is_new = lost.has_seen_no_gap && !lost.is_refuted;
+        if ahead == usize::from(seat.replica_count) && gap <= FAR_APART && is_new {
             match witnesses.do_most_show(now.monotonic, counted, gap / 2, policy) {
                 Some(false) => {}
                 None if has_waited => {}
