@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
 use crate::state::schema::{
-    Advice, Census, Disclosure, OFFER_ALLOWANCES, OfferFate, OfferId, OfferKey, OfferName,
-    OfferRecord,
+    Advice, Census, Disclosure, OFFER_ALLOWANCES, OFFER_FATES, OfferFate, OfferId, OfferKey,
+    OfferName, OfferRecord,
 };
 use crate::{Context, Notice};
 
@@ -46,6 +46,13 @@ pub struct Restatement {
     pub name: OfferName,
     pub standing: OfferChange,
     pub fate: OfferFate,
+}
+
+pub(crate) fn restatement(db: &dyn Read, record: &OfferRecord) -> Result<Restatement, StoreError> {
+    let name = (record.offer.terms.party.clone(), record.offer.reference.clone());
+    // An offer without a row had ended by then.
+    let fate = OFFER_FATES.get(db, &name)?.unwrap_or(OfferFate::of(record));
+    Ok(Restatement { name, standing: OfferChange::standing(record), fate })
 }
 
 impl From<OfferNotice> for Notice {

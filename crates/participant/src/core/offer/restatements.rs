@@ -11,7 +11,7 @@ use store::{Read, StoreError};
 
 use crate::core::Step;
 use crate::core::offer::life_cycle::{case_of, offer_key};
-use crate::offer_notice::{OfferChange, Restatement};
+use crate::offer_notice::{OfferChange, Restatement, restatement};
 use crate::state::schema::{
     DISPUTED_OFFERS, OFFER_FATES, OFFERS, OPEN_OFFERS, OfferFate, OfferKey, OfferRecord,
     UNSTATED_OFFERS,
@@ -91,13 +91,6 @@ fn merged(own: OfferChange, other: OfferChange) -> OfferChange {
         settle_by: own.settle_by.min(other.settle_by),
         is_cancel_requested: own.is_cancel_requested || other.is_cancel_requested,
     }
-}
-
-pub(crate) fn restatement(db: &dyn Read, record: &OfferRecord) -> Result<Restatement, StoreError> {
-    let name = (record.offer.terms.party.clone(), record.offer.reference.clone());
-    // An offer without a row had ended by then.
-    let fate = OFFER_FATES.get(db, &name)?.unwrap_or(OfferFate::of(record));
-    Ok(Restatement { name, standing: OfferChange::standing(record), fate })
 }
 
 /// The disputed offers, and whether each is open.

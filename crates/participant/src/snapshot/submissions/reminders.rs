@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use ledger::{Instrument, Offset, Party, Revocation};
 use stream::{MemberId, Submission};
 
-use crate::core::offer::restatements::restatement;
+use crate::offer_notice::restatement;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
     UNLOGGED_CENSUS, UNSTATED_OFFERS, UNTOLD_CANCELLATIONS, UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS,
