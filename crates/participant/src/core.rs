@@ -194,7 +194,7 @@ impl Participant {
         let backing = state.backing();
         let StoredDirectory { directory, names } = StoredDirectory::open(&*db, &backing)?;
         let (mut pending_requests, mut cache) = (PendingRequests::default(), Cache::default());
-        let oldest = trade::pending_requests::oldest_possible(&*db, position.offset)?;
+        let oldest = crate::state::schema::oldest_possible(&*db, position.offset)?;
         for row in PENDING_REQUESTS.resume(&*db, &(), Some(&oldest)) {
             pending_requests.insert(row?.1.into());
         }

@@ -51,7 +51,9 @@ pub use self::offers::{
 };
 pub use self::overloads::{Bottleneck, Episode};
 pub use self::recovery::{Accounts, Deferral, KeyFate};
-pub use self::requests::{Draw, LocalBatch, LocalTrade, LocalVerdict, PendingRequest};
+pub use self::requests::{
+    Draw, LocalBatch, LocalTrade, LocalVerdict, PendingRequest, oldest_possible,
+};
 pub use self::resources::{Needs, Resource};
 pub use self::roster::{read_roster, write_roster};
 pub use self::trades::{Proof, TradeRecord};

@@ -2,21 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use commit::Roster;
 use ledger::{Offset, TradeKey};
-use store::{Read, StoreError};
 
-use crate::state::schema::{ERAS, PendingRequest};
-
-/// No request from before this is in flight in a store that has read through `position`. A scan that
-/// began earlier would walk over the tombstones of all the pending requests that have ever ended.
-pub fn oldest_possible(db: &dyn Read, position: Offset) -> Result<Offset, StoreError> {
-    let mut longest = Roster::DEFAULT_DECISION_TIMEOUT;
-    for era in ERAS.with_prefix(db, &()) {
-        longest = longest.max(era?.1.decision_timeout);
-    }
-    Ok(position.minus(longest))
-}
+use crate::state::schema::PendingRequest;
 
 #[derive(Default)]
 pub struct PendingRequests {

@@ -6,12 +6,11 @@ use ledger::{
 };
 use store::StoreError;
 
-use crate::core::trade::pending_requests::oldest_possible;
 use crate::overload;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
     INSTRUCTION_RECORDS, LATEST_UPDATES, PENDING_REQUESTS, PRUNED_THROUGH, StoredUpdate, TRADES,
-    TradeRecord, UPDATES, UpdatePlace,
+    TradeRecord, UPDATES, UpdatePlace, oldest_possible,
 };
 
 /// A batch of updates ends once it has about this many bytes.

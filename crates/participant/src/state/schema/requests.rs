@@ -2,15 +2,16 @@
 
 use base::FlatSet;
 use base::version::{Feature, Protocol};
-use commit::{Ballot, Decision, LeafSet, Reason, Root, SealedVerdict, Tagged, TradeSecret};
+use commit::{Ballot, Decision, LeafSet, Reason, Root, Roster, SealedVerdict, Tagged, TradeSecret};
 use ledger::{Leg, Offset, Party, TradeKey};
 use seal::{Authority, BatchPlace, CommandHash, Excerpt, SidesDigest, TreeProof};
 use serde::{Deserialize, Serialize};
+use store::{Read, StoreError};
 use stream::Delivery;
 
 use crate::Context;
 use crate::state::schema::controls::trailing;
-use crate::state::schema::{MandateKey, Needs};
+use crate::state::schema::{ERAS, MandateKey, Needs};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PendingRequest {
@@ -30,6 +31,16 @@ pub struct PendingRequest {
     /// A netting batch has this in place of `trade` or `stray`. It must stay the last field.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "trailing")]
     pub(crate) batch: Option<Box<LocalBatch>>,
+}
+
+/// No request from before this is in flight in a store that has read through `position`. A scan that
+/// began earlier would walk over the tombstones of all the pending requests that have ever ended.
+pub fn oldest_possible(db: &dyn Read, position: Offset) -> Result<Offset, StoreError> {
+    let mut longest = Roster::DEFAULT_DECISION_TIMEOUT;
+    for era in ERAS.with_prefix(db, &()) {
+        longest = longest.max(era?.1.decision_timeout);
+    }
+    Ok(position.minus(longest))
 }
 
 /// This node's part of a netting batch.
