@@ -163,6 +163,7 @@ impl CountedBody {
     fn queue(&self, bytes: Bytes) -> Bytes {
         let mut sizes = self.unsent.0.bytes.lock();
         sizes.queued += bytes.len();
+        sizes.made = 0;
         let queued = sizes.queued;
         drop(sizes);
         self.unsent.hold(queued, &self.visit);

@@ -267,3 +267,19 @@ async fn what_open_requests_keep_counts_against_their_token() {
     let refused = tonic::Status::from_header_map(refused.unwrap().headers()).unwrap();
     assert_eq!(api::to_problem(&refused).unwrap().code, Code::QuotaExceeded);
 }
+
+#[tokio::test]
+async fn streams_that_have_been_read_leave_the_budget_to_others() {
+    let test = market_with_long_answers().await;
+    let (raw, curl) =
+        (Raw::connect(test.profile("bank-b")).await, crate::curl::Curl::of(&test, "bank-b"));
+    let mut open = Vec::new();
+    for _ in 0..BUDGET_BYTES / 200_000 {
+        let request = v1::FollowUpdatesRequest { party: "bank-b".into(), ..Default::default() };
+        let mut batches = raw.stub().follow_updates(raw.request(request)).await.unwrap();
+        assert!(!in_time(batches.get_mut().message()).await.unwrap().unwrap().updates.is_empty());
+        let mut lines = curl.follow("/v1/updates/stream?party=bank-b", &[]);
+        lines.line_with_updates().await;
+        open.push((batches, lines));
+    }
+}
