@@ -853,3 +853,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3040: [another governor's change had lapsed when the log was resumed](bugs/3040-another-governors-change-had-lapsed.md)
 - 3340: [damage to the last write before a loss of power passes for a torn one](bugs/3340-damage-to-the-last-write-before-a-loss-of-power.md)
 - 3341: [copies from before a ledger's first start go unnoticed](bugs/3341-copies-from-before-the-first-start-go-unnoticed.md)
+- 2459: [streams that had been read used up a token's budget](bugs/2459-streams-that-had-been-read-used-up-a-budget.md)
+- 2801: [sound CSV files were refused for a false reason](bugs/2801-sound-csv-files-were-refused.md)
+- 3220: [rows above the header were dropped](bugs/3220-rows-above-the-header-were-dropped.md)
+- 3221: [a stray quote still swallowed short rows](bugs/3221-a-stray-quote-swallowed-short-rows.md)
+- 3222: [an address of two lines was refused](bugs/3222-an-address-of-two-lines-was-refused.md)

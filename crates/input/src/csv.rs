@@ -52,7 +52,17 @@ impl CsvError {
     }
 }
 
+/// How a file's rows and its header are told from titles and notes.
+#[derive(Clone, Copy)]
+pub struct Shape {
+    /// A line that names fewer of the columns is a title, if a later one names this many.
+    pub least_headings: usize,
+    /// Whether a line may be a row, given its text in each column. Each required one has a single word.
+    pub may_be_row: fn(&dyn Fn(Column) -> String) -> bool,
+}
+
 pub struct CsvFile {
+    shape: Shape,
     path: PathBuf,
     reader: Rows<Box<dyn BufRead + Send>>,
     /// Each heading, and the column that it names.
@@ -77,15 +87,10 @@ fn is_date(text: &str) -> bool {
 
 impl CsvFile {
     pub fn open(path: &Path, columns: &[Column]) -> Result<Self, CsvError> {
-        Self::open_with_at_least(path, columns, 1)
+        Self::open_shaped(path, columns, Shape { least_headings: 1, may_be_row: |_| true })
     }
 
-    /// A row that names fewer than `least` of the columns is a title, if a later one names that many.
-    pub fn open_with_at_least(
-        path: &Path,
-        columns: &[Column],
-        least: usize,
-    ) -> Result<Self, CsvError> {
+    pub fn open_shaped(path: &Path, columns: &[Column], shape: Shape) -> Result<Self, CsvError> {
         let unreadable = |error| CsvError::new(path, format!("it cannot be read: {error}"));
         let file = crate::decoding(File::open(path).map_err(unreadable)?);
         let (mut text, mut head) = (BufReader::new(LineFeeds(BufReader::new(file))), Vec::new());
@@ -103,7 +108,9 @@ impl CsvFile {
         let starts =
             (0..head.len()).filter(|&at| head[at] != b'\n' && (at == 0 || head[at - 1] == b'\n'));
         let mut found = starts.filter_map(|at| b",;\t".iter().find_map(|it| as_header(at, *it)));
-        let full = found.clone().find(|(.., it)| it.iter().flat_map(|it| it.1).count() >= least);
+        let full = found
+            .clone()
+            .find(|(.., it)| it.iter().flat_map(|it| it.1).count() >= shape.least_headings);
         let Some((start, delimiter, header)) = full.or_else(|| found.next()) else {
             let names = Vec::from_iter(required().map(|it| it.names()[0])).join(",");
             let why =
@@ -119,7 +126,16 @@ impl CsvFile {
         let rest: Box<dyn BufRead + Send> =
             Box::new(Cursor::new(head.split_off(start)).chain(text));
         let (path, reader) = (path.to_owned(), Rows::new(rest, delimiter));
-        let mut this = Self { path, reader, header, header_line, delimiter, row: Row::default() };
+        let mut this =
+            Self { shape, path, reader, header, header_line, delimiter, row: Row::default() };
+        for (line, title) in (1..).zip(head.split(|it| *it == b'\n')) {
+            let mut row = Row::default();
+            Rows::new(title, delimiter).read(&mut row).map_err(|it| this.error(it))?;
+            if this.may_be_row(row.cells()) {
+                let why = "it reads as a row, and stands above the header. Put the header first, or delete this line if it is a title";
+                return Err(CsvError::at(&this.path, line, why));
+            }
+        }
         // The header's quotes are checked like those of any row.
         this.advance()?;
         Ok(this)
@@ -147,17 +163,32 @@ impl CsvFile {
         self.header.get(place).is_none_or(|(_, column)| column.is_none())
     }
 
-    /// Whether the quoted `cell` at `place` would be several rows without its quotes. Each would reach
-    /// every column that is read, and one that is not, in which a stray quote could stand.
-    fn may_hide_rows(&self, place: usize, cell: &[u8]) -> bool {
-        let last_used = self.header.iter().rposition(|(_, column)| column.is_some());
-        let first_unused = self.header.iter().position(|(_, column)| column.is_none());
-        let needed = last_used.max(first_unused).unwrap_or_default();
-        let separators = |line: &[u8]| line.iter().filter(|it| **it == self.delimiter).count();
-        let mut lines = cell.split(|it| *it == b'\n').map(separators);
+    fn may_be_row<'a>(&self, cells: impl Iterator<Item = &'a [u8]>) -> bool {
+        let cells = Vec::from_iter(cells);
+        let text = |column| {
+            self.place_of(column)
+                .and_then(|it| cells.get(it))
+                .map(|it| text_of(it))
+                .unwrap_or_default()
+        };
+        let columns = self.header.iter().filter_map(|(_, column)| *column);
+        let mut required = columns.filter(|it| matches!(it, Column::Required(_)));
+        required.all(|it| text(it).split_whitespace().count() == 1)
+            && (self.shape.may_be_row)(&text)
+    }
+
+    /// Whether the quoted `cell` at `place` would be several rows without its quotes.
+    fn may_hide_rows<'a>(&'a self, place: usize, cell: &'a [u8]) -> bool {
+        let pieces = |line: &'a [u8]| line.split(|it| *it == self.delimiter);
+        let mut lines = cell.split(|it| *it == b'\n');
         let (Some(first), Some(last)) = (lines.next(), lines.next_back()) else { return false };
-        let after = self.row.len() - 1 - place;
-        place + first >= needed && lines.chain([last + after]).any(|it| it >= needed)
+        let cells = || self.row.cells();
+        let needs_last_line =
+            self.may_be_row(cells()) && !self.may_be_row(cells().take(place).chain(pieces(first)));
+        // A stray quote that ends the cell would stand in a column that is not read.
+        let may_end_in_a_row = self.is_passed_over(pieces(last).count() - 1)
+            && self.may_be_row(pieces(last).chain(cells().skip(place + 1)));
+        (may_end_in_a_row && !needs_last_line) || lines.any(|it| self.may_be_row(pieces(it)))
     }
 
     /// Moves on to the next row that is not empty. Returns false at the end of the file.
@@ -349,6 +380,32 @@ mod tests {
         for note in ["\"a \"\"b\"\"\" ", "a 3.5\" disk", "\"\"", "\"Fund\n1 High Street, Leeds\""] {
             let text = format!("name,count,note\r\na,1,{note}\r\n");
             assert_eq!(read(&text), Ok(vec![(2, "a".into(), 1)]), "{note}");
+        }
+    }
+
+    #[test]
+    fn a_row_above_the_header_is_not_taken_for_a_title() {
+        let sorted = read("Our list,as of today\n\"a\",1\nname,count\nz,2\n");
+        assert!(
+            sorted.as_ref().is_err_and(|it| it.starts_with(", line 2: it reads as a row")),
+            "{sorted:?}"
+        );
+    }
+
+    #[test]
+    fn a_stray_quote_swallows_no_row_that_leaves_out_its_last_cells() {
+        let read = read("name,count,desk,note\na,1,,\"Northern Fu\nb,2\nc\"\n");
+        assert!(read.as_ref().is_err_and(|it| it.starts_with(", line 2: a quote")), "{read:?}");
+    }
+
+    #[test]
+    fn an_address_of_several_lines_is_read_wherever_it_stands() {
+        for text in [
+            "name,count,address,city,code,land\na,1,\"Fund House\nHeadrow\",Leeds,LS1,UK",
+            "name,count,address\na,1,\"Fund\nFloor 2, 1 High Street, Leeds\nUK\"",
+            "address,name,count\n\"Fund\nHeadrow\",a,1",
+        ] {
+            assert_eq!(read(text), Ok(vec![(2, "a".into(), 1)]), "{text:?}");
         }
     }
 

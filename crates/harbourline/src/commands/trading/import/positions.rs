@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use client::Client;
-use input::csv::{Column, CsvError, CsvFile};
+use input::csv::{Column, CsvError, CsvFile, Shape};
 use input::number::{self, BadNumber, DecimalMark};
 use ledger::{Amount, Instrument, Isin, Party};
 use seal::Directory;
@@ -17,6 +17,14 @@ const INSTRUMENT: Column = Column::Optional(&["instrument"]);
 const ISIN: Column = Column::Optional(&["isin"]);
 const AMOUNT: Column = Column::Optional(&["amount", "quantity"]);
 const UNITS: Column = Column::Optional(&["units"]);
+
+const SHAPE: Shape = Shape {
+    least_headings: 2,
+    may_be_row: |text| {
+        !(text(INSTRUMENT) + &text(ISIN)).is_empty()
+            && (text(AMOUNT) + &text(UNITS)).contains(|it: char| it.is_ascii_digit())
+    },
+};
 
 pub struct Position {
     pub issuer: Party,
@@ -55,7 +63,7 @@ impl Positions {
         output: Output,
     ) -> Result<Self, Failure> {
         let mut file =
-            CsvFile::open_with_at_least(path, &[OWNER, INSTRUMENT, ISIN, AMOUNT, UNITS], 2)?;
+            CsvFile::open_shaped(path, &[OWNER, INSTRUMENT, ISIN, AMOUNT, UNITS], SHAPE)?;
         if file.has(AMOUNT) == file.has(UNITS) || !(file.has(INSTRUMENT) || file.has(ISIN)) {
             let why = "this is taken for the header, and not for a title. It needs a column `instrument` or `isin`, and either `amount` or `units`";
             return Err(CsvError::at(path, file.header_line(), why).into());
