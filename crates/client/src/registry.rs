@@ -68,17 +68,19 @@ impl Client {
         match self.shared.whole_registry.get().map(|(it, fetched_at)| (it, fetched_at.elapsed())) {
             Some((registry, age)) if age < RENEW_AFTER => Ok(registry),
             Some((registry, _)) => {
-                drop(self.shared.whole_registry.refresh(self.clone().fetch_whole()));
+                drop(self.shared.whole_registry.refresh(self.clone().fetch_whole(false)));
                 Ok(registry)
             }
-            None => self.refresh_registry().await,
+            None => {
+                Ok(self.shared.whole_registry.refresh(self.clone().fetch_whole(false)).await?.0)
+            }
         }
     }
 
     /// Asks the node for the whole registry, and caches it.
     pub async fn refresh_registry(&self) -> Result<Arc<Registry>, Problem> {
         self.shared.registry.refresh(self.clone().fetch_names(true)).await?;
-        Ok(self.shared.whole_registry.refresh(self.clone().fetch_whole()).await?.0)
+        Ok(self.shared.whole_registry.refresh(self.clone().fetch_whole(true)).await?.0)
     }
 
     /// The name of the participant that this client calls.
@@ -150,8 +152,8 @@ impl Client {
         Ok(Arc::new(self.all_names(catch_up).await?.into()))
     }
 
-    async fn fetch_whole(self) -> Result<(Arc<Registry>, Instant), Problem> {
-        Ok((Arc::new(self.all_names(true).await?.registry), Instant::now()))
+    async fn fetch_whole(self, catch_up: bool) -> Result<(Arc<Registry>, Instant), Problem> {
+        Ok((Arc::new(self.all_names(catch_up).await?.registry), Instant::now()))
     }
 
     async fn all_names(&self, catch_up: bool) -> Result<KnownNames, Problem> {

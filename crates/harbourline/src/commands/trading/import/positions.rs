@@ -71,7 +71,7 @@ impl Positions {
         output.note_unused_columns(&file.unused_headings());
         let (amount, mut rows) = (if file.has(UNITS) { UNITS } else { AMOUNT }, Vec::new());
         // A look-up by name would tell the node who holds what in the rows that are not its own.
-        let directory = &client.registry().await?.directory;
+        let directory = &client.refresh_registry().await?.directory;
         let details = directory.details.instruments.iter();
         let by_isin = details.filter_map(|(name, it)| Some((it.isin.as_ref()?, name))).collect();
         let names = Names { directory, by_isin, mark, is_in_units: amount == UNITS };
