@@ -858,3 +858,15 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3220: [rows above the header were dropped](bugs/3220-rows-above-the-header-were-dropped.md)
 - 3221: [a stray quote still swallowed short rows](bugs/3221-a-stray-quote-swallowed-short-rows.md)
 - 3222: [an address of two lines was refused](bugs/3222-an-address-of-two-lines-was-refused.md)
+- 2100: [the sequencers of a lost site could not be moved](bugs/2100-a-lost-sites-sequencers-could-not-be-moved.md)
+- 2105: [a move during a halt could never be announced](bugs/2105-a-move-during-a-halt-deadlocked.md)
+- 2108: [a retirement was confirmed that no replica had taken](bugs/2108-a-retirement-that-nobody-took.md)
+- 2109: [the old process of a second move blocked restarts](bugs/2109-an-old-process-blocked-restarts.md)
+- 2501: [`up` killed a ledger that was settling](bugs/2501-up-killed-a-sound-ledger.md)
+- 2502: [an abandoned proposal undid a later correction](bugs/2502-an-abandoned-proposal-undid-a-correction.md)
+- 2503: [a signed order survived `void-proposals`](bugs/2503-an-order-survived-void-proposals.md)
+- 2509: [a sequencer that was moved as the manual says could not start](bugs/2509-a-moved-sequencer-could-not-start.md)
+- 2511: [`run` tried a wrong PIN again if the log was unwritable](bugs/2511-run-tried-a-wrong-pin-again.md)
+- 2810: [a folder's marker stopped `rekey-archive`](bugs/2810-a-folder-marker-stopped-rekey-archive.md)
+- 2902: [every bundle listed every party](bugs/2902-bundles-listed-every-party.md)
+- 3242: [an admission's update brought replaced keys back](bugs/3242-an-admissions-update-kept-replaced-keys.md)

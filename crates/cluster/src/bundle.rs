@@ -1,7 +1,7 @@
 //! One machine's share of a consortium, and the folder in which that machine keeps its data.
 //!
 //! ```text
-//! BUNDLE/cluster.toml                 as the cluster's, and which machine this is
+//! BUNDLE/cluster.toml                 as the cluster's without others' parties, and which machine this is
 //! BUNDLE/nodes/NAME/{node.toml,keys}  for each node of this machine, and no other
 //! DATA/                               a cluster's folder, whose files and keys link to the bundle
 //! ```
@@ -84,7 +84,7 @@ pub(crate) fn write_update(
 
 fn write_cluster_file(cluster: &Cluster, machine: &str, dir: PathBuf) -> Result<(), ClusterError> {
     let bundle = Cluster { dir, this_machine: Some(machine.to_owned()), ..cluster.clone() };
-    files::replace(&bundle.dir.join(CLUSTER_FILE), &files::to_toml(&bundle)?, Readers::Anyone)
+    bundle.save_in(&bundle.dir)
 }
 
 fn rename(from: &Path, to: &Path) -> Result<(), ClusterError> {

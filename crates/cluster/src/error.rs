@@ -2,6 +2,38 @@
 
 use std::io;
 use std::path::Path;
+use std::process::ExitStatus;
+
+/// The errors after which a node must not be started again, and why it stays down. A node gives each to its owner
+/// as an exit code, which arrives even if its log cannot be written.
+const FINAL_ENDINGS: [FinalEnding; 2] = [
+    FinalEnding {
+        code: shell::hardware::WRONG_PIN,
+        exit_code: 77,
+        reason: "so as not to lock its token",
+    },
+    FinalEnding {
+        code: "SEQUENCER_REPLACED",
+        exit_code: 78,
+        reason: "so as not to take the seat back",
+    },
+];
+
+pub struct FinalEnding {
+    pub(crate) code: &'static str,
+    pub exit_code: u8,
+    pub(crate) reason: &'static str,
+}
+
+impl FinalEnding {
+    pub fn of(error: &ClusterError) -> Option<Self> {
+        FINAL_ENDINGS.into_iter().find(|it| it.code == error.code)
+    }
+
+    pub(crate) fn with_status(status: ExitStatus) -> Option<Self> {
+        FINAL_ENDINGS.into_iter().find(|it| status.code() == Some(it.exit_code.into()))
+    }
+}
 
 /// A stable code, a sentence that says what to do, and whether trying again can help.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Deserialize, thiserror::Error)]

@@ -18,12 +18,14 @@
 //! updates/OFFSET/NODE/            the files of one node that a change has made or changed
 //! ```
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterError, Consortium, InstrumentPlan, Machine, files};
+use crate::files::{self, Readers};
+use crate::{ClusterError, Consortium, InstrumentPlan, Machine};
 
 pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
 pub(crate) const GOVERNANCE_FOLDER: &str = "governance";
@@ -78,6 +80,7 @@ pub struct Node {
 #[serde(deny_unknown_fields)]
 pub struct Participant {
     pub name: String,
+    /// A bundle lists only those of its own machine's participants.
     pub parties: Vec<String>,
 }
 
@@ -142,12 +145,42 @@ impl Cluster {
         Ok(Self { dir, ..files::read_toml(&file)? })
     }
 
+    /// Writes `cluster.toml` in `folder`.
+    pub(crate) fn save_in(&self, folder: &Path) -> Result<(), ClusterError> {
+        let text = match &self.this_machine {
+            Some(machine) => files::to_toml(&self.as_seen_on(machine)),
+            None => files::to_toml(self),
+        };
+        files::replace(&folder.join(CLUSTER_FILE), &text?, Readers::Anyone)
+    }
+
+    fn as_seen_on(&self, machine: &str) -> Self {
+        let this_machine = Some(machine.to_owned());
+        let seen =
+            self.with_parties_only_of(self.nodes.iter().filter(|it| it.machine == this_machine));
+        Self { this_machine, ..seen }
+    }
+
+    /// Only participants and governors may know the directory, and a node's operator needs no name but its own.
+    pub(crate) fn with_parties_only_of<'a>(
+        &self,
+        nodes: impl IntoIterator<Item = &'a Node>,
+    ) -> Self {
+        let hosts = BTreeSet::from_iter(nodes.into_iter().flat_map(|node| &node.participant));
+        let listed = self.participants.iter().map(|it| match hosts.contains(&it.name) {
+            true => it.clone(),
+            false => Participant { name: it.name.clone(), parties: Vec::new() },
+        });
+        Self { participants: listed.collect(), ..self.clone() }
+    }
+
     /// The same cluster, with the nodes and parties of `consortium`.
     pub(crate) fn as_in(&self, consortium: &Consortium) -> Self {
-        Self {
-            id: self.id.clone(),
-            this_machine: self.this_machine.clone(),
-            ..Self::of(consortium, &self.dir, self.disposable)
+        let whole =
+            Self { id: self.id.clone(), ..Self::of(consortium, &self.dir, self.disposable) };
+        match &self.this_machine {
+            Some(machine) => whole.as_seen_on(machine),
+            None => whole,
         }
     }
 

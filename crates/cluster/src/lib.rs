@@ -25,7 +25,7 @@ pub use consortium::{
     Address, Consortium, Endpoint, Fleet, InstrumentPlan, LocalParticipant, Machine, MediatorPlan,
     ParticipantPlan, ReplicaPlan, ServerPlan,
 };
-pub use error::ClusterError;
+pub use error::{ClusterError, FinalEnding};
 pub use governance::{
     Application, Candidate, Enacted, Governance, Grown, Made, Motion, NamesFile, NewKeys,
     NewSequencers, Obeyed, Proposal, Relocated, Resumed, Review, SequencerKey, Stragglers,

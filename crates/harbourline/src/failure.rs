@@ -1,7 +1,7 @@
 //! The one way in which a command says that it failed.
 
 use std::error::Error;
-use std::io;
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::error::ContextKind;
@@ -85,8 +85,8 @@ impl Failure {
     pub fn report(self, output: Output) -> ExitCode {
         std::mem::forget(io::stderr().lock());
         let Self { code, message, retryable, own_id, exit_code } = &self;
-        match output {
-            Output::Json => eprintln!("{}", self.json()),
+        let text = match output {
+            Output::Json => self.json().to_string(),
             Output::Text => {
                 let advice = match (retryable, own_id) {
                     (false, _) => "will not help".to_owned(),
@@ -97,9 +97,11 @@ impl Failure {
                         )
                     }
                 };
-                eprintln!("error[{code}]: {message}\nTrying the same again {advice}.");
+                format!("error[{code}]: {message}\nTrying the same again {advice}.")
             }
-        }
+        };
+        // If this cannot be written, the exit code is all that the caller gets.
+        let _ = writeln!(io::stderr(), "{text}");
         ExitCode::from(*exit_code)
     }
 }

@@ -98,13 +98,17 @@ pub(crate) enum Topic<'a> {
     Timeout,
     Calendar,
     NettingAgent,
+    Party(&'a Party),
+    Instrument(&'a Instrument),
 }
 
 impl Topic<'_> {
     /// The key hides which party or instrument is meant. The roster's topics do without it, so that they outlast it.
     pub fn tag(&self, key: &DirectoryKey) -> [u8; 8] {
         match self {
-            Self::Suspension(_) => key.tag(&commit::codec::encode(self)),
+            Self::Suspension(_) | Self::Party(_) | Self::Instrument(_) => {
+                key.tag(&commit::codec::encode(self))
+            }
             _ => *Fingerprint::of("harbourline topic", self)
                 .0
                 .first_chunk()
@@ -239,10 +243,17 @@ impl Change {
         }
     }
 
-    /// Of two proposals with one topic, the first to be made voids the other. Additions have no topic, since
-    /// their order does not matter.
-    pub(crate) fn topic(&self) -> Option<Topic<'_>> {
+    /// Of two proposals with one topic, the first to be made voids the other. An addition of many names has
+    /// none: see [`crate::Publication::overwrites`].
+    pub(crate) fn topic(&self, protocol: Protocol) -> Option<Topic<'_>> {
         Some(match self {
+            Self::Add(rows) if protocol.allows(Feature::StaleSignatures) => {
+                match (&rows.parties[..], &rows.instruments[..]) {
+                    ([only], []) => Topic::Party(&only.name),
+                    ([], [only]) => Topic::Instrument(&only.name),
+                    _ => return None,
+                }
+            }
             Self::AddParty { .. } | Self::AddInstrument { .. } | Self::Add(_) => return None,
             Self::Upgrade(_) | Self::SetGovernors { .. } | Self::Withdraw { .. } => return None,
             Self::Admit { .. } => Topic::Membership,

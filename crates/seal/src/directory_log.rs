@@ -3,8 +3,10 @@
 //! A command makes one change, and ends. A scan of a million names takes a small part of the time that
 //! indexing them would.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use base::Fingerprint;
 use ledger::{Isin, Party};
 use rustc_hash::FxHashSet;
 
@@ -14,6 +16,8 @@ use crate::{Change, Delta, Directory, NewInstrument, Subject};
 #[derive(Clone, Default)]
 pub(crate) struct DirectoryLog {
     changes: Vec<Arc<LoggedChange>>,
+    /// For each of those, the subject of the change to the registry with which it was read.
+    subjects: Vec<Fingerprint>,
     /// The names from before format 5. A change of that time counts only if it contradicts none of them.
     unnumbered: Directory,
 }
@@ -21,6 +25,18 @@ pub(crate) struct DirectoryLog {
 enum LoggedChange {
     Decoded(Box<Delta>),
     Skimmed(SkimmedChange),
+}
+
+impl LoggedChange {
+    /// `None` only if it has none of those names.
+    fn delta_if_of(&self, concerns: &Concerns) -> Option<Delta> {
+        match self {
+            Self::Decoded(delta) => Some(Delta::clone(delta)),
+            Self::Skimmed(change) => {
+                change.names.iter().any(|it| concerns.0.contains(it)).then(|| change.delta())
+            }
+        }
+    }
 }
 
 /// The names and ISINs on which the draft of a change can depend. A collision only makes the excerpt larger.
@@ -73,6 +89,30 @@ impl DirectoryLog {
         self.changes.push(LoggedChange::Skimmed(change).into());
     }
 
+    /// Of all that has been pushed since the last call.
+    pub fn set_subject(&mut self, subject: Fingerprint) {
+        self.subjects.resize(self.changes.len(), subject);
+    }
+
+    /// Those of the changes with these `subjects` that gave reference data to a name to which `later` gives some.
+    pub fn overwritten_by(
+        &self,
+        later: &Delta,
+        subjects: &BTreeSet<Fingerprint>,
+    ) -> Vec<Fingerprint> {
+        let (later, mut concerns) = (&later.details, Concerns::default());
+        concerns.add(later.bics.keys().map(|it| it.as_str()));
+        concerns.add(later.instruments.keys().map(|it| it.as_str()));
+        let overlaps = |Delta { details, .. }: Delta| {
+            details.bics.keys().any(|it| later.bics.contains_key(it))
+                || details.instruments.keys().any(|it| later.instruments.contains_key(it))
+        };
+        let overwritten = self.subjects.iter().zip(&self.changes).filter(|(subject, change)| {
+            subjects.contains(subject) && change.delta_if_of(&concerns).is_some_and(overlaps)
+        });
+        overwritten.map(|(subject, _)| *subject).collect()
+    }
+
     pub fn whole(&self) -> Directory {
         add_up(self.changes.iter().map(|change| match &**change {
             LoggedChange::Decoded(delta) => Delta::clone(delta),
@@ -84,12 +124,7 @@ impl DirectoryLog {
     pub fn excerpt_for(&self, change: &Change) -> Directory {
         let mut concerns = Concerns::of(change);
         add_up(self.changes.iter().filter_map(|change| {
-            let mut delta = match &**change {
-                LoggedChange::Decoded(delta) => Delta::clone(delta),
-                LoggedChange::Skimmed(change) => {
-                    change.names.iter().any(|it| concerns.0.contains(it)).then(|| change.delta())?
-                }
-            };
+            let mut delta = change.delta_if_of(&concerns)?;
             delta.parties.retain(|(name, _)| concerns.has(name.as_str()));
             delta.instruments.retain(|(name, _)| concerns.has(name.as_str()));
             delta.details.bics.retain(|name, _| concerns.has(name.as_str()));

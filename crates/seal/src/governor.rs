@@ -143,6 +143,7 @@ impl Governor {
         let has_retired = retired.any(|it| it.member >= MemberId::FIRST_PARTICIPANT);
         if let Some(sealed) = directory {
             self.read_directory(sealed, part);
+            self.directory.set_subject(roster.charter.last_subject());
         }
         self.key_in_use.is_spent |= has_retired;
         self.roster = roster;
@@ -221,15 +222,22 @@ impl Governor {
         let secret = self.secret.as_ref().expect("it has read its own appointment");
         let registry = self.registry_for(change);
         let wanted = change.applied_to(&registry)?;
-        let draft = || {
-            Publication::between(
-                (&registry, &wanted),
-                Some((change, self.after())),
-                change.nominees(),
-                (secret, &self.key_in_use, self.next_secret().as_ref()),
-            )
-        };
-        (wanted != registry).then(draft).transpose()
+        if wanted == registry {
+            return Ok(None);
+        }
+        let mut draft = Publication::between(
+            (&registry, &wanted),
+            Some((change, self.after())),
+            change.nominees(),
+            (secret, &self.key_in_use, self.next_secret().as_ref()),
+        )?;
+        if self.has_changed_since_proposal() {
+            let latest_first = self.roster.charter.recent.iter().rev().map(|(subject, _)| *subject);
+            let since = latest_first.take_while(|it| *it != self.after()).collect();
+            let delta = wanted.directory.changes_since(&registry.directory);
+            draft.overwrites = self.directory.overwritten_by(&delta, &since);
+        }
+        Ok(Some(draft))
     }
 
     /// A draft for each [piece](Change::pieces) that the registry lacks, as it will be once those before it are made.

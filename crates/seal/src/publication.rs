@@ -24,6 +24,9 @@ const SALT: Purpose = "harbourline founding salt";
 pub struct Publication {
     amendment: Amendment,
     parts: Vec<(MemberId, Bytes)>,
+    /// The subjects of the changes since it was proposed whose reference data it would replace. An entry has one
+    /// topic and many names, so only a reader of the directory can tell.
+    pub overwrites: Vec<Fingerprint>,
 }
 
 /// Adds the approval of a governor whose key is not in hardware.
@@ -91,7 +94,11 @@ impl Publication {
                     body.roster.iter_mut().for_each(|it| it.omit_timeout_of(before));
                     let content = body.encode_with(agent);
                     // A new key goes to every member. Whatever else changes the directory meanwhile brings one too.
-                    let topic = if has_new_key { Some(Topic::Membership) } else { change.topic() };
+                    let topic = if has_new_key {
+                        Some(Topic::Membership)
+                    } else {
+                        change.topic(before.protocol())
+                    };
                     let key = old_secret.key(None);
                     let topic = topic.map_or_else(|| key.tag(&content), |it| it.tag(&key));
                     Basis { after, topic, voids_all: change.voids_all() }.prefix(&content)
@@ -104,7 +111,7 @@ impl Publication {
             body: after.protocol().version().marked(&content).into(),
             approval: Approval::default(),
         };
-        Ok(Self { amendment, parts })
+        Ok(Self { amendment, parts, overwrites: Vec::new() })
     }
 
     /// What the governors approve.
@@ -154,7 +161,7 @@ impl Registry {
         }
         // The replicas derive their key for positions from these entries. A participant could work out
         // every other byte of them, and with that key it could make them halt for a loss that never was.
-        let Publication { amendment, parts } = &mut steps[0];
+        let Publication { amendment, parts, .. } = &mut steps[0];
         if let Some((_, policy)) = parts.last_mut() {
             *policy = [policy, &founder.own_key(SALT).fingerprint(&[])[..]].concat().into();
         }

@@ -72,6 +72,9 @@ pub struct Health {
 }
 
 impl Health {
+    /// What a retired sequencer waits for.
+    pub const REINSTATEMENT: &str = "an operator to reinstate it, as it has been retired";
+
     pub fn waiting(what_for: impl Into<String>) -> Self {
         Self { waiting_for: Some(what_for.into()), ..Self::default() }
     }
@@ -87,6 +90,11 @@ impl Health {
         self.alarms
             .get(Mismatch::CODE)
             .filter(|_| self.waiting_for.as_deref() == Some(ANOTHER_BUILD))
+    }
+
+    /// Such a sequencer is never ready, and nothing waits for it.
+    pub fn is_retired(&self) -> bool {
+        self.waiting_for.as_deref() == Some(Self::REINSTATEMENT)
     }
 
     /// Logs a change in what the node waits for, and returns whether there was one.

@@ -179,12 +179,23 @@ pub enum Order {
     RetireSequencer {
         replica: u8,
         is_retired: bool,
-        /// How many such orders came before it, so that it cannot be given a second time.
+        /// See [`Order::serial`].
         serial: u64,
     },
 }
 
 impl Order {
+    /// It counts the retirements and reinstatements so far, so that an order cannot be given a second time, and the
+    /// [voidings](crate::Policy::voidings), so that it can be taken back.
+    pub fn serial(earlier_orders: u64, voidings: u32) -> u64 {
+        u64::from(voidings) << u32::BITS | earlier_orders
+    }
+
+    /// The arguments of [`Self::serial`].
+    pub fn split_serial(serial: u64) -> (u64, u32) {
+        (serial & u64::from(u32::MAX), (serial >> u32::BITS) as u32)
+    }
+
     pub fn digest(&self, ledger: Fingerprint) -> Fingerprint {
         Fingerprint::of("harbourline order", &(ledger, self))
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use base::Fingerprint;
+use base::version::Feature;
 use serde::{Deserialize, Serialize};
 
 use crate::{Amendment, Charter, MemberId, Quota, RotationHashes, Submission, Timestamp};
@@ -20,6 +21,9 @@ pub struct Policy {
     /// It is in each change's common part, since every reader needs it.
     #[serde(skip)]
     pub charter: Charter,
+    /// How many changes have voided every [order](crate::Order::serial) that was signed before them.
+    #[serde(skip)]
+    pub voidings: u32,
 }
 
 /// On what terms a member uses the log. They bind participants only.
@@ -44,7 +48,12 @@ impl Policy {
         self.terms.extend(delta.terms);
         self.passes.extend(delta.passes);
         self.certificates.extend(delta.certificates);
-        Amendment::decode(&change.common).inspect(|it| self.charter.follow(it));
+        if let Some(change) = Amendment::decode(&change.common) {
+            self.charter.follow(&change);
+            let voids_all = change.split_body().0.is_some_and(|it| it.voids_all);
+            self.voidings +=
+                u32::from(voids_all && self.charter.protocol.allows(Feature::StaleSignatures));
+        }
     }
 
     /// Whether an envelope may be addressed to `member`. A log whose founding lists nobody is open to all.

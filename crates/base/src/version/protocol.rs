@@ -45,6 +45,10 @@ pub enum Feature {
     SyncedThrough,
     /// Replicas tell their leader of the members that cannot reach it, and it gives way.
     UnreachedLeader,
+    /// Signatures on a retirement, or on one name's reference data, go stale as those on other changes do.
+    StaleSignatures,
+    /// An update brings a node the settings that governance has changed in a file apart from its operator's.
+    GovernedSettings,
     /// Twins name an offer by what is the same at both.
     StableOffers,
     /// Two nodes come to agree on an instruction or an offer, whatever either has dropped or has read too late.
@@ -76,6 +80,8 @@ impl Feature {
             Self::WitnessedAbsence => Version(6),
             Self::SyncedThrough => Version(6),
             Self::UnreachedLeader => Version(6),
+            Self::StaleSignatures => Version(6),
+            Self::GovernedSettings => Version(6),
             Self::StableOffers => Version(6),
             Self::AgreeingEnds => Version(6),
             Self::CurrentParts => Version(6),

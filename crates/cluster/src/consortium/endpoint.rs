@@ -97,6 +97,22 @@ impl Endpoint {
         Self { advertised: at_port(&self.advertised), listen: at_port(&self.listen) }
     }
 
+    /// Where this goes when another endpoint of its node moves. `None` if that leaves a host that this did not share.
+    pub(crate) fn moved_with(&self, from: &Self, to: &Self) -> Option<Self> {
+        let follow = |own: &Address, from: &Address, to: &Address| {
+            (own.host == from.host).then(|| Address { port: own.port, ..to.clone() })
+        };
+        if from.advertised.host == to.advertised.host {
+            return Some(self.clone());
+        }
+        let listens_anywhere = self.listen.ip().is_some_and(|it| it.is_unspecified());
+        Some(Self {
+            advertised: follow(&self.advertised, &from.advertised, &to.advertised)?,
+            listen: follow(&self.listen, &from.listen, &to.listen)
+                .or(listens_anywhere.then(|| self.listen.clone()))?,
+        })
+    }
+
     /// A port that has yet to be given its machine's address.
     pub(crate) fn bare(port: NonZero<u16>) -> Self {
         Address::from(SocketAddr::from((Ipv4Addr::UNSPECIFIED, port.get()))).into()

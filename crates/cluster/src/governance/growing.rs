@@ -121,10 +121,10 @@ pub async fn add_sequencers(
     if let Some(update) = &update {
         files::create_folder(update)?;
         files::replace(&update.join(PINS), &authority.certificate(), Readers::Anyone)?;
-        save(&grown, update)?;
+        grown.with_parties_only_of([]).save_in(update)?;
         files::sync_trees(std::slice::from_ref(update))?;
     }
-    save(&grown, grown.dir())?;
+    grown.save_in(grown.dir())?;
     files::replace(&records.join(CONSORTIUM_FILE), &files::to_toml(&next)?, Readers::Anyone)?;
     Ok(Grown { replica_count, update, missing_secrets })
 }
@@ -162,7 +162,7 @@ impl Bundle {
             files::copy_tree(&new_pins, &pins_of(node), Existing::Replace)?;
             list_new_sequencers(&grown.node_file(&node.name), &grown, old_count)?;
         }
-        save(&grown, grown.dir()).map(|()| grown.nodes_with(Role::Sequencer).count())
+        grown.save_in(grown.dir()).map(|()| grown.nodes_with(Role::Sequencer).count())
     }
 }
 
@@ -185,10 +185,6 @@ fn with_sequencers(cluster: &Cluster, larger: &Cluster) -> Result<Cluster, Clust
         }
     }
     Ok(grown)
-}
-
-fn save(cluster: &Cluster, folder: &Path) -> Result<(), ClusterError> {
-    files::replace(&folder.join(CLUSTER_FILE), &files::to_toml(cluster)?, Readers::Anyone)
 }
 
 /// A node may have its own ways to the old replicas, such as through a relay, and keeps those.

@@ -5,7 +5,10 @@ use std::time::Instant;
 
 use ledger::Offset;
 use seal::Change;
+use shell::Identity;
+use shell::tls::Tls;
 
+use super::rekeying::HANDSHAKE_PATIENCE;
 use super::{Approve, Credentials, Governance, Made, Motion, PATIENCE, Paperwork, records_of};
 use crate::layout::{CONSORTIUM_FILE, NODE_FILE};
 use crate::processes::POLL_INTERVAL;
@@ -44,7 +47,7 @@ pub async fn relocate_missing_sequencer(
     Credentials::load(cluster, folder)?;
     let mut next: Consortium =
         files::read_toml(&records_of(cluster, folder).join(CONSORTIUM_FILE))?;
-    next.sequencers[node.replica] = moved(&next, node, address, health);
+    next.sequencers[node.replica] = moved(&next, node, address, health)?;
     let next = next.checked()?;
     let path = cluster.node_dir_anywhere(node).join(NODE_FILE);
     let mut file = NodeFile::load(&path)?;
@@ -78,9 +81,41 @@ fn sequencer<'a>(cluster: &'a Cluster, name: &str) -> Result<&'a Node, ClusterEr
     node.ok_or_else(|| ClusterError::config(message()))
 }
 
-fn moved(now: &Consortium, node: &Node, address: Endpoint, health: Option<Endpoint>) -> ServerPlan {
+/// Unless it is given a new place, a health port on the replica's host goes with the replica.
+fn moved(
+    now: &Consortium,
+    node: &Node,
+    address: Endpoint,
+    health: Option<Endpoint>,
+) -> Result<ServerPlan, ClusterError> {
     let old = now.sequencers[node.replica].clone();
-    ServerPlan { address, health: health.unwrap_or(old.health), ..old }
+    let health = health.or_else(|| old.health.moved_with(&old.address, &address)).ok_or_else(|| {
+        ClusterError::config(format!(
+            "{} has its health port at {}, which its new machine may not have. Give --health-port.",
+            node.name, old.health.advertised
+        ))
+    })?;
+    Ok(ServerPlan { address, health, ..old })
+}
+
+impl Cluster {
+    /// A replica that was moved while the log was halted may lead before its address is announced. So whoever announces it
+    /// looks for the replica there, if that is where its key answers.
+    pub async fn find_moved_sequencer(
+        mut self,
+        folder: &Path,
+        name: &str,
+        address: &str,
+    ) -> Result<Self, ClusterError> {
+        let replica = Identity::Sequencer(sequencer(&self, name)?.replica as u8);
+        let tls = Tls::load(&Credentials::load(&self, folder)?.tls)?;
+        let dialled = tokio::time::timeout(HANDSHAKE_PATIENCE, tls.connect(address, replica)).await;
+        if let (Ok(Ok(_)), Some(node)) = (dialled, self.nodes.iter_mut().find(|it| it.name == name))
+        {
+            node.address = Some(address.to_owned());
+        }
+        Ok(self)
+    }
 }
 
 /// Changes a replica's own file to where `next` has it.
@@ -103,7 +138,7 @@ impl Governance {
         health: Option<Endpoint>,
     ) -> Result<Motion, ClusterError> {
         let node = sequencer(&self.cluster, name)?;
-        let plan = moved(&self.consortium()?, node, address, health);
+        let plan = moved(&self.consortium()?, node, address, health)?;
         let (replica, address) = (node.replica as u8, plan.address.advertised.to_string());
         let change = Change::MoveSequencer { replica, address };
         Ok(Motion { change, paperwork: Some(Paperwork::Sequencer(plan)) })
@@ -121,7 +156,7 @@ impl Governance {
         next.sequencers[node.replica] = plan.clone();
         let (next, address) = (next.checked()?, plan.address.advertised.to_string());
         self.check_is_latest(&next)?;
-        self.check_others_are_ready(&node.name).await?;
+        self.check_can_be_spared(&node).await?;
         let made = self.make(change, approve).await?;
 
         // A node that starts has to find one replica by its file, before it can read of the others.
@@ -147,12 +182,18 @@ impl Governance {
         Ok(Made { to_start: vec![node.name], updates, ..made })
     }
 
-    /// A replica that starts needs an answer from all the others, and may hold up ordering until then.
-    async fn check_others_are_ready(&self, name: &str) -> Result<(), ClusterError> {
-        for other in self.cluster.nodes_with(Role::Sequencer).filter(|it| it.name != name) {
-            if !shell::health::probe(&other.health).await.is_ok_and(|health| health.ready) {
+    /// The move takes a ready replica away for a while, which may halt the log unless the others are ready.
+    /// One that is down already can only come back.
+    async fn check_can_be_spared(&self, node: &Node) -> Result<(), ClusterError> {
+        let is_ready =
+            async |it: &Node| shell::health::probe(&it.health).await.is_ok_and(|it| it.ready);
+        if !is_ready(node).await {
+            return Ok(());
+        }
+        for other in self.cluster.nodes_with(Role::Sequencer).filter(|it| it.name != node.name) {
+            if !is_ready(other).await {
                 let message = format!(
-                    "{} is not ready. Move a replica only while the others are.",
+                    "{} is not ready. Move a running replica only while the others are.",
                     other.name
                 );
                 return Err(ClusterError::new("NOT_READY", message).retryable());

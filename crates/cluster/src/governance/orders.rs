@@ -181,9 +181,16 @@ async fn set_retired(
                     let message = format!("sequencer-{retired} is retired. Reinstate it first.");
                     return Err(ClusterError::new("INVALID_REQUEST", message));
                 }
+                Some(Reply::Retired(None)) if is_retired => {
+                    let message = format!(
+                        "sequencer-{other} runs with a shorter list of sequencers, and cannot retire \
+                         sequencer-{replica}. Restart the old replicas with the new list first."
+                    );
+                    return Err(ClusterError::new("NOT_READY", message).retryable());
+                }
                 Some(Reply::Retired(_)) => continue,
                 Some(Reply::NotApproved { serial: now, .. }) if now > serial => {
-                    let message = "another such order has been given since. Propose it again, if it is still wanted.";
+                    let message = "another such order has been given since, or all proposals have been voided. Propose it again, if it is still wanted.";
                     return Err(ClusterError::new("STALE_PROPOSAL", message));
                 }
                 Some(Reply::NotApproved { threshold, .. }) => refusals.push(threshold),

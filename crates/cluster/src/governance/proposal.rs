@@ -136,7 +136,7 @@ impl Proposal {
             }
             Business::Change { after, motion, offer } => {
                 let Governance { mut governor, .. } =
-                    Governance::open(cluster.clone(), folder).await?;
+                    open_for(motion, cluster.clone(), folder).await?;
                 governor.draft_as_proposed_after(*after);
                 check_is_current(&governor, *after, self.valid_until)?;
                 if !accept(&mut governor, offer.as_deref()) {
@@ -152,6 +152,8 @@ impl Proposal {
                     &self.drafts,
                 )?;
                 let subjects = Vec::from_iter(drafts.iter().map(Publication::digest));
+                let overwritten = drafts.iter().flat_map(|it| &it.overwrites);
+                self.check_are_its_own(&governor, overwritten.filter(|it| !subjects.contains(it)))?;
                 let council = governor.council();
                 let signers = subjects.iter().map(|subject| {
                     Vec::from_iter(
@@ -208,7 +210,7 @@ impl Proposal {
                 orders::give(&cluster, folder, order, &approval).await.map(Enacted::Order)
             }
             Business::Change { after, motion, offer } => {
-                let mut governance = Governance::open(cluster, folder).await?;
+                let mut governance = open_for(&motion, cluster, folder).await?;
                 governance.governor.draft_as_proposed_after(after);
                 // If that fails, the change is in force, or is stale, or its signatures do not hold.
                 accept(&mut governance.governor, offer.as_deref());
@@ -219,6 +221,7 @@ impl Proposal {
                 let approve = |governor: &Governor, draft: &Publication| {
                     check_is_current(governor, after, self.valid_until)?;
                     check_has_no_conflict(governor, draft, &self.drafts)?;
+                    self.check_are_its_own(governor, &draft.overwrites)?;
                     let (council, subject) = (governor.council(), draft.digest());
                     let mut approval = self.approval(subject);
                     approval.signatures.retain(|key, _| council.name_of(*key).is_some());
@@ -228,6 +231,17 @@ impl Proposal {
                 Ok(Enacted::Change(governance.cluster.into(), made))
             }
         }
+    }
+
+    /// Of the changes since it was proposed, it may overwrite only its own earlier pieces. Those are known by their
+    /// signatures, since anybody can add to `drafts`.
+    fn check_are_its_own<'a>(
+        &self,
+        governor: &Governor,
+        overwritten: impl IntoIterator<Item = &'a Fingerprint>,
+    ) -> Result<(), ClusterError> {
+        let check = |it: &Fingerprint| check_quorum(governor.council(), *it, &self.approval(*it));
+        overwritten.into_iter().try_for_each(check).map_err(|_| stale(CONFLICT))
     }
 
     /// The signatures of those who have also signed any paperwork.
@@ -276,6 +290,20 @@ impl Governance {
         let business = Business::Change { after, motion: motion.into(), offer };
         Ok(Proposal::new(&self.cluster, self.governor.offset().plus(valid_for), business))
     }
+}
+
+async fn open_for(
+    motion: &Motion,
+    mut cluster: Cluster,
+    folder: &Path,
+) -> Result<Governance, ClusterError> {
+    if let Change::MoveSequencer { replica, address } = &motion.change
+        && let name = format!("sequencer-{replica}")
+        && cluster.node(&name).is_ok()
+    {
+        cluster = cluster.find_moved_sequencer(folder, &name, address).await?;
+    }
+    Governance::open(cluster, folder).await
 }
 
 fn accept(governor: &mut Governor, offer: Option<&str>) -> bool {
@@ -364,8 +392,13 @@ fn order_in_words(order: &Order) -> String {
                 }
                 false => format!("Reinstate sequencer-{replica}."),
             };
+            let (earlier, voidings) = Order::split_serial(*serial);
+            let more = match voidings {
+                0 => String::new(),
+                _ => format!(", and {voidings} changes that voided all proposals"),
+            };
             format!(
-                "{what}\nIt counts only after exactly {serial} earlier retirements and reinstatements."
+                "{what}\nIt counts only after exactly {earlier} earlier retirements and reinstatements{more}."
             )
         }
     }

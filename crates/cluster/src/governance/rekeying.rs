@@ -18,9 +18,9 @@ use crate::layout::GOVERNANCE_FOLDER;
 use crate::{Cluster, ClusterError, NodeFile, Role, RoleConfig};
 
 pub(super) const PINS: &str = "authority.pem";
-/// This has a folder for each time that sequencers were added, from which machines take their pins.
+/// This has a folder for each change from which machines take files, and their pins among them.
 pub(super) const UPDATES: &str = "updates";
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
+pub(super) const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a replica's operator sends to governance. It is no secret, but must not be changed on its way.
 #[derive(Debug, Serialize, Deserialize)]
@@ -112,12 +112,20 @@ pub async fn rekey_sequencer(
     let keys = cluster.node_dir_anywhere(node).join("keys");
     files::create_private_folder(&keys)?;
     files::replace(&keys.join("node.pem"), &certificate, Readers::Anyone)?;
-    let updates = fs::read_dir(cluster.dir().join(UPDATES)).into_iter().flatten().flatten();
-    let updates = updates.map(|it| it.path().join(PINS)).filter(|it| it.exists());
-    for file in copies.into_iter().chain(updates) {
+    for file in copies.into_iter().chain(pins_under(&cluster.dir().join(UPDATES))) {
         files::replace(&file, &authority.certificate(), Readers::Anyone)?;
     }
     Ok(([keys.join("node.pem"), records.join(PINS)], was_pinned.then_some(NOT_NEW)))
+}
+
+/// At any depth, since each kind of update has a layout of its own.
+fn pins_under(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let found = entries.flat_map(|entry| match entry.file_type().is_ok_and(|it| it.is_dir()) {
+        true => pins_under(&entry.path()),
+        false => Vec::from_iter((entry.file_name() == PINS).then(|| entry.path())),
+    });
+    found.collect()
 }
 
 /// Every file of pins that is at hand.

@@ -12,7 +12,7 @@ use nix::sys::signal::Signal;
 use serde::Deserialize;
 
 use super::send;
-use crate::{Cluster, ClusterError};
+use crate::{Cluster, ClusterError, FinalEnding};
 
 /// How much of a failed node's log is searched for its last words.
 const LOG_TAIL_BYTES: u64 = 16 << 10;
@@ -110,7 +110,10 @@ impl Process {
                 let last = lines.next().unwrap_or("nothing");
                 let message =
                     format!("{node} ended ({status}), having last said: {last}. Read {log_file}.");
-                ClusterError::new("NODE_ENDED", message).retryable()
+                match FinalEnding::with_status(status) {
+                    Some(ending) => ClusterError::new(ending.code, message),
+                    None => ClusterError::new("NODE_ENDED", message).retryable(),
+                }
             }
         })
     }

@@ -27,8 +27,10 @@ pub struct NodeStatus {
     pub health: Option<Health>,
 }
 
-/// Starts the nodes that are not running, waits until all are ready, and says how many it started.
-/// If that fails, it takes down those that it started.
+/// Starts the nodes that are not running, waits until all are ready or retired, and says how many it started.
+///
+/// If that fails, the others run on: they may be settling trades, or waiting for an operator's order. Only if a
+/// port is taken does it end those that it started, since another copy of the cluster may be running there.
 pub async fn up(
     binary: &Path,
     cluster: &Cluster,
@@ -44,7 +46,8 @@ pub async fn up(
     let missing: Vec<_> = cluster.nodes.iter().filter(is_down).collect();
     let mut started = missing.len();
 
-    let supervisor = Supervisor::with_lifetime(binary, cluster.clone(), Lifetime::Detached);
+    let mut supervisor = Supervisor::with_lifetime(binary, cluster.clone(), Lifetime::Detached);
+    supervisor.skips_retired = true;
     let all_ready = async {
         supervisor.start_in_order(missing, patience).await?;
         for (node, _) in &already_up {
@@ -52,12 +55,23 @@ pub async fn up(
         }
         Ok::<_, ClusterError>(())
     };
-    tokio::select! {
-        result = all_ready => result?,
-        result = start_those_that_end(&supervisor, &already_up, &mut started) => match result? {},
+    let outcome = tokio::select! {
+        result = all_ready => result,
+        result = start_those_that_end(&supervisor, &already_up, &mut started) => result.map(|it| match it {}),
+    };
+    match outcome {
+        Err(error) if error.code == "PORT_IN_USE" => Err(error),
+        outcome => {
+            supervisor.release();
+            outcome.map(|()| started).map_err(|error| ClusterError {
+                message: format!(
+                    "{} The other nodes run on until `harbourline down`.",
+                    error.message
+                ),
+                ..error
+            })
+        }
     }
-    supervisor.release();
-    Ok(started)
 }
 
 /// A node that has been killed holds its lock for a while, and so passes for one that runs.

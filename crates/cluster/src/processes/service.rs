@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use shell::DataDir;
 
 use crate::node::stop_signal;
-use crate::{Cluster, ClusterError, Supervisor};
+use crate::{Cluster, ClusterError, FinalEnding, Supervisor};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
 const FIRST_DELAY: Duration = Duration::from_millis(100);
@@ -46,11 +46,8 @@ async fn keep_running(supervisor: &Supervisor, node: &str) {
             }
             Err(error) => error,
         };
-        if error.code == shell::hardware::WRONG_PIN {
-            return tracing::error!(node, %error, "ended, and stays down so as not to lock its token");
-        }
-        if error.code == "SEQUENCER_REPLACED" {
-            return tracing::error!(node, %error, "ended, and stays down so as not to take the seat back");
+        if let Some(FinalEnding { reason, .. }) = FinalEnding::of(&error) {
+            return tracing::error!(node, %error, "ended, and stays down {reason}");
         }
         if started.elapsed() > LONGEST_DELAY {
             delay = FIRST_DELAY;

@@ -23,6 +23,8 @@ const PAUSE_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Supervisor {
     cluster: Cluster,
     launcher: Launcher,
+    /// Whether a retired sequencer is as good as ready.
+    pub(crate) skips_retired: bool,
     /// A node that we stopped is absent. One that is here and has ended has failed.
     processes: Mutex<BTreeMap<String, Process>>,
 }
@@ -41,7 +43,12 @@ impl Supervisor {
     }
 
     pub(crate) fn with_lifetime(binary: &Path, cluster: Cluster, lifetime: Lifetime) -> Self {
-        Self { cluster, launcher: Launcher::new(binary, lifetime), processes: Mutex::default() }
+        Self {
+            cluster,
+            launcher: Launcher::new(binary, lifetime),
+            skips_retired: false,
+            processes: Mutex::default(),
+        }
     }
 
     /// For the nodes that are started from now on, such as an object store's credentials.
@@ -68,7 +75,9 @@ impl Supervisor {
     ) -> Result<(), ClusterError> {
         let deadline = Instant::now() + patience;
         nodes.sort_by_key(|node| node.role != Role::Sequencer);
-        nodes.iter().try_for_each(|node| self.start_node(&node.name))?;
+        // One that cannot be started keeps no other down.
+        let starts = Vec::from_iter(nodes.iter().map(|node| self.start_node(&node.name)));
+        starts.into_iter().collect::<Result<(), _>>()?;
         for node in nodes {
             self.wait_until(node, deadline).await?;
         }
@@ -120,7 +129,7 @@ impl Supervisor {
             return Ok(Some("its process to start".to_owned()));
         }
         Ok(match health::probe(&node.health).await {
-            Ok(health) if health.ready => None,
+            Ok(health) if health.ready || (self.skips_retired && health.is_retired()) => None,
             Ok(health) => {
                 if let Some(message) = health.fatal_mismatch() {
                     let message = format!("{}: {message}", node.name);

@@ -33,7 +33,7 @@ impl Office<'_> {
         fs::write(self.dir.join(file), printed["file"].as_str().unwrap()).unwrap();
     }
 
-    fn make_keys(&self, name: &str) {
+    pub fn make_keys(&self, name: &str) {
         self.print(&format!("new-governor {name} --dir {name}"), &format!("{name}.governor"));
     }
 
@@ -60,7 +60,7 @@ impl Office<'_> {
         command
     }
 
-    fn carry(&self, words: &str) -> Value {
+    pub fn carry(&self, words: &str) -> Value {
         success(&mut self.at_the_records("alice", &format!("{words} --propose motion")));
         success(&mut self.at_home("bob", "sign motion"));
         success(&mut self.at_the_records("alice", "submit motion"))

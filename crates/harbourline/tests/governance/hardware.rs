@@ -1,6 +1,7 @@
 //! Keys under a PKCS#11 token, as docs/operate/hardware.md has them. `scripts/setup --hardware` installs SoftHSM.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -202,4 +203,28 @@ async fn a_governor_signs_in_the_token_and_cannot_without_it() {
     fs::write(&signing_key, named).unwrap();
     success(&mut with_pin(office.at_home("alice", "sign motion"), PIN));
     success(&mut office.at_home("bob", "submit motion"));
+}
+
+/// Bug 2511.
+#[tokio::test]
+async fn an_owner_learns_of_a_wrong_pin_though_the_nodes_log_cannot_be_written() {
+    let mut test = TestCluster::init(&support::consortium(3));
+    let hsm = SoftHsm::in_folder(test.dir());
+    let wrap = "wrap-keys nodes/bank-a/keys --module module.so --token safe --pin-file pin";
+    success(&mut hsm.harbourline(wrap));
+    fs::write(test.dir().join("pin"), "guess").unwrap();
+    // A limit on the size of files, which its log has passed, stands in for a full disk.
+    fs::write(test.cluster().log_file("bank-a"), "an earlier line\n".repeat(100_000)).unwrap();
+    let limited = test.dir().join("limited");
+    let script =
+        format!("#!/bin/sh\nulimit -f 1000\nexec '{}' \"$@\"\n", support::binary().display());
+    fs::write(&limited, script).unwrap();
+    fs::set_permissions(&limited, fs::Permissions::from_mode(0o700)).unwrap();
+    test.nodes = Supervisor::new(&limited, test.cluster().clone());
+    test.nodes.set_environment([("SOFTHSM2_CONF", hsm.settings.as_str())]);
+
+    test.nodes.start_node("bank-a").unwrap();
+    let error = eventually("it ends", async || test.nodes.check().err()).await;
+    assert_eq!(error.code, "WRONG_PIN");
+    assert!(!test.log("bank-a").contains("WRONG_PIN"));
 }

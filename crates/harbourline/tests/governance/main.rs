@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod admissions;
+mod bundles;
 mod council;
 mod durability;
 mod forged_backups;
@@ -9,6 +10,8 @@ mod hardware;
 mod keys;
 mod lost_keys;
 mod market;
+mod proposals;
+mod remedies;
 #[path = "../support/mod.rs"]
 mod support;
 mod wide;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::stream::iter;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use shell::objects::{self, Guard};
 use stream::Timestamp;
 
@@ -45,11 +45,15 @@ pub async fn rekey(
         let (guard, mut rekeyed) = (Guard::new(ledger, "", 0), Rekeyed::default());
         let serial = guard.serial(store).await?;
         for folder in FOLDERS {
-            let listed = store.list(Some(&folder.into())).map_ok(|it| it.location);
-            let paths: Vec<_> = listed.try_collect().await?;
-            let each = iter(paths).map(async |path| {
-                let found = objects::read(store, &path, None).await?;
-                let before = found.ok_or_else(|| Error::Missing(path.clone()))?.bytes;
+            let mut listed: Vec<_> = store.list(Some(&folder.into())).try_collect().await?;
+            // The empty marker of a folder is listed without its last slash, under which name no read finds it.
+            listed.retain(|it| it.location.as_ref() != folder);
+            let each = iter(listed).map(async |ObjectMeta { location: path, size, .. }| {
+                let before = match objects::read(store, &path, None).await? {
+                    Some(found) => found.bytes,
+                    None if size == 0 => return Ok(None),
+                    None => return Err(Error::Missing(path)),
+                };
                 let mut object = Object { old, new, bytes: before.to_vec(), is_damaged: false };
                 object.rekey(folder, &path)?;
                 if object.bytes != before {

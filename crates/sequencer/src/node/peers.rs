@@ -3,6 +3,9 @@
 //!
 //! A connection begins with the dialler's own address, if it has moved. Of any two replicas, the one
 //! that moved last knows where the other is, so they meet whatever their files and disks say.
+//!
+//! The process that a replica has left behind may announce an address too, and only the core knows which
+//! of the two counts. So they are answered in turns, until the one that does not has been told so, and ends.
 
 use std::io;
 use std::time::Duration;
@@ -12,7 +15,7 @@ use shell::{Addresses, frame};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::pool::Offloader;
 use crate::consensus::MAX_APPENDS_IN_FLIGHT;
@@ -28,6 +31,8 @@ const REDIAL: Duration = Duration::from_millis(50);
 /// After a partition TCP may back off for minutes, so a connection must keep proving itself.
 const PULSE: Duration = Duration::from_millis(250);
 const DEAD_AFTER: Duration = Duration::from_secs(2);
+/// How long each of two processes that speak for one replica is answered, before the other is.
+const TURN: Duration = Duration::from_secs(1);
 /// The pulse passes even where large packets do not, and TCP would go on trying for a quarter of an hour.
 #[cfg(target_os = "linux")]
 const STUCK_AFTER: Duration = Duration::from_secs(15);
@@ -128,10 +133,17 @@ pub async fn listen(
     let (reader, mut writer) = tokio::io::split(socket);
     let read = async {
         let mut messages = frame::Reader::new(reader, MAX_MESSAGE_BYTES);
-        if let Some(moved_to) = messages.next::<Option<String>>().await? {
-            addresses.learn(from, &moved_to);
-        }
+        let (moved_to, mut displaced_at) = (messages.next::<Option<String>>().await?, None);
+        moved_to.iter().for_each(|it| addresses.learn(from, it));
         while inputs.send(Input::Peer { from, message: next(&mut messages).await? }).await.is_ok() {
+            match moved_to.as_ref().filter(|it| addresses.latest(from) != **it) {
+                Some(own) if displaced_at.get_or_insert_with(Instant::now).elapsed() >= TURN => {
+                    addresses.learn(from, own);
+                    displaced_at = None;
+                }
+                Some(_) => {}
+                None => displaced_at = None,
+            }
         }
         Ok(())
     };
@@ -185,15 +197,20 @@ mod tests {
     use crate::entry::{Base, RegistryChange};
     use crate::hinted_handoff::Excerpt;
 
+    fn two_replicas(folder: &std::path::Path) -> [Tls; 2] {
+        let authority = Authority::generate().unwrap();
+        [0, 1].map(|replica| {
+            let home = folder.join(replica.to_string());
+            Tls::load(&authority.issue_files(Identity::Sequencer(replica), &home).unwrap()).unwrap()
+        })
+    }
+
     /// Bug 723. The peer reads nothing, which holds the sender up as the loss of all large packets does.
     #[cfg(target_os = "linux")]
     #[tokio::test]
     async fn a_connection_that_pulses_but_delivers_nothing_is_given_up() {
-        let (folder, authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
-        let [tls, peers_tls] = [0, 1].map(|replica| {
-            let home = folder.path().join(replica.to_string());
-            Tls::load(&authority.issue_files(Identity::Sequencer(replica), &home).unwrap()).unwrap()
-        });
+        let folder = tempfile::tempdir().unwrap();
+        let [tls, peers_tls] = two_replicas(folder.path());
         let listener = shell::listen("127.0.0.1:0").unwrap();
         let addresses = Addresses::new(vec![listener.local_addr().unwrap().to_string(); 2]);
         tokio::spawn(async move {
@@ -214,6 +231,35 @@ mod tests {
         let base = Base { spare: vec![excerpt; 32], ..Base::default() };
         lane.send(PeerMessage::of_snapshot(base)).await.unwrap();
         assert!(timeout(6 * STUCK_AFTER, send(1, &dialler, &mut queue)).await.unwrap().is_err());
+    }
+
+    /// Bug 2109.
+    #[tokio::test]
+    async fn a_process_that_goes_on_speaking_is_answered_though_another_has_announced_itself_since()
+    {
+        let folder = tempfile::tempdir().unwrap();
+        let [tls, peers_tls] = two_replicas(folder.path());
+        let listener = shell::listen("127.0.0.1:0").unwrap();
+        let own = listener.local_addr().unwrap().to_string();
+        let (accepted, dialled) = tokio::join!(
+            async { tls.accept(listener.accept().await.unwrap().0).await },
+            peers_tls.connect(&own, Identity::Sequencer(0))
+        );
+        let (addresses, (inputs, mut heard)) = (Addresses::new(vec![own; 2]), mpsc::channel(1));
+        tokio::spawn(listen(1, accepted.unwrap().1, addresses.clone(), inputs));
+        let (mut socket, mut buffer) = (dialled.unwrap(), Vec::new());
+        frame::put(&mut buffer, &Some("127.0.0.3:1"));
+        let speaking = async {
+            for _ in 0..2 {
+                addresses.learn(1, "127.0.0.2:1");
+                while addresses.latest(1) != "127.0.0.3:1" {
+                    put(&mut buffer, PeerMessage::of_snapshot(Base::default()));
+                    frame::flush(&mut socket, &mut buffer).await.unwrap();
+                    heard.recv().await.unwrap();
+                }
+            }
+        };
+        timeout(Duration::from_secs(30), speaking).await.unwrap();
     }
 
     #[tokio::test]

@@ -192,6 +192,14 @@ fn start_all(world: &mut World) {
     (0..3).for_each(|replica| world.start(replica));
 }
 
+/// Bug 2810.
+#[test]
+fn the_marker_of_a_folder_is_not_taken_for_an_object_to_put_under_a_new_key() {
+    let (mut world, ..) = with_a_member_long_stopped();
+    block_on(world.store.put(&"segments".into(), PutPayload::new())).unwrap();
+    assert_eq!(rekey(&mut world), [""; 0]);
+}
+
 /// Bug 427.
 #[test]
 fn under_a_new_key_the_archive_serves_all_that_it_had_and_outlasts_every_disk() {

@@ -142,16 +142,28 @@ pub fn go_on_retiring(env: &mut Environment, nodes: &mut Nodes) -> Checked {
     match it.stage {
         Stage::Retiring | Stage::Reinstating => {
             let (replica, is_retired) = (it.replica as u8, it.stage == Stage::Retiring);
-            let approval = env.consortium.approve(Order::RetireSequencer {
-                replica,
-                is_retired,
-                serial: *serial,
-            });
             let mut confirmations = 0;
             for other in (0..sequencers.len()).filter(|other| *other != it.replica) {
                 if env.schedule.state(other) == State::Running {
-                    let request = Request::Retire { replica, is_retired };
-                    let reply = sequencers[other].order(env, Some(approval.clone()), request)?;
+                    let mut give = |voidings| {
+                        let serial = Order::serial(*serial, voidings);
+                        let approval = env.consortium.approve(Order::RetireSequencer {
+                            replica,
+                            is_retired,
+                            serial,
+                        });
+                        sequencers[other].order(
+                            env,
+                            Some(approval),
+                            Request::Retire { replica, is_retired },
+                        )
+                    };
+                    let mut reply = give(0)?;
+                    if let Some(Reply::NotApproved { serial, .. }) = reply
+                        && let (_, voidings @ 1..) = Order::split_serial(serial)
+                    {
+                        reply = give(voidings)?;
+                    }
                     confirmations +=
                         usize::from(reply == Some(Reply::Retired(is_retired.then_some(replica))));
                 }

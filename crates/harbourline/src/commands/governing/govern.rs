@@ -149,7 +149,7 @@ enum Action {
         /// Where it listens [default: at that address]
         #[arg(long, value_name = "HOST:PORT")]
         listen: Option<Address>,
-        /// Where its health check moves to, on the same host as it listens [default: it stays]
+        /// Where its health check moves to, on the same host as it listens [default: the same port]
         #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
         health_port: Option<u16>,
         #[command(flatten)]
@@ -284,7 +284,7 @@ enum Action {
         #[command(flatten)]
         governed: Governed,
     },
-    /// Take back every signature so far, on any proposal that goes through the log
+    /// Take back every signature so far, on any proposal
     VoidProposals {
         #[command(flatten)]
         governed: Governed,
@@ -563,6 +563,8 @@ impl Governed {
                     None => {}
                 }
             }
+            let cluster =
+                cluster.find_moved_sequencer(key, node, &address.advertised.to_string()).await?;
             self.enact(cluster, key, output, async |it| it.move_sequencer(node, address, health))
                 .await
         })

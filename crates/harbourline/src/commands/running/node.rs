@@ -22,6 +22,9 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, _: Output) -> Result<ExitCode, Failure> {
     arguments.logging.start();
-    cluster::run_node(&arguments.file, arguments.owner)?;
+    cluster::run_node(&arguments.file, arguments.owner).map_err(|error| {
+        let for_owner = arguments.owner.and(cluster::FinalEnding::of(&error));
+        Failure::from(error).exit_code(for_owner.map_or(1, |it| it.exit_code))
+    })?;
     Ok(ExitCode::SUCCESS)
 }

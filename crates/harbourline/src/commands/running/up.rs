@@ -23,11 +23,19 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let cluster = arguments.cluster.load()?;
     let patience = Duration::from_secs(arguments.wait_seconds.into());
-    let started = block_on(async { Ok(cluster::up(&this_binary()?, &cluster, patience).await?) })?;
-    let (dir, ready) = (arguments.cluster.dir.display(), cluster.nodes.len());
+    let (started, statuses) = block_on(async {
+        let started = cluster::up(&this_binary()?, &cluster, patience).await?;
+        Ok((started, cluster::status(&cluster).await?))
+    })?;
+    let retired = statuses.iter().find(|it| it.health.as_ref().is_some_and(|it| it.is_retired()));
+    let ready = statuses.len() - usize::from(retired.is_some());
+    let state = match retired {
+        Some(it) => format!("{ready} are ready, as {} is retired", it.node.name),
+        None => format!("all {ready} are ready"),
+    };
+    let dir = arguments.cluster.dir.display();
     let text = format!(
-        "Started {started} nodes, and all {ready} are ready.\n\
-         To stop them: harbourline down --dir {dir}"
+        "Started {started} nodes, and {state}.\nTo stop them: harbourline down --dir {dir}"
     );
     output.print(text, json!({ "started": started, "ready": ready }))?;
     Ok(ExitCode::SUCCESS)

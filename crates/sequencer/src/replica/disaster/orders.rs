@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use stream::wire::Reply;
-use stream::{Approval, Charter, Class, Order, Timestamp};
+use stream::{Approval, Charter, Class, Order, Policy, Timestamp};
 
 use crate::Now;
 use crate::consensus::Consultation;
@@ -44,9 +44,11 @@ impl Replica {
 
     /// The error is how many governors must sign, if it knows of any.
     fn judge(&self, now: Now, order: Order, approval: &Approval) -> Result<(), Option<usize>> {
-        let Charter { council, ledger, .. } = self.latest_charter().ok_or(None)?;
+        let Policy { charter: Charter { council, ledger, .. }, voidings, .. } =
+            self.policy_for_orders().ok_or(None)?;
+        let is_void = matches!(order, Order::RetireSequencer { serial, .. } if Order::split_serial(serial).1 != voidings);
         match council {
-            Some(it) if !it.approves(order.digest(ledger), approval, now.wall) => {
+            Some(it) if is_void || !it.approves(order.digest(ledger), approval, now.wall) => {
                 Err(Some(it.threshold))
             }
             _ => Ok(()),
@@ -54,7 +56,12 @@ impl Replica {
     }
 
     fn not_approved(&self, threshold: Option<usize>) -> Reply {
-        Reply::NotApproved { threshold, serial: self.consensus.retirement_serial() }
+        Reply::NotApproved { threshold, serial: self.next_serial() }
+    }
+
+    fn next_serial(&self) -> u64 {
+        let voidings = self.policy_for_orders().map_or(0, |it| it.voidings);
+        Order::serial(self.consensus.retirement_serial(), voidings)
     }
 
     /// One that has nothing to do for the order only says who is retired, which takes no approval.
@@ -65,12 +72,12 @@ impl Replica {
         approval: &Approval,
     ) -> Reply {
         if self.consensus.can_set_retired(replica, is_retired) {
-            let serial = self.consensus.retirement_serial();
+            let serial = self.next_serial();
             let order = Order::RetireSequencer { replica, is_retired, serial };
             if let Err(refusal) = self.authorise(now, order, approval) {
                 return *refusal;
             }
-            if self.latest_charter().is_some_and(|it| it.council.is_some()) {
+            if self.policy_for_orders().is_some_and(|it| it.charter.council.is_some()) {
                 return self.consult(now, replica, order, approval);
             }
             self.consensus.set_retired(now.monotonic, replica, is_retired);
@@ -136,7 +143,7 @@ impl Replica {
         // Its own log may have caught up meanwhile, and so have overtaken an objection.
         if let Some(PendingOrder { order, approval, .. }) = agreed
             && let Order::RetireSequencer { replica, is_retired, serial } = order
-            && serial == self.consensus.retirement_serial()
+            && serial == self.next_serial()
             && self.judge(now, order, &approval).is_ok()
         {
             self.consensus.set_retired(now.monotonic, replica, is_retired);
@@ -144,7 +151,7 @@ impl Replica {
     }
 
     /// `None` if neither this replica nor the archive has any of the log.
-    fn latest_charter(&self) -> Option<Charter> {
+    fn policy_for_orders(&self) -> Option<Policy> {
         let (mut policy, mut count) =
             (self.history.policy.clone(), self.history.head.registry_count);
         for entry in self.consensus.entries_after(self.history.applied_index) {
@@ -164,6 +171,6 @@ impl Replica {
             }
         }
         let has_log = self.consensus.last_stamp().position.offset > Timestamp::ZERO;
-        (has_log || archived.is_some()).then_some(policy.charter)
+        (has_log || archived.is_some()).then_some(policy)
     }
 }

@@ -1,0 +1,227 @@
+//! What governance hands to machines that each run one node, played by loopback addresses.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use cluster::Cluster;
+use serde_json::Value;
+use shell::Health;
+use tempfile::TempDir;
+
+use crate::council::Office;
+use crate::support::{eventually, harbourline, scratch, success};
+
+const PARTY: &str = "secret-fund";
+const INSTRUMENT: &str = "SECRETBOND";
+
+/// Sequencers on m1 to m3, mediators on m4 and m5, an object server on m6 and the participant `bank` on m7.
+/// The records are in `estate`, and each machine has a copy of its bundle under its own name.
+struct Machines {
+    network: String,
+    services: BTreeMap<u8, Child>,
+    dir: TempDir,
+}
+
+impl Machines {
+    fn init() -> Self {
+        let network = format!("127.{}.{}", rand::random_range(1..255), rand::random_range(1..255));
+        let this = Self { network, services: BTreeMap::new(), dir: scratch() };
+        let mut text = String::from_iter([1, 2, 3].map(|it| this.server(it, "sequencer")));
+        for host in [4, 5] {
+            text += &format!(
+                "{}[[mediator]]\nmachine = 'm{host}'\nhealth = 9101\n",
+                this.machine(host)
+            );
+        }
+        text += &(this.server(6, "object_server") + &this.participant(7, "bank", PARTY));
+        text +=
+            &format!("[[instrument]]\nname = '{INSTRUMENT}'\nkind = 'bond'\nissuer = '{PARTY}'\n");
+        fs::write(this.path("consortium.toml"), text).unwrap();
+        this.run("init consortium.toml");
+        this
+    }
+
+    async fn start() -> Self {
+        let mut this = Self::init();
+        for host in 1..=7 {
+            this.copy(&this.path(&format!("estate/machines/m{host}")), host);
+            this.run(&format!("found m{host} --data disk{host} --from estate/founding"));
+        }
+        (1..=7).for_each(|host| this.boot(host));
+        for host in 1..=7 {
+            this.until(host, |it| it.ready).await;
+        }
+        this
+    }
+
+    fn machine(&self, host: u8) -> String {
+        format!(
+            "[[machine]]\nname = 'm{host}'\naddress = '{}.{host}'\nsite = 'one'\n",
+            self.network
+        )
+    }
+
+    fn server(&self, host: u8, role: &str) -> String {
+        self.machine(host)
+            + &format!("[[{role}]]\nmachine = 'm{host}'\naddress = 9100\nhealth = 9101\n")
+    }
+
+    fn participant(&self, host: u8, name: &str, party: &str) -> String {
+        let replicas =
+            format!("replicas = [{{ machine = 'm{host}', api = 9100, health = 9101 }}]\n");
+        self.machine(host)
+            + &format!("[[participant]]\nname = '{name}'\nparties = ['{party}']\n{replicas}")
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn office(&self) -> Office<'_> {
+        Office { dir: self.dir.path(), cluster: Path::new("estate") }
+    }
+
+    fn command(&self, words: &str) -> Command {
+        let mut command = harbourline();
+        command.current_dir(&self.dir).args(words.split(' '));
+        command.env("HARBOURLINE_DIR", "estate").env("NO_PROXY", "*");
+        command
+    }
+
+    fn run(&self, words: &str) -> Value {
+        success(&mut self.command(words))
+    }
+
+    fn copy(&self, folder: &Path, host: u8) {
+        self.office().copy_over(folder, &format!("m{host}"));
+    }
+
+    fn boot(&mut self, host: u8) {
+        let service = self.command(&format!("run m{host} --data disk{host}")).spawn().unwrap();
+        self.services.insert(host, service);
+    }
+
+    fn cut_power(&mut self, host: u8) {
+        let mut service = self.services.remove(&host).unwrap();
+        service.kill().and_then(|()| service.wait()).unwrap();
+    }
+
+    async fn health(&self, host: u8) -> Option<Health> {
+        shell::health::probe(&format!("{}.{host}:9101", self.network)).await.ok()
+    }
+
+    async fn until(&self, host: u8, holds: impl Fn(&Health) -> bool) {
+        let what = format!("the node on m{host} is as it should be");
+        eventually(&what, async || self.health(host).await.filter(&holds)).await;
+    }
+
+    /// Admits `newcomer` on m8, and returns the update for each machine.
+    fn admit(&self) -> BTreeMap<String, PathBuf> {
+        fs::write(self.path("new.toml"), self.participant(8, "newcomer", "secret-client")).unwrap();
+        self.office().print("apply new.toml --dir newcomer", "application");
+        updates(&self.run("govern admit newcomer --application application"))
+    }
+}
+
+impl Drop for Machines {
+    fn drop(&mut self) {
+        for service in self.services.values_mut() {
+            let _ = service.kill().and_then(|()| service.wait());
+        }
+    }
+}
+
+fn updates(made: &Value) -> BTreeMap<String, PathBuf> {
+    let text = |value: &Value| value.as_str().unwrap().to_owned();
+    let steps = made["to_copy"].as_array().unwrap().iter();
+    steps.map(|it| (text(&it["machine"]), text(&it["bundle"]).into())).collect()
+}
+
+/// Bug 2902.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_machine_is_given_a_name_from_the_directory_but_its_own_parties() {
+    let machines = Machines::start().await;
+    let newcomers = machines.admit().remove("m8").unwrap();
+    machines.run(&format!("govern move-sequencer sequencer-2 {}.3:9200", machines.network));
+    fs::write(machines.path("more.toml"), machines.server(9, "sequencer")).unwrap();
+    machines.run("govern add-sequencers more.toml");
+    machines.run("update-bundle m1 --from estate/updates/4-sequencers");
+    machines.run("govern set-timeout 30s --dir m1 --key estate/governance");
+
+    let mut search = Command::new("grep");
+    search.args(["-rl", "-e", PARTY, "-e", "secret-client", "-e", INSTRUMENT]);
+    let folders = ["m1", "estate/machines", "estate/updates", "estate/founding"];
+    let found = search.args(folders.map(|it| machines.path(it))).output().unwrap().stdout;
+    let mut found = Vec::from_iter(
+        str::from_utf8(&found).unwrap().lines().map(|it| fs::canonicalize(it).unwrap()),
+    );
+    found.sort();
+    let own = [machines.path("estate/machines/m7"), machines.path("estate/machines/m8"), newcomers];
+    assert_eq!(found, own.map(|it| it.join("cluster.toml").canonicalize().unwrap()));
+    assert!(Cluster::load(&found[1]).unwrap().host_of(PARTY).is_none());
+}
+
+/// Bug 3242.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_admissions_update_pins_no_key_that_has_been_replaced_since() {
+    let machines = Machines::start().await;
+    let in_update = machines.admit()["m8"].join("nodes/newcomer/keys/authority.pem");
+    let replaced = fs::read(&in_update).unwrap();
+    machines.office().print("new-keys m1/nodes/sequencer-0/node.toml", "key");
+    machines.run("govern rekey-sequencer sequencer-0 --to key");
+    let latest = fs::read(machines.path("estate/governance/authority.pem")).unwrap();
+    assert!(latest != replaced && fs::read(&in_update).unwrap() == latest);
+}
+
+/// Bug 2509.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sequencers_health_port_moves_to_its_new_machine() {
+    let mut machines = Machines::start().await;
+    machines.cut_power(3);
+    let host = format!("{}.9", machines.network);
+    let made = machines.run(&format!("govern move-sequencer sequencer-2 {host}:9100"));
+    let recorded = Cluster::load(&machines.path("estate")).unwrap();
+    assert_eq!(recorded.node("sequencer-2").unwrap().health, format!("{host}:9101"));
+    machines.copy(&machines.path("m3"), 9);
+    machines.copy(&updates(&made)["m3"], 9);
+    machines.boot(9);
+    machines.until(9, |it| it.ready).await;
+}
+
+/// Bug 2105.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_during_a_halt_is_announced_though_the_moved_replica_leads() {
+    let mut machines = Machines::start().await;
+    (1..=3).for_each(|host| machines.cut_power(host));
+    (2..=3).for_each(|host| machines.boot(host));
+    for host in 2..=3 {
+        machines
+            .until(host, |it| it.waiting_for.as_ref().is_some_and(|it| it.contains("sequencer-0")))
+            .await;
+    }
+    let words =
+        format!("govern move-sequencer sequencer-0 {}.9:9100 --health-port 9101", machines.network);
+    let printed = machines.command(&words).arg("--json").output().unwrap().stdout;
+    let first: Value = serde_json::from_slice(&printed).unwrap();
+    machines.copy(Path::new(first["bundle"].as_str().unwrap()), 1);
+    machines.boot(1);
+    eventually("the moved replica leads", async || {
+        let mut leader = None;
+        for host in [9, 2, 3] {
+            let health = machines.health(host).await.filter(|it| it.ready)?;
+            leader = leader.or(health.leader.then_some(host));
+        }
+        let Some(other) = leader.filter(|it| *it != 9) else { return leader };
+        machines.cut_power(other);
+        eventually("it has gone", async || machines.health(other).await.is_none().then_some(()))
+            .await;
+        machines.boot(other);
+        None
+    })
+    .await;
+    machines.run(&format!("{words} --propose motion"));
+    machines.run("govern submit motion");
+    machines.until(7, |it| it.ready).await;
+}
