@@ -870,3 +870,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 2810: [a folder's marker stopped `rekey-archive`](bugs/2810-a-folder-marker-stopped-rekey-archive.md)
 - 2902: [every bundle listed every party](bugs/2902-bundles-listed-every-party.md)
 - 3242: [an admission's update brought replaced keys back](bugs/3242-an-admissions-update-kept-replaced-keys.md)
+- 2507: [an admission dropped the tenants' quotas](bugs/2507-an-update-dropped-an-operators-settings.md)

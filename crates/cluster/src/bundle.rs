@@ -14,10 +14,12 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
+use base::version::{Feature, Protocol};
 use ledger::Offset;
 
 use crate::files::{self, Existing, Readers};
-use crate::layout::{CLUSTER_FILE, OWNER_FILE};
+use crate::governed::Governed;
+use crate::layout::{CLUSTER_FILE, NODE_FILE, OWNER_FILE};
 use crate::{Cluster, ClusterError, Node, Role};
 
 /// Deals the nodes of a cluster that has just been made out to its machines.
@@ -79,6 +81,21 @@ pub(crate) fn write_update(
         files::copy_tree(&from.join(file), &to.join(file), Existing::Replace)?;
     }
     write_cluster_file(cluster, machine, dir.clone())?;
+    files::sync_trees(std::slice::from_ref(&dir)).map(|()| Some(dir))
+}
+
+/// As [`write_update`], for a change to the `settings` of a node that has run. Under a `protocol` that allows builds
+/// which do not read those, the update must bring the whole `node.toml` too.
+pub(crate) fn write_update_with(
+    cluster: &Cluster,
+    node: &Node,
+    (settings, protocol): (&Governed, Protocol),
+    mut changed: Vec<PathBuf>,
+    offset: Offset,
+) -> Result<Option<PathBuf>, ClusterError> {
+    changed.extend((!protocol.allows(Feature::GovernedSettings)).then(|| NODE_FILE.into()));
+    let Some(dir) = write_update(cluster, node, &changed, offset)? else { return Ok(None) };
+    settings.save_in(&dir.join("nodes").join(&node.name))?;
     files::sync_trees(std::slice::from_ref(&dir)).map(|()| Some(dir))
 }
 

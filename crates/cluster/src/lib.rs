@@ -11,6 +11,7 @@ mod consortium;
 mod error;
 mod files;
 mod governance;
+mod governed;
 mod init;
 mod layout;
 mod node;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
 use crate::files::{self, Readers};
+use crate::governed::Governed;
 use crate::{Cluster, ClusterError, ObjectStoreConfig};
 
 const PREAMBLE: &str =
@@ -68,8 +69,11 @@ impl RoleConfig {
 }
 
 impl NodeFile {
+    /// With the settings that updates have put beside it.
     pub fn load(path: &Path) -> Result<Self, ClusterError> {
-        files::read_toml(path)
+        let mut file = files::read_toml(path)?;
+        Governed::beside(path)?.iter().try_for_each(|it| it.apply_to(&mut file))?;
+        Ok(file)
     }
 
     pub fn save(&self, path: &Path) -> Result<(), ClusterError> {

@@ -580,7 +580,10 @@ async fn the_folder_to_copy_after_a_move_has_only_what_changed() {
     let address = estate.cluster.node("sequencer-0").unwrap().address.clone().unwrap();
     let host = address.rsplit_once(':').unwrap().0;
     let made = estate.govern(&["move-sequencer", "sequencer-0", &format!("{host}:9099")]);
-    assert_eq!(named_files(&made)["sequencer-0"], ["cluster.toml", "nodes/sequencer-0/node.toml"]);
+    assert_eq!(
+        named_files(&made)["sequencer-0"],
+        ["cluster.toml", "nodes/sequencer-0/governed/place.toml"]
+    );
     estate.carry_out(&made).await;
 }
 
@@ -606,7 +609,7 @@ async fn an_applicant_that_names_anothers_machine_is_shown_to_and_gets_only_its_
     assert_eq!(files["newcomer"][0], "cluster.toml");
     assert_eq!(files["newcomer"][1..], own.map(|it| format!("nodes/newcomer/{it}")));
     let (server, changed) = files.iter().find(|(node, _)| *node != "newcomer").unwrap();
-    let own = ["keys/tenant-newcomer-0.key", "node.toml"];
+    let own = ["governed/tenant-newcomer.toml", "keys/tenant-newcomer-0.key"];
     assert_eq!(changed[1..], own.map(|it| format!("nodes/{server}/{it}")));
     let words = shown["words"].as_str().unwrap();
     assert!(words.contains(name) && words.contains("which already runs"), "{words}");

@@ -15,6 +15,7 @@ use stream::{MemberId, Quota};
 use super::{Approve, Governance, Made, Motion, Paperwork};
 use crate::consortium::Loopback;
 use crate::files::{self, Existing, Readers};
+use crate::governed::Governed;
 use crate::init::Provisioner;
 use crate::init::secrets::{self, PublicHalf};
 use crate::layout::{FOUNDER_FILE, GOVERNANCE_FOLDER, NODE_FILE};
@@ -291,14 +292,25 @@ impl Governance {
         let mut starting = Vec::new();
         for node in &nodes {
             if !has_files || !is_running(&cluster, node).await? {
-                starting.push((*node, ISSUED_FILES.map(PathBuf::from).to_vec()));
+                starting.push(*node);
             }
         }
-        if let Some(server) = server.filter(|_| !starting.is_empty()) {
-            let tenants = (0..nodes.len()).map(|replica| tenant_file(name, replica));
-            starting.insert(0, (server, tenants.chain([NODE_FILE.into()]).collect()));
+        if let Some(server) = server.filter(|_| !starting.is_empty())
+            && let Ok(file) = self.node_file(&server.name)
+            && let RoleConfig::Objects(mut config) = NodeFile::load(&file)?.role
+        {
+            let mut keys =
+                Vec::from_iter((0..nodes.len()).map(|replica| tenant_file(name, replica)));
+            config.tenants.retain(|it| keys.contains(&it.credentials));
+            keys.retain(|key| file.with_file_name("").join(key).exists());
+            let tenants = Governed::Admission { member: name.clone(), tenant: config.tenants };
+            let settings = (&tenants, self.governor.roster().protocol());
+            let update = bundle::write_update_with(&cluster, server, settings, keys, made.offset)?;
+            made.updates.extend(update.map(|it| (server.name.clone(), it)));
+            made.to_start.push(server.name.clone());
         }
-        for (node, mut changed) in starting {
+        for node in starting {
+            let mut changed = ISSUED_FILES.map(PathBuf::from).to_vec();
             changed.retain(|file| cluster.node_dir_anywhere(node).join(file).exists());
             if !changed.is_empty() {
                 let update = bundle::write_update(&cluster, node, &changed, made.offset)?;

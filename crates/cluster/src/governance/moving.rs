@@ -3,18 +3,19 @@
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use base::version::{Protocol, Version};
 use ledger::Offset;
 use seal::Change;
-use shell::Identity;
 use shell::tls::Tls;
+use shell::{Health, Identity};
 
 use super::rekeying::HANDSHAKE_PATIENCE;
 use super::{Approve, Credentials, Governance, Made, Motion, PATIENCE, Paperwork, records_of};
+use crate::governed::Governed;
 use crate::layout::{CONSORTIUM_FILE, NODE_FILE};
 use crate::processes::POLL_INTERVAL;
 use crate::{
-    Cluster, ClusterError, Consortium, Endpoint, Node, NodeFile, Role, RoleConfig, ServerPlan,
-    bundle, files,
+    Cluster, ClusterError, Consortium, Endpoint, Node, NodeFile, Role, ServerPlan, bundle, files,
 };
 
 /// What became of a replica that the halted log was waiting for.
@@ -51,11 +52,15 @@ pub async fn relocate_missing_sequencer(
     let next = next.checked()?;
     let path = cluster.node_dir_anywhere(node).join(NODE_FILE);
     let mut file = NodeFile::load(&path)?;
-    settle_in(&mut file, &next, node);
+    let place = place_of(node, &next);
+    place.apply_to(&mut file)?;
     file.save(&path)?;
 
     let cluster = cluster.as_in(&next);
-    if let Some(update) = bundle::write_update(&cluster, node, &[NODE_FILE.into()], Offset::ZERO)? {
+    let settings = (&place, protocol_as_reported(&cluster).await);
+    if let Some(update) =
+        bundle::write_update_with(&cluster, node, settings, Vec::new(), Offset::ZERO)?
+    {
         return Ok(Some(Relocated::ToCopy(update)));
     }
     crate::restart(binary, &cluster, name).await?;
@@ -118,15 +123,28 @@ impl Cluster {
     }
 }
 
-/// Changes a replica's own file to where `next` has it.
-fn settle_in(file: &mut NodeFile, next: &Consortium, node: &Node) {
+/// Where `next` has the replica.
+fn place_of(node: &Node, next: &Consortium) -> Governed {
     let ServerPlan { address, health, .. } = &next.sequencers[node.replica];
-    if let RoleConfig::Sequencer(config) = &mut file.role {
-        config.replicas = next.sequencer_addresses();
-        config.listen = address.listen.to_string();
-        config.moved_to = Some(address.advertised.to_string());
-        file.health = health.listen.to_string();
+    Governed::Place {
+        health: health.listen.to_string(),
+        listen: address.listen.to_string(),
+        moved_to: address.advertised.to_string(),
+        replicas: next.sequencer_addresses(),
     }
+}
+
+/// For when the log cannot be read. A replica names the protocol only if it has caught up since it started.
+async fn protocol_as_reported(cluster: &Cluster) -> Protocol {
+    let mut newest = Protocol::OLDEST;
+    for node in cluster.nodes_with(Role::Sequencer) {
+        if let Ok(Health { protocol_version: Some(it), .. }) =
+            shell::health::probe(&node.health).await
+        {
+            newest = newest.max(Protocol::of(Version(it)));
+        }
+    }
+    newest
 }
 
 impl Governance {
@@ -157,7 +175,7 @@ impl Governance {
         let (next, address) = (next.checked()?, plan.address.advertised.to_string());
         self.check_is_latest(&next)?;
         self.check_can_be_spared(&node).await?;
-        let made = self.make(change, approve).await?;
+        let (made, place) = (self.make(change, approve).await?, place_of(&node, &next));
 
         // A node that starts has to find one replica by its file, before it can read of the others.
         let files = self
@@ -171,13 +189,15 @@ impl Governance {
                 listed.clone_from(&address);
             }
             if path == own_file {
-                settle_in(&mut file, &next, &node);
+                place.apply_to(&mut file)?;
             }
             file.save(&path)?;
         }
         self.record(&next)?;
         node.machine.iter().try_for_each(|machine| bundle::refresh(&self.cluster, machine))?;
-        let update = bundle::write_update(&self.cluster, &node, &[NODE_FILE.into()], made.offset)?;
+        let settings = (&place, self.governor.roster().protocol());
+        let update =
+            bundle::write_update_with(&self.cluster, &node, settings, Vec::new(), made.offset)?;
         let updates = update.map(|it| (node.name.clone(), it)).into_iter().collect();
         Ok(Made { to_start: vec![node.name], updates, ..made })
     }

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
-use cluster::Cluster;
+use cluster::{Cluster, NodeFile, RoleConfig};
 use serde_json::Value;
 use shell::Health;
 use tempfile::TempDir;
@@ -224,4 +224,37 @@ async fn a_move_during_a_halt_is_announced_though_the_moved_replica_leads() {
     machines.run(&format!("{words} --propose motion"));
     machines.run("govern submit motion");
     machines.until(7, |it| it.ready).await;
+}
+
+/// Bug 2507.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_admission_and_a_move_leave_an_operators_own_settings_alone() {
+    let machines = Machines::start().await;
+    let files = ["m6/nodes/objects-0", "m3/nodes/sequencer-2"]
+        .map(|it| machines.path(it).join("node.toml"));
+    let threads = 7.try_into().unwrap();
+    for path in &files {
+        let mut file = NodeFile { threads, ..NodeFile::load(path).unwrap() };
+        if let RoleConfig::Objects(config) = &mut file.role {
+            config.tenants.last_mut().unwrap().quota_bytes = Some(1 << 20);
+        }
+        file.save(path).unwrap();
+    }
+    machines.copy(&machines.admit()["m6"], 6);
+    let address = format!("{}.3:9200", machines.network);
+    machines.copy(
+        &updates(&machines.run(&format!("govern move-sequencer sequencer-2 {address}")))["m3"],
+        3,
+    );
+
+    let files = files.map(|it| NodeFile::load(&it).unwrap());
+    assert!(files.iter().all(|it| it.threads == threads));
+    let [RoleConfig::Objects(server), RoleConfig::Sequencer(moved)] = files.map(|it| it.role)
+    else {
+        panic!("a role has changed")
+    };
+    let [.., held, newcomer] = &server.tenants[..] else { panic!("a tenant is missing") };
+    assert_eq!(held.quota_bytes, Some(1 << 20));
+    assert!(newcomer.credentials.ends_with("tenant-newcomer-0.key"));
+    assert_eq!([&moved.listen, &moved.replicas[2]], [&address; 2]);
 }
