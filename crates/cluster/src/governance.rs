@@ -351,6 +351,9 @@ impl Governance {
 
     /// Returns once the registry has the change.
     async fn make(&mut self, change: &Change, approve: Approve<'_>) -> Result<Made, ClusterError> {
+        if let Change::SetCalendar(listed) = change {
+            self.check_calendar(listed)?;
+        }
         let (mut offset, mut has_sent) = (self.changed_at, false);
         for piece in change.pieces() {
             let was_sent;

@@ -5,10 +5,14 @@ mod succession;
 
 use serde::{Deserialize, Serialize};
 
+use crate::timeline::FOR_EVER;
 use crate::{Code, Offset, Problem};
 
 /// Governance can list some sixteen years of weekdays at once. The days that have closed are kept besides.
 pub const MAX_BUSINESS_DAYS: usize = 4096;
+
+/// The date of the endless day with which a lifted calendar is stored.
+const ENDLESS_DATE: &str = "9999-12-31";
 
 /// One day's hours. Each span includes its start and excludes its end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +47,9 @@ pub struct Window {
 }
 
 /// Business days in order, none of which overlap. A calendar without any is always open.
+///
+/// An empty list *lifts* a calendar. That is always open too, and keeps its closed days for their statements.
+/// It is stored as those days and one that never ends.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<BusinessDay>")]
 pub struct Calendar(Vec<BusinessDay>);
@@ -54,13 +61,44 @@ impl BusinessDay {
 }
 
 impl Calendar {
+    /// The days that are in force. A lifted calendar has none.
     pub fn days(&self) -> &[BusinessDay] {
-        &self.0
+        if self.is_lifted() { &[] } else { &self.0 }
     }
 
-    /// Refuses a list that is too long.
-    pub fn check_size(&self) -> Result<(), Problem> {
-        if self.0.len() > MAX_BUSINESS_DAYS {
+    /// The days that have, or will have, statements.
+    fn booked(&self) -> &[BusinessDay] {
+        &self.0[..self.0.len() - usize::from(self.is_lifted())]
+    }
+
+    fn is_lifted(&self) -> bool {
+        self.0.last().is_some_and(|day| day.closes_at == FOR_EVER && day.date == ENDLESS_DATE)
+    }
+
+    fn lifted(mut self) -> Self {
+        self.0.extend(self.0.last().map(|last| BusinessDay {
+            date: ENDLESS_DATE.to_owned(),
+            opens_at: last.closes_at,
+            cash_cut_off: FOR_EVER,
+            closes_at: FOR_EVER,
+        }));
+        self
+    }
+
+    /// The closed days that only statements need, and then a list that governance could give.
+    pub fn parts(&self) -> (&[BusinessDay], &[BusinessDay]) {
+        self.booked().split_at(self.booked().len() - self.days().len().min(MAX_BUSINESS_DAYS))
+    }
+
+    /// The reverse of [`parts`](Self::parts).
+    pub fn of_parts(earlier: &[BusinessDay], listed: &[BusinessDay]) -> Result<Self, Problem> {
+        let whole = Self::try_from([earlier, listed].concat())?;
+        Ok(if listed.is_empty() { whole.lifted() } else { whole })
+    }
+
+    /// Refuses a list that is too long, apart from so many days that were [carried](Self::carried_into) into it.
+    pub fn check_size(&self, carried: usize) -> Result<(), Problem> {
+        if self.0.len() > MAX_BUSINESS_DAYS + carried {
             return Err(Problem::new(Code::TooLarge, "A calendar has at most 4,096 days"));
         }
         Ok(())
@@ -68,7 +106,7 @@ impl Calendar {
 
     pub fn is_open(&self, hours: Hours, at: Offset) -> bool {
         hours == Hours::Always
-            || self.0.is_empty()
+            || self.days().is_empty()
             || self.day_ending_after(hours, at).is_some_and(|day| day.opens_at <= at)
     }
 
@@ -96,7 +134,7 @@ impl Calendar {
     }
 
     fn day_ending_after(&self, hours: Hours, at: Offset) -> Option<&BusinessDay> {
-        self.0.get(self.0.partition_point(|day| day.end(hours) <= at))
+        self.days().get(self.days().partition_point(|day| day.end(hours) <= at))
     }
 }
 

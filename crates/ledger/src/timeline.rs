@@ -10,7 +10,7 @@ use crate::{Code, Offset, Problem};
 
 const CENTURY: Duration = Duration::from_secs(36_525 * 24 * 3600);
 /// The largest number of a language without unsigned integers. From here on, a deadline means "never".
-const FOR_EVER: Offset = Offset(i64::MAX as u64);
+pub(crate) const FOR_EVER: Offset = Offset(i64::MAX as u64);
 
 /// The span of times that can be meant. Zero always can: each field says what it stands for.
 #[derive(Clone, Copy, Debug)]

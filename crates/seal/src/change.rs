@@ -206,7 +206,7 @@ impl Change {
                 return Err(refused("A ledger can have a calendar only after `govern upgrade`"));
             }
             Self::SetCalendar(calendar) => {
-                calendar.check_size()?;
+                calendar.check_size(roster.protocol().allows(Feature::BusinessDates).into())?;
                 directory.calendar = calendar.clone().into();
             }
             Self::SetNettingAgent { .. } if !roster.protocol().allows(Feature::Netting) => {

@@ -389,6 +389,12 @@ impl Stage {
         self.run();
     }
 
+    /// Tells every node that the log was lost, and goes on after this range.
+    pub fn abandon(&mut self, range: stream::Abandoned) {
+        let cores = self.nodes.values_mut().flat_map(|node| &mut node.core);
+        cores.for_each(|core| core.on_abandoned(vec![range]));
+    }
+
     /// A twin takes the node's place, which reads the whole log and has none of the keys that were given up.
     pub fn restart_without_lost_keys(&mut self, name: &str) {
         let (held, roster) = (self.keychain(member(name)), &self.registry.roster);

@@ -233,3 +233,103 @@ fn a_fail_stays_failing_if_a_new_calendar_omits_or_extends_its_closed_day() {
         assert_eq!(market.stage.context("a").calendar().days()[0].closes_at, market.at(10));
     }
 }
+
+impl Market {
+    /// A purchase and an instruction that wait until the 11th closes at 30, which is then brought forward to 24.
+    fn cut_short() -> Self {
+        let mut market = Self::new();
+        market.offer(PURCHASE, 20, 30).unwrap();
+        market.instruct("b", 20, 30).unwrap();
+        market.close_at(24);
+        market
+    }
+
+    fn close_at(&mut self, close: u64) {
+        self.list(&[(10, 0, 10), (11, 20, close), (12, 40, 50)]);
+    }
+
+    #[track_caller]
+    fn assert_expires_at(&mut self, seconds: u64) {
+        assert_eq!(self.states_at(seconds - 1), [Unmatched; 2], "before {seconds}");
+        assert_eq!(self.states_at(seconds + 1), [Expired; 2], "after {seconds}");
+    }
+}
+
+#[test]
+fn a_deadline_comes_back_with_its_close_as_far_as_its_party_has_consented() {
+    for (closes, end) in [(&[30][..], 30), (&[27], 27), (&[36], 30), (&[22, 27, 36], 30)] {
+        let mut market = Market::cut_short();
+        closes.iter().for_each(|it| market.close_at(*it));
+        market.assert_expires_at(end);
+    }
+}
+
+#[test]
+fn a_deadline_follows_a_close_that_is_extended_and_then_brought_forward() {
+    let mut market = Market::cut_short();
+    [36, 27].into_iter().for_each(|it| market.close_at(it));
+    market.assert_expires_at(27);
+}
+
+#[test]
+fn trades_settle_after_a_close_that_was_withdrawn() {
+    let mut market = Market::new();
+    market.agree(20, 30);
+    let hold = |market: &mut Market, hold| {
+        let amendment = Amendment { hold: Some(hold), ..Amendment::default() };
+        market.stage.amend_offer("a", "s", amendment).unwrap();
+        market.stage.amend("a", "c/t", amendment).unwrap();
+    };
+    market.close_at(24);
+    hold(&mut market, true);
+    market.pass_to(22);
+    market.close_at(30);
+    assert_eq!(market.states_at(26), [Pending; 2]);
+    hold(&mut market, false);
+    assert_eq!(market.states_at(28), [Settled; 2]);
+}
+
+#[test]
+fn a_deadline_that_its_party_has_given_since_the_cut_stays() {
+    let mut market = Market::cut_short();
+    let amendment = Amendment { settle_by: Some(market.at(24)), ..Amendment::default() };
+    market.stage.amend_offer("b", "p", amendment).unwrap();
+    market.stage.amend("b", "c/t", amendment).unwrap();
+    market.close_at(30);
+    market.assert_expires_at(24);
+}
+
+#[test]
+fn a_repeat_may_not_give_a_close_that_is_earlier_than_the_deadline() {
+    let mut market = Market::new();
+    market.close_at(36);
+    market.agree(20, 36);
+    assert_eq!(market.offer(SALE, 20, 30).unwrap_err().code, Code::IdConflict);
+    assert_eq!(market.instruct("a", 20, 30).unwrap_err().code, Code::IdConflict);
+}
+
+#[test]
+fn an_alleged_offer_is_pushed_again_only_if_its_offset_has_gone_to_another_date() {
+    let mut market = Market::new();
+    market.offer(SALE, 20, 99).unwrap();
+    let pushed = |market: &Market| {
+        let changes = market.stage.offer_changes("b", market.start).unwrap();
+        Vec::from_iter(changes.iter().map(|it| (it.number, it.is_withdrawn)))
+    };
+    market.list(&[(10, 0, 24), (11, 26, 30)]);
+    assert_eq!(pushed(&market), [(1, false)]);
+    market.list(&[(10, 0, 8), (11, 12, 18), (12, 26, 30)]);
+    assert_eq!(pushed(&market), [(1, false), (1, true), (2, false)]);
+}
+
+#[test]
+fn an_extension_that_a_resumed_log_begins_with_counts_though_the_old_close_has_passed() {
+    for (resumed_at, close) in [(15, 18), (11, 10)] {
+        let mut market = Market::new();
+        let lost = stream::Abandoned::between(market.stage.now(), market.at(resumed_at));
+        market.stage.abandon(lost);
+        market.stage.pass_to(market.at(15));
+        market.list(&[(10, 0, 18), (11, 20, 30)]);
+        assert_eq!(market.stage.context("a").calendar().days()[0].closes_at, market.at(close));
+    }
+}

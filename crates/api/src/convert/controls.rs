@@ -48,7 +48,9 @@ impl From<&Calendar> for v1::Calendar {
             cash_cut_off: day.cash_cut_off.0,
             closes_at: day.closes_at.0,
         };
-        Self { days: calendar.days().iter().map(day).collect() }
+        let (earlier, listed) = calendar.parts();
+        let [earlier_days, days] = [earlier, listed].map(|it| it.iter().map(day).collect());
+        Self { days, earlier_days }
     }
 }
 
@@ -62,7 +64,9 @@ impl TryFrom<v1::Calendar> for Calendar {
             cash_cut_off: Offset(day.cash_cut_off),
             closes_at: Offset(day.closes_at),
         };
-        Vec::from_iter(calendar.days.into_iter().map(day)).try_into()
+        let [earlier, listed] = [calendar.earlier_days, calendar.days]
+            .map(|it| Vec::from_iter(it.into_iter().map(day)));
+        Self::of_parts(&earlier, &listed)
     }
 }
 

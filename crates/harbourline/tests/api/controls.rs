@@ -164,3 +164,50 @@ async fn a_token_that_may_only_act_ties_its_release_and_learns_nothing_else() {
     post(&actor, "amend-instruction", hold).await.ok();
     assert_eq!(post(&actor, "amend-instruction", release).await.ok()["hold"], true);
 }
+
+/// A market in which today has closed. Returns the days after it, by their distance.
+async fn market_after_the_close() -> (TestCluster, impl Fn(u64) -> Value) {
+    let test = market().await;
+    let now = test.client("bank-a").await.offset().await.unwrap().0 + 1;
+    let later = move |days: u64| {
+        let opens = now + days * 24 * HOUR;
+        let date = ledger::Calendar::default().date_at(ledger::Offset(opens));
+        day(&date.to_string(), [opens - HOUR, opens + HOUR, opens + HOUR])
+    };
+    let mut today = later(0);
+    (today["cash_cut_off"], today["closes_at"]) = (now.into(), now.into());
+    success(&mut set_calendar(&test, json!({ "days": [today, later(1)] })));
+    (test, later)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closed_day_stays_booked_and_closed_whatever_is_listed_after_it() {
+    let (test, later) = market_after_the_close().await;
+    let statement = |days| {
+        let words = format!("statement {} --as bank-a", later(days)["date"].as_str().unwrap());
+        success(&mut command(&test, &words, &[]))
+    };
+    let closed = statement(0);
+    for days in [json!([later(1)]), json!([]), json!([]), json!([later(1)])] {
+        let listed = json!({ "days": days });
+        success(&mut set_calendar(&test, &listed));
+        let (_, why) = failure(&mut set_calendar(&test, json!({ "days": [later(0)] })));
+        assert!(why.contains("has closed"), "{why}");
+        assert_eq!(statement(0), closed, "{days}");
+        assert_eq!(statement(1)["opening_offset"], closed["closing_offset"], "{days}");
+        let shown = success(&mut command(&test, "calendar --as bank-a", &[]));
+        assert_eq!(shown == listed, days == json!([]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_calendar_shows_no_more_days_than_can_be_listed() {
+    let (test, later) = market_after_the_close().await;
+    let listed = json!({ "days": Vec::from_iter((1..=4096).map(&later)) });
+    success(&mut set_calendar(&test, &listed));
+    assert!(success(&mut command(&test, "calendar --as bank-a", &[])) == listed);
+    let answered = Curl::of(&test, "bank-a").get("/v1/calendar").await.ok();
+    assert_eq!(answered["days"].as_array().unwrap().len(), 4096);
+    assert_eq!(answered["earlier_days"][0]["date"], later(0)["date"]);
+    success(&mut set_calendar(&test, answered));
+}

@@ -7,7 +7,7 @@ use jiff::civil::Date;
 
 use crate::{Calendar, Code, Offset, Problem};
 
-const DAY: Duration = Duration::from_secs(24 * 3600);
+pub(super) const DAY: Duration = Duration::from_secs(24 * 3600);
 const EPOCH: Date = Date::constant(1970, 1, 1);
 
 pub(super) fn midnight(date: Date) -> Offset {
@@ -21,11 +21,15 @@ pub(super) fn date_in_utc(at: Offset) -> Date {
 impl Calendar {
     /// From the opening of that business day to its close, or the day in UTC if the calendar is empty.
     pub fn hours_of(&self, date: Date) -> Result<Range<Offset>, Problem> {
-        if self.0.is_empty() {
+        if self.days().is_empty() {
             return Ok(midnight(date)..midnight(date).plus(DAY));
         }
-        let name = date.to_string();
-        let why = match self.0.get(self.0.partition_point(|day| day.date < name)) {
+        self.booked_hours_of(date)
+    }
+
+    fn booked_hours_of(&self, date: Date) -> Result<Range<Offset>, Problem> {
+        let (name, days) = (date.to_string(), self.booked());
+        let why = match days.get(days.partition_point(|day| day.date < name)) {
             Some(day) if day.date == name => return Ok(day.opens_at..day.closes_at),
             Some(next) => format!("The next is {}", next.date),
             None => "The calendar ends before it".to_owned(),
@@ -35,8 +39,8 @@ impl Calendar {
 
     /// Each date that it lists, as its midnight in UTC, with its hours. If it is empty, these are the dates of `other`.
     pub fn hours_beside(&self, other: &Self) -> Vec<(Offset, Range<Offset>)> {
-        let listing = if self.0.is_empty() { other } else { self };
-        let dates = listing.0.iter().filter_map(|day| day.date.parse().ok());
+        let listing = if self.days().is_empty() { other } else { self };
+        let dates = listing.days().iter().filter_map(|day| day.date.parse().ok());
         dates.filter_map(|date| Some((midnight(date), self.hours_of(date).ok()?))).collect()
     }
 
@@ -48,8 +52,8 @@ impl Calendar {
     /// The opening of the date with that midnight. If it is no business day, this fails with the gap from the
     /// close of the one before to the opening of the next.
     pub fn opening_of(&self, date: Offset) -> Result<Offset, Range<Offset>> {
-        let name = date_in_utc(date).to_string();
-        let (before, after) = self.0.split_at(self.0.partition_point(|day| day.date < name));
+        let (name, days) = (date_in_utc(date).to_string(), self.days());
+        let (before, after) = days.split_at(days.partition_point(|day| day.date < name));
         match (before.last(), after.first()) {
             (None, None) => Ok(date),
             (_, Some(day)) if day.date == name => Ok(day.opens_at),
@@ -61,7 +65,7 @@ impl Calendar {
     }
 
     /// The midnight until which dates are days in UTC: that of the first day's date, or of its opening if that is earlier.
-    fn start(&self) -> Offset {
+    pub(super) fn start(&self) -> Offset {
         self.0.first().map_or(Offset::MAX, |first| {
             let opens_on = date_in_utc(first.opens_at);
             midnight(first.date.parse().map_or(opens_on, |date| opens_on.min(date)))
@@ -69,15 +73,26 @@ impl Calendar {
     }
 
     /// A date runs from the close of the business day before it to its own close.
-    pub(super) fn start_of_day_opening(&self, at: Offset) -> Offset {
+    fn start_of_day_opening(&self, at: Offset) -> Offset {
         self.closed_by(at).last().map_or_else(|| self.start(), |day| day.closes_at)
     }
 
-    fn span_of(&self, date: Date) -> Result<Range<Offset>, Problem> {
+    /// The last close of a lifted calendar, and the date that follows it. From then on, dates end at midnight in UTC.
+    fn lifted_since(&self) -> Option<(Offset, Date)> {
+        let last = self.booked().last().filter(|_| self.is_lifted())?;
+        let next = last.date.parse::<Date>().ok()?.tomorrow().ok()?;
+        Some((last.closes_at, next.max(date_in_utc(last.closes_at))))
+    }
+
+    /// The offsets that belong to a date, with the night before its opening.
+    pub fn span_of(&self, date: Date) -> Result<Range<Offset>, Problem> {
         if midnight(date) < self.start() {
             return Self::default().hours_of(date);
         }
-        self.hours_of(date).map(|hours| self.start_of_day_opening(hours.start)..hours.end)
+        if let Some((close, first)) = self.lifted_since().filter(|(_, first)| *first <= date) {
+            return Ok(if date == first { close } else { midnight(date) }..midnight(date).plus(DAY));
+        }
+        self.booked_hours_of(date).map(|hours| self.start_of_day_opening(hours.start)..hours.end)
     }
 
     /// A date's statement has the commits after the first offset, up to and including the second. The third
@@ -100,19 +115,24 @@ impl Calendar {
 
     /// The date whose statement has a commit at that offset. Outside the calendar, it is the day in UTC.
     pub fn date_at(&self, at: Offset) -> Date {
-        let day = self.0.get(self.0.partition_point(|day| day.closes_at <= at));
+        if let Some((_, first)) = self.lifted_since().filter(|(close, _)| *close <= at) {
+            return first.max(date_in_utc(at));
+        }
+        let day = self.0.get(self.closed_by(at).len());
         let day = day.filter(|day| self.start_of_day_opening(day.opens_at) <= at);
         day.and_then(|it| it.date.parse().ok()).unwrap_or_else(|| date_in_utc(at))
     }
 
     /// The dates that close after the first offset, and no later than the second.
     pub fn dates_closing(&self, after: Offset, through: Offset) -> Vec<Date> {
-        let end_of_utc = date_in_utc(through.min(self.start()));
-        let in_utc = date_in_utc(after).series(jiff::Span::new().days(1));
-        let in_utc = in_utc.take_while(|it| *it < end_of_utc);
-        let later = &self.0[self.0.partition_point(|day| day.closes_at <= after)..];
-        let closed = later.iter().take_while(|day| day.closes_at <= through);
-        in_utc.chain(closed.filter_map(|day| day.date.parse().ok())).collect()
+        let dates = |first: Date, end: Offset| {
+            first.series(jiff::Span::new().days(1)).take_while(move |it| *it < date_in_utc(end))
+        };
+        let before = dates(date_in_utc(after), through.min(self.start()));
+        let closed = self.closed_by(through).iter().skip(self.closed_by(after).len());
+        let since = self.lifted_since().map(|(_, it)| dates(it.max(date_in_utc(after)), through));
+        let closed = closed.filter_map(|day| day.date.parse().ok());
+        before.chain(closed).chain(since.into_iter().flatten()).collect()
     }
 }
 

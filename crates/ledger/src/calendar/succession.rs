@@ -1,35 +1,42 @@
 //! What a new list of business days makes of the calendar.
 //!
-//! **Invariant:** the days that have closed by an offset are the same under every later list that has any
-//! days. So a movement stays in the one statement that has booked it.
+//! **Invariant:** the days that have closed by an offset are the same under every later list.
+//! So a movement stays in the one statement that has booked it. Only a [rehearsal](Calendar::is_rehearsal) is forgotten.
 
-use crate::calendar::dates::{date_in_utc, midnight};
-use crate::{BusinessDay, Calendar, Offset};
+use jiff::civil::Date;
+
+use crate::calendar::dates::{DAY, date_in_utc, midnight};
+use crate::{BusinessDay, Calendar, Code, Offset, Problem};
 
 impl Calendar {
     /// The days that have closed by that offset.
     pub fn closed_by(&self, at: Offset) -> &[BusinessDay] {
-        &self.0[..self.0.partition_point(|day| day.closes_at <= at)]
+        &self.0[..self.booked().partition_point(|day| day.closes_at <= at)]
     }
 
     /// The calendar once governance has `listed` these days, `now`. Days that have closed stay as they
     /// were, and only the one that is under way can be given a close that has passed.
     /// A first list may have past days.
     pub fn followed_by(&self, listed: &Self, founded_at: Offset, now: Offset) -> Self {
-        let Some(first) = listed.0.first() else { return Self::default() };
         let mut days = self.closed_by(now).to_vec();
-        let under_way = self.0.get(days.len()).filter(|day| day.opens_at <= now);
-        if self.0.is_empty() {
-            let today = midnight(date_in_utc(now));
-            if today <= founded_at.max(listed.start_of_day_opening(first.opens_at)) {
-                return listed.clone();
-            }
-            days.push(day_in_utc_before(today));
+        if listed.days().is_empty() {
+            return if self.is_rehearsal(now) { Self::default() } else { Self(days).lifted() };
+        }
+        let under_way = self.days().get(days.len()).filter(|day| day.opens_at <= now);
+        if let Some(last) = days.last() {
+            let while_lifted = self.dates_closing(last.closes_at, now);
+            days.extend(while_lifted.into_iter().filter_map(|date| self.whole_day(date)));
+        }
+        let end_of_utc = midnight(date_in_utc(now.min(self.start())));
+        if days.is_empty() && founded_at.max(listed.start()) < end_of_utc {
+            days.extend(self.whole_day(date_in_utc(Offset(end_of_utc.0 - 1))));
+        } else if self.0.is_empty() {
+            return listed.clone();
         }
         for mut day in listed.0.iter().cloned() {
             let is_under_way = under_way.is_some_and(|it| it.date == day.date);
             let last = days.last();
-            let past = if self.0.is_empty() { midnight(date_in_utc(now)) } else { now };
+            let past = if self.0.is_empty() { end_of_utc } else { now };
             let earliest = last.map_or(Offset::ZERO, |it| it.closes_at);
             if (is_under_way || past < day.closes_at)
                 && earliest < day.closes_at
@@ -42,21 +49,50 @@ impl Calendar {
         }
         Self(days)
     }
+
+    /// Refuses a list that would have a day go on which has closed by `now`.
+    pub fn check_successor(&self, listed: &Self, now: Offset) -> Result<(), Problem> {
+        let next = listed.days().get(listed.closed_by(now).len());
+        let result = self.followed_by(listed, now, now);
+        match next.zip(result.closed_by(now).last()) {
+            Some((next, BusinessDay { date, .. })) if next.date <= *date => Err(Problem::new(
+                Code::InvalidRequest,
+                format!(
+                    "{date} has closed, and its statements are final. Only later days can change"
+                ),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// What governance publishes for the days `listed`. A governor knows only the last list, so each begins
+    /// with the last day that has closed.
+    pub fn carried_into(&self, listed: &Self, now: Offset) -> Self {
+        let older = self.closed_by(now).len().saturating_sub(1);
+        let mut next = self.followed_by(listed, now, now);
+        let older =
+            if self.is_lifted() { next.closed_by(now).len().saturating_sub(1) } else { older };
+        next.0.drain(..older.min(next.0.len()));
+        next
+    }
+
+    /// Whether a day has closed under a date that no time zone has reached. A ledger without a calendar
+    /// has yet to book the dates before it, so it cannot keep that day.
+    fn is_rehearsal(&self, now: Offset) -> bool {
+        let tomorrow = date_in_utc(now.plus(DAY)).to_string();
+        self.closed_by(now).last().is_some_and(|day| tomorrow < day.date)
+    }
+
+    /// A date as a ledger that is always open has booked it.
+    fn whole_day(&self, date: Date) -> Option<BusinessDay> {
+        let span = self.span_of(date).ok()?;
+        let (date, opens_at) = (date.to_string(), span.start);
+        Some(BusinessDay { date, opens_at, cash_cut_off: span.end, closes_at: span.end })
+    }
 }
 
 fn just_after(at: Offset) -> Offset {
     Offset(at.0.saturating_add(1))
-}
-
-/// The day that ends at that midnight, as a ledger without a calendar has booked it.
-fn day_in_utc_before(end: Offset) -> BusinessDay {
-    let date = date_in_utc(Offset(end.0 - 1));
-    BusinessDay {
-        date: date.to_string(),
-        opens_at: midnight(date),
-        cash_cut_off: end,
-        closes_at: end,
-    }
 }
 
 #[cfg(test)]
@@ -95,12 +131,17 @@ mod tests {
     proptest! {
         #[test]
         fn final_statements_never_change_and_leave_no_gap(
-            changes in prop::collection::vec((lists(), 1..60u64), 1..5),
+            changes in prop::collection::vec((prop::option::weighted(0.8, lists()), 1..60u64), 1..6),
         ) {
             let (mut calendar, mut now) = (Calendar::default(), Offset::ZERO);
             for (listed, hours) in changes {
                 now.0 += hours * HOUR;
-                let next = calendar.followed_by(&listed, Offset::ZERO, now);
+                if listed.is_none() && calendar.is_rehearsal(now) {
+                    continue;
+                }
+                let next = calendar.followed_by(&listed.unwrap_or_default(), Offset::ZERO, now);
+                let (earlier, shown) = next.parts();
+                prop_assert_eq!(&Calendar::of_parts(earlier, shown).unwrap(), &next);
                 prop_assert_eq!(&Calendar::try_from(next.0.clone()).unwrap(), &next);
                 prop_assert!(final_statements(&next, now).starts_with(&final_statements(&calendar, now)));
                 let mut booked_through = Offset::ZERO;

@@ -205,7 +205,14 @@ fn look(
             }
             let change = change.unwrap_or_else(|| OfferChange::standing(&record));
             Found::Send(
-                snapshot.offer_change(&key, &record, change, stops, call.nonce)?,
+                snapshot.offer_change(
+                    &key,
+                    &record,
+                    change,
+                    call.amendment.settle_by.is_some(),
+                    stops,
+                    call.nonce,
+                )?,
                 controls.revision,
             )
         }

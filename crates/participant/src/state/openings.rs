@@ -47,21 +47,25 @@ pub fn note_opening(
     Ok(earlier)
 }
 
-/// Notes both closes of each date whose close moves. Returns the new by the old.
+/// Notes both closes of each date whose close moves. Returns its new close by each that it has had,
+/// unless another date was to close there.
 pub fn note_closes(
     db: &mut Transaction,
     old: &Calendar,
     new: &Calendar,
-) -> BTreeMap<Offset, Offset> {
+) -> Result<BTreeMap<Offset, Offset>, StoreError> {
     let (before, mut moved) = (BTreeMap::from_iter(old.hours_beside(new)), BTreeMap::new());
     for (date, hours) in new.hours_beside(old) {
         if let Some(earlier) = before.get(&date).filter(|it| it.end != hours.end) {
             CLOSING_DATES.put(db, &(earlier.end, date), &());
             CLOSING_DATES.put(db, &(hours.end, date), &());
-            moved.insert(earlier.end, hours.end);
+            moved.insert(date, hours.end);
         }
     }
-    moved
+    let known = CLOSING_DATES.with_prefix(db, &()).map(|row| Ok(row?.0));
+    let mut dates = known.collect::<Result<BTreeMap<_, _>, StoreError>>()?;
+    dates.extend(before.into_iter().map(|(date, hours)| (hours.end, date)));
+    Ok(dates.into_iter().filter_map(|(close, date)| Some((close, *moved.get(&date)?))).collect())
 }
 
 /// The values of `settle_from` that mean the same as this one, which is among them.

@@ -284,6 +284,10 @@ pub const OPENINGS: Table<Offset, Vec<Offset>> = Table::new(b',');
 pub const OPENING_DATES: Table<Offset, Offset> = Table::new(b'/');
 /// The offsets at which a date has closed under any calendar, with that date, if its close has moved.
 pub const CLOSING_DATES: Table<(Offset, Offset), ()> = Table::new(0x0e);
+/// The deadline that a party gave for an instruction, while an earlier close has taken its place.
+pub const CUT_DEADLINES: Table<InstructionKey, Offset> = Table::new(0x14);
+/// The same for an offer and its instructions.
+pub const CUT_OFFER_DEADLINES: Table<OfferName, Offset> = Table::new(0x15);
 /// The offset from which dates follow their days. A node may open a calendar long after it was listed.
 pub const BUSINESS_DATES_SINCE: Table<(), Offset> = Table::new(0x0f);
 

@@ -17,7 +17,7 @@ pub fn read(path: &Path) -> Result<Calendar, Failure> {
     let listed = parse(&text).map_err(|why| {
         Problem::new(Code::InvalidRequest, format!("{file} is no calendar: {why}"))
     })?;
-    let calendar = Calendar::try_from(listed)?;
+    let calendar = Calendar::try_from(v1::Calendar { earlier_days: Vec::new(), ..listed })?;
     // Days in the wrong unit would all lie in 1970, and so would close the ledger for good.
     let now = Offset::ZERO.plus(UNIX_EPOCH.elapsed().unwrap_or_default());
     let timeline = Timeline { founded_at: now, now };

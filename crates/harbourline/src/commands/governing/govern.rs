@@ -408,7 +408,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         }
         Action::SetCalendar { file, governed } => {
             let calendar = calendar_file::read(&file)?;
-            governed.change(output, |it| it.set_calendar(calendar))
+            governed.change(output, |it| it.set_calendar(&calendar))
         }
         Action::SetNettingAgent { member, governed } => governed
             .change(output, |it| Ok(Change::SetNettingAgent { name: it.name_of(&member)? }.into())),

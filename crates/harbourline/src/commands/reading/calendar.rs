@@ -24,8 +24,9 @@ pub struct Arguments {
 pub fn run(Arguments { caller }: Arguments, output: Output) -> Result<ExitCode, Failure> {
     caller.call(async |connection| {
         let calendar = connection.client.calendar().await?;
+        let (_, days) = calendar.parts();
         let mut rows = table(["date", "opens", "cash cut-off", "closes"]);
-        for day in calendar.days() {
+        for day in days {
             rows.add_row([
                 day.date.clone(),
                 date(day.opens_at),
@@ -33,10 +34,10 @@ pub fn run(Arguments { caller }: Arguments, output: Output) -> Result<ExitCode, 
                 date(day.closes_at),
             ]);
         }
-        let text = match calendar.days() {
+        let text = match days {
             [] => "The calendar lists no days, so the ledger is always open.".to_owned(),
             _ => rows.to_string(),
         };
-        output.print(text, json!({ "days": calendar.days() }))
+        output.print(text, json!({ "days": days }))
     })
 }

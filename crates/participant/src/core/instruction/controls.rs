@@ -13,6 +13,7 @@ use crate::core::Step;
 use crate::core::consequence::Consequence;
 use crate::matching::{needs_under, window};
 use crate::state::change_log::Changeable;
+use crate::state::cut_deadlines::{self, Subject};
 use crate::state::high_needs;
 use crate::state::schema::{
     ControlRecord, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Lane, LocalTrade,
@@ -92,7 +93,23 @@ impl Step<'_> {
         if let Some(restriction) = amendment.restriction(old, old_end) {
             self.effects.note_restriction(case, restriction, now);
         }
+        if amendment.settle_by.is_some() {
+            cut_deadlines::take(&mut self.db, &Subject::Instruction(case))?;
+        }
         let (new, end) = (amendment.apply(old), amendment.settle_by.unwrap_or(old_end).max(now));
+        self.set_controls(case, &life, new, end, now)
+    }
+
+    /// Gives an open instruction these controls and this deadline.
+    pub(super) fn set_controls(
+        &mut self,
+        case: &InstructionKey,
+        life: &InstructionRecord,
+        new: Controls,
+        end: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let (old, old_end) = (life.controls(), life.term.end());
         if end != old_end {
             self.clear_expiry(&(old_end, case.clone(), Timer::InstructionRecord));
             self.set_expiry((end, case.clone(), Timer::InstructionRecord));

@@ -2,22 +2,28 @@
 //!
 //! **Invariant:** the `settle_from` of whatever is open, if it stands for a date, is that date's present opening.
 //! It is brought up to date as it is filed, and at the offset of each new calendar, which is the same at every node.
-//! So no other rule needs to know of dates. A deadline is a party's consent, and follows its day's close only to an earlier time.
+//! So no other rule needs to know of dates. A deadline is a party's consent, and follows its day's close no further than the party gave it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use base::version::{Feature, Protocol};
-use ledger::{Calendar, Offset, Term};
+use ledger::{Calendar, Offset};
 use seal::Delta;
 use store::StoreError;
 
 use crate::core::Step;
+use crate::matching::offer_link;
+use crate::state::cut_deadlines::{self, Subject};
 use crate::state::openings;
 use crate::state::schema::{
     ALLEGEMENTS, BUSINESS_DATES_SINCE, ControlRecord, ERAS, EXPIRIES, INSTRUCTION_RECORDS,
     InstructionKey, OPENING_DATES, Timer,
 };
+
+/// A resumed log begins with the changes that it had lost, and has ordered them within this time.
+const REPLAYED_WITHIN: Duration = Duration::from_secs(2);
 
 /// What a new calendar has changed, beyond what the tables of [`openings`] show.
 #[derive(Default)]
@@ -28,12 +34,6 @@ pub struct Moves {
     closes: BTreeMap<Offset, Offset>,
     /// Each date was the day in UTC.
     had_no_calendar: bool,
-}
-
-impl Moves {
-    pub fn deadline(&self, given: Offset, now: Offset) -> Offset {
-        self.closes.get(&given).map_or(given, |close| given.min(now.max(*close)))
-    }
 }
 
 impl Step<'_> {
@@ -55,10 +55,11 @@ impl Step<'_> {
             let Some(new) = &mut delta.calendar else { continue };
             if since.is_some_and(|it| it <= *at) {
                 let founding = ERAS.with_prefix(&self.db, &()).next().transpose()?;
-                *new = Arc::new(old.followed_by(new, founding.map_or(*at, |it| it.0), *at));
+                let founded_at = founding.map_or(*at, |it| it.0);
+                *new = Arc::new(old.followed_by(new, founded_at, self.listed_at(*at)));
                 moves = Some(Moves {
                     taken_over: openings::note(&mut self.db, &old, new)?,
-                    closes: openings::note_closes(&mut self.db, &old, new),
+                    closes: openings::note_closes(&mut self.db, &old, new)?,
                     had_no_calendar: old.days().is_empty(),
                 });
             } else {
@@ -70,12 +71,53 @@ impl Step<'_> {
         Ok(moves)
     }
 
+    /// A change that is played again counts as of the loss. No day has closed on this log during the halt.
+    fn listed_at(&self, delivered_at: Offset) -> Offset {
+        self.context.abandoned.iter().rev().fold(delivered_at, |at, lost| {
+            let replay = lost.before..lost.before.plus(REPLAYED_WITHIN);
+            if replay.contains(&at) { lost.after } else { at }
+        })
+    }
+
+    /// What becomes of the deadline of something that is open.
+    pub(crate) fn moved_deadline(
+        &mut self,
+        subject: &Subject,
+        in_force: Offset,
+        moves: &Moves,
+        now: Offset,
+    ) -> Result<Offset, StoreError> {
+        let close = moves.closes.get(&in_force).filter(|_| now < in_force);
+        let Some(close) = close else { return Ok(in_force) };
+        let given = cut_deadlines::take(&mut self.db, subject)?.unwrap_or(in_force);
+        let end = given.min(now.max(*close));
+        if end < given {
+            cut_deadlines::put(&mut self.db, subject, given);
+        }
+        Ok(end)
+    }
+
+    /// It is no amendment, so the revision stays.
+    pub(crate) fn move_deadline(
+        &mut self,
+        case: &InstructionKey,
+        end: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        match INSTRUCTION_RECORDS.get(&self.db, case)? {
+            Some(life) if !life.state.is_final() && now < life.term.end() => {
+                self.set_controls(case, &life, life.controls(), end, now)
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) fn follow_calendar(&mut self, moves: &Moves, now: Offset) -> Result<(), StoreError> {
         let timers: Vec<_> = EXPIRIES.with_prefix(&self.db, &()).collect::<Result<_, _>>()?;
-        let mut moved = BTreeSet::new();
+        let (mut moved, mut ends) = (BTreeSet::new(), Vec::new());
         for ((_, case, timer), ()) in timers {
             let has_moved = match timer {
-                Timer::InstructionRecord => self.move_instruction(&case, moves, now)?,
+                Timer::InstructionRecord => self.move_instruction(&case, moves, &mut ends, now)?,
                 Timer::AllegementFrom(from) => {
                     self.move_allegement(&(case.clone(), from), moves)?
                 }
@@ -83,14 +125,17 @@ impl Step<'_> {
             };
             moved.extend(has_moved.then_some(case));
         }
+        ends.iter().try_for_each(|(case, end)| self.move_deadline(case, *end, now))?;
         moved.iter().try_for_each(|case| self.reconsider(case, now))?;
         self.move_offers(moves, now)
     }
 
+    /// Returns whether its date has moved, and adds any new deadline to `ends`. An offer moves its own.
     fn move_instruction(
         &mut self,
         case: &InstructionKey,
         moves: &Moves,
+        ends: &mut Vec<(InstructionKey, Offset)>,
         now: Offset,
     ) -> Result<bool, StoreError> {
         let life = INSTRUCTION_RECORDS.get(&self.db, case)?;
@@ -102,14 +147,9 @@ impl Step<'_> {
             self.keep_to_date(control)?;
             has_moved = before != (control.controls.settle_from, control.window);
         }
-        let end = moves.deadline(old_end, now);
-        if end < old_end {
-            self.clear_expiry(&(old_end, case.clone(), Timer::InstructionRecord));
-            self.set_expiry((end, case.clone(), Timer::InstructionRecord));
-            let control = life.control.get_or_insert_default();
-            control.first_deadline.get_or_insert(old_end);
-            (control.retimed_at, control.owes_allegement) = (now, true);
-            (life.term, has_moved) = (Term::SettleBy(end), true);
+        if offer_link(&self.db, case)?.is_none() {
+            let end = self.moved_deadline(&Subject::Instruction(case), old_end, moves, now)?;
+            ends.extend((end != old_end).then(|| (case.clone(), end)));
         }
         if has_moved {
             INSTRUCTION_RECORDS.put(&mut self.db, case, &life);

@@ -30,6 +30,7 @@ use crate::matching::{Assessment, MatchState, lacks, may_be_dropped};
 use crate::netting::Book;
 use crate::notice::{CoordinatorSignal, Rider, SharedLegs};
 use crate::overload;
+use crate::state::cut_deadlines;
 use crate::state::schema::{
     DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, LocalTrade,
     OfferLink, REFUSALS, Role, Side, TRADES, Timer, Timing,
@@ -191,6 +192,9 @@ impl Step<'_> {
             Some(life) if life.term.retries() != term.retries() => return Ok(None),
             Some(life) => {
                 self.keep_deadlines(case, &life, Deadline { at: term.end(), given_at: now });
+                if life.control.is_some() {
+                    cut_deadlines::limit(&mut self.db, case, term.end())?;
+                }
                 if life.term.end() <= term.end() {
                     return Ok(Some(life));
                 }

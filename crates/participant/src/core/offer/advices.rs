@@ -212,7 +212,11 @@ impl Step<'_> {
         self.instruct_remainder(key, record, None, now)
     }
 
-    fn keep_alleged_offer(&mut self, advice: &Advice, now: Offset) -> Result<(), StoreError> {
+    pub(super) fn keep_alleged_offer(
+        &mut self,
+        advice: &Advice,
+        now: Offset,
+    ) -> Result<(), StoreError> {
         let mut has_room = false;
         let is_own = self.context.hosts(&advice.terms.party);
         self.update_allowance(&advice.terms.party, |it| {

@@ -5,8 +5,11 @@ use store::StoreError;
 
 use crate::core::Step;
 use crate::core::instruction::dates::Moves;
+use crate::core::offer::life_cycle::case_of;
 use crate::state::book::{Book, BookEntry, MatchingField};
-use crate::state::schema::{ALLEGED_OFFERS, OFFERS, OPEN_OFFERS, OfferKey};
+use crate::state::cut_deadlines::Subject;
+use crate::state::openings;
+use crate::state::schema::{ALLEGED_OFFERS, Advice, OFFERS, OPEN_OFFERS, OfferKey};
 
 impl Step<'_> {
     /// Offers for two times may now be for one date, so each offer to receive looks for its match again, the oldest first.
@@ -25,14 +28,16 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let Some(record) = OFFERS.get(&self.db, key)? else { return Ok(()) };
         let before = (record.offer.controls.settle_from, record.offer.settle_by);
-        let after = (self.moved_date(before.0, moves)?, moves.deadline(before.1, now));
+        let end = self.moved_deadline(&Subject::Offer(&record.offer), before.1, moves, now)?;
+        let after = (self.moved_date(before.0, moves)?, end);
         if after == before && record.pairing.is_some() {
             return Ok(());
         }
-        self.update_offer(key, now, |_, record| {
+        self.update_offer(key, now, |step, record| {
             (record.offer.controls.settle_from, record.offer.settle_by) = after;
             record.pairing.iter_mut().for_each(|it| it.split_at = None);
-            Ok(())
+            let case = case_of(record).filter(|_| end != before.1);
+            case.map_or(Ok(()), |case| step.move_deadline(&case, end, now))
         })
     }
 
@@ -48,6 +53,11 @@ impl Step<'_> {
         if after == before {
             return Ok(());
         }
+        // Whoever follows the stream has the old offset, which usually still stands for the same date.
+        if !openings::equivalents(&self.db, after)?.contains(&before) {
+            let advice = self.remove_alleged_offer(key, now)?;
+            return self.keep_alleged_offer(&Advice { settle_from: after, ..advice }, now);
+        }
         let terms = alleged.advice.terms.mirrored();
         let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
         for field in MatchingField::ALL {
@@ -56,6 +66,6 @@ impl Step<'_> {
         }
         alleged.advice.settle_from = after;
         ALLEGED_OFFERS.put(&mut self.db, key, &alleged);
-        self.publish_offer(alleged.advice.status(key.1, now, false))
+        Ok(())
     }
 }

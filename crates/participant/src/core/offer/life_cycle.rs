@@ -25,6 +25,7 @@ use crate::core::Step;
 use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::state::book::{Book, BookEntry};
 use crate::state::change_log::Changeable;
+use crate::state::cut_deadlines::{self, Subject};
 use crate::state::schema::{
     Advice, Bond, Expiry, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, OFFER_CHANGES,
     OFFER_COUNTS, OFFER_LINKS, OFFERS, OPEN_OFFERS, OfferId, OfferKey, OfferLink, OfferName,
@@ -134,6 +135,9 @@ impl Step<'_> {
             record.offer.controls.revision.checked_add(1) == Some(change.controls.revision);
         if !is_next || record.state.is_final() || record.offer.settle_by < now {
             return Ok(());
+        }
+        if change.settle_by != OfferChange::SAME_DEADLINE {
+            cut_deadlines::take(&mut self.db, &Subject::Offer(&record.offer))?;
         }
         let mut change = *change;
         if change.settle_by == OfferChange::SAME_DEADLINE

@@ -22,8 +22,8 @@ impl LedgerSnapshot<'_> {
         }
         let has_first_controls = given.controls == Controls { settle_from, ..first };
         let first_deadline = has_first_controls.then_some(first_deadline);
-        let known = first_deadline.into_iter().chain([record.offer.settle_by]);
-        given.settle_by = self.same_deadline(known, given.settle_by)?.unwrap_or(given.settle_by);
+        let same = self.same_deadline(first_deadline, record.offer.settle_by, given.settle_by)?;
+        given.settle_by = same.unwrap_or(given.settle_by);
         Ok(given)
     }
 
@@ -39,14 +39,18 @@ impl LedgerSnapshot<'_> {
             && self.is_same_date(known.map(|it| it.settle_from), given.settle_from)?)
     }
 
-    /// The first of the `known` deadlines that means the same as the one that is `given`.
+    /// The first of these deadlines that means the same as the one that is `given`. An earlier close of the same
+    /// date counts only if nothing can settle after it.
     pub(crate) fn same_deadline(
         &self,
-        known: impl Iterator<Item = Offset>,
+        former: impl IntoIterator<Item = Offset>,
+        in_force: Offset,
         given: Offset,
     ) -> Answer<Option<Offset>> {
-        for deadline in known {
-            if openings::is_same_deadline(self.db, deadline, given)? {
+        for deadline in former.into_iter().chain([in_force]) {
+            if deadline.min(in_force) <= given
+                && openings::is_same_deadline(self.db, deadline, given)?
+            {
                 return Ok(Some(deadline));
             }
         }

@@ -181,8 +181,8 @@ impl LedgerSnapshot<'_> {
         };
         let (first, own) =
             (life.control.as_ref().and_then(|it| it.first_deadline), DEADLINES.get(self.db, row)?);
-        let known = [Some(life.term.end()), first, own.map(|it| it.at)];
-        if self.same_deadline(known.into_iter().flatten(), given)?.is_some() {
+        let former = first.into_iter().chain(own.map(|it| it.at));
+        if self.same_deadline(former, life.term.end(), given)?.is_some() {
             return Ok(());
         }
         let standing = match own {

@@ -63,6 +63,7 @@ impl LedgerSnapshot<'_> {
         key: &OfferKey,
         record: &OfferRecord,
         mut change: OfferChange,
+        names_deadline: bool,
         stops: bool,
         barrier: Option<u64>,
     ) -> Answer<Withdrawal> {
@@ -71,9 +72,7 @@ impl LedgerSnapshot<'_> {
         change.controls.revision = revision.ok_or_else(worn_out)?;
         let mut changed = record.clone();
         change.apply_to(&mut changed);
-        if change.settle_by == record.offer.settle_by
-            && self.context.protocol().allows(Feature::OrderedChanges)
-        {
+        if !names_deadline && self.context.protocol().allows(Feature::OrderedChanges) {
             change.settle_by = OfferChange::SAME_DEADLINE;
         }
         let name = self.stable_name(record);
@@ -129,7 +128,9 @@ impl LedgerSnapshot<'_> {
         let owed =
             lost.restriction(record.offer.controls, record.offer.settle_by).unwrap_or_default();
         let change = OfferChange::new(&record, &owed, cancels);
-        change.map(|it| self.offer_change(&key, &record, it, true, None)).transpose()
+        change
+            .map(|it| self.offer_change(&key, &record, it, owed.settle_by.is_some(), true, None))
+            .transpose()
     }
 
     pub(crate) fn owed_advice(&self, key: &OfferKey) -> Answer<Option<Submission>> {
