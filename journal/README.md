@@ -871,3 +871,20 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 2902: [every bundle listed every party](bugs/2902-bundles-listed-every-party.md)
 - 3242: [an admission's update brought replaced keys back](bugs/3242-an-admissions-update-kept-replaced-keys.md)
 - 2507: [an admission dropped the tenants' quotas](bugs/2507-an-update-dropped-an-operators-settings.md)
+- 2700: [a later part shrank a fail](bugs/2700-a-later-part-shrank-a-fail.md)
+- 2701: [an unmatched offer was a fail](bugs/2701-an-unmatched-offer-was-a-fail.md)
+- 2702: [a same-day fail was listed a day late](bugs/2702-a-same-day-fail-was-listed-a-day-late.md)
+- 2709: [a statement at the close lacked its fails](bugs/2709-a-statement-at-the-close-lacked-its-fails.md)
+- 2806: [a memo became a formula after a semicolon](bugs/2806-a-memo-became-a-formula-after-a-semicolon.md)
+- 3020: [half a day in CSV passed for the whole](bugs/3020-half-a-day-in-csv-passed-for-the-whole.md)
+- 3025: [a trade was a fail before its date](bugs/3025-a-trade-was-a-fail-before-its-date.md)
+- 3060: [a withdrawn close ended trades](bugs/3060-a-withdrawn-close-ended-trades.md)
+- 3061: [an extension of a closed day was confirmed](bugs/3061-an-extension-of-a-closed-day-was-confirmed.md)
+- 3062: [an empty calendar forgot closed days](bugs/3062-an-empty-calendar-forgot-closed-days.md)
+- 3063: [a repeat with an earlier close was taken](bugs/3063-a-repeat-with-an-earlier-close-was-taken.md)
+- 3203: [a lifted hold bound a side to the cut-off](bugs/3203-a-lifted-hold-bound-a-side-to-the-cut-off.md)
+- 3223: [a moved opening alleged an offer twice](bugs/3223-a-moved-opening-alleged-an-offer-twice.md)
+- 3224: [kept days outgrew a calendar](bugs/3224-kept-days-outgrew-a-calendar.md)
+- 3226: [offers due at night were under no date](bugs/3226-offers-due-at-night-were-under-no-date.md)
+- 3227: [a repeat was refused on a new holiday](bugs/3227-a-repeat-was-refused-on-a-new-holiday.md)
+- 3241: [a resumed log dropped an extension](bugs/3241-a-resumed-log-dropped-an-extension.md)

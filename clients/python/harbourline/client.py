@@ -13,7 +13,7 @@ from os import PathLike
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
-from .dates import When, span_of
+from .dates import When, span_of, start_of
 from .messages import (
     Access,
     AllUpdatesBatch,
@@ -200,9 +200,9 @@ class Client:
             "legs": [leg.to_json() for leg in legs],
             "sides": list(sides),
             "sides_secret": sides_secret,
-            **self._controls(settle_from, hold, priority),
             **_given(netting=netting, net_funding=net_funding),
         }
+        request |= self._controls(request, settle_from, hold, priority)
         return self._hand_in("/v1/instruct", request, expires_at, settle_by, waits=False)
 
     def coordinate(
@@ -293,16 +293,16 @@ class Client:
             "tolerance": tolerance,
             "min_partial": min_partial,
             "wait": wait,
-            **self._controls(settle_from, hold, priority),
             **_given(netting=netting),
         }
+        request |= self._controls(request, settle_from, hold, priority)
 
         def send(settle_by: int) -> Offer:
             return parse(Offer, self.call("/v1/make-offer", **request, settle_by=settle_by))
 
         if isinstance(settle_by, timedelta):
             return self._within(settle_by, send)
-        return send(span_of(settle_by, self.calendar)[1])
+        return send(self._span(request, "settle_by", settle_by)[1])
 
     def amend_offer(
         self,
@@ -345,8 +345,8 @@ class Client:
         request = {"include_finished": include_finished, "counterparty": counterparty}
         request |= _given(
             state=state and f"STATE_{state.upper()}",
-            due_from=span_of(due_from, self.calendar)[0],
-            due_before=span_of(due_before, self.calendar)[0],
+            due_from=start_of(due_from, self.calendar),
+            due_before=start_of(due_before, self.calendar),
         )
         for page in self._pages("/v1/offers", request | {"min_offset": max(at_least, self._seen)}):
             yield from parse(list[Offer], page["offers"])
@@ -573,7 +573,7 @@ class Client:
         if isinstance(settle_by, timedelta):
             return self._within(settle_by, lambda deadline: send(expires_at, deadline))
         if expires_at or settle_by:
-            return send(expires_at, span_of(settle_by, self.calendar)[1])
+            return send(expires_at, self._span(request, "settle_by", settle_by)[1])
         expires_at, began = self.offset(LIFETIME), time.monotonic()
         sent_expiry = expires_at
         while (status := send_by_default(expires_at)).status == "refused":
@@ -647,9 +647,25 @@ class Client:
                     raise _in_doubt(error, request) from error
                 raise
 
-    def _controls(self, settle_from: When, hold: bool, priority: Priority | None) -> Json:
+    def _span(self, request: Json, field: str, when: When) -> tuple[int, int]:
+        """For a field of a request that may repeat an offer, an instruction or a coordination."""
+
+        def standing() -> int:
+            try:
+                if "reference" in request:
+                    return int(getattr(self.offer(request["reference"]), field))
+                coordinator = request.get("coordinator", self.party)
+                return int(getattr(self.instruction(coordinator, request["trade_id"]), field))
+            except Problem as problem:
+                if problem.retryable:
+                    raise
+                return 0
+
+        return span_of(when, self.calendar, standing)
+
+    def _controls(self, request: Json, settle_from: When, hold: bool, priority: Priority | None) -> Json:
         rank = priority and f"PRIORITY_{priority.upper()}"
-        return _given(settle_from=span_of(settle_from, self.calendar)[0], hold=hold, priority=rank)
+        return _given(settle_from=self._span(request, "settle_from", settle_from)[0], hold=hold, priority=rank)
 
     def _amendment(
         self, hold: bool | None, priority: Priority | None, settle_by: When, if_revision: int | None

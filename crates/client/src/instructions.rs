@@ -16,6 +16,8 @@ use crate::{AsOf, Client, new_change_id};
 pub enum Show {
     /// Its own that are not over, and others' that await it.
     Open,
+    /// Also those whose time is over, until the stream of changes has their end.
+    OpenOrEnding,
     /// Also those that have settled, failed, expired or been cancelled.
     All,
 }
@@ -50,6 +52,7 @@ impl Client {
             let request = v1::ListInstructionsRequest {
                 party: party.to_string(),
                 include_finished: show == Show::All,
+                include_ending: show == Show::OpenOrEnding,
                 page_size: 1000,
                 page_token,
                 min_offset: client.floor().unwrap_or_default().0,

@@ -338,4 +338,38 @@ pub struct InstructionStatus {
     pub allegements: Vec<Allegement>,
     /// Oldest first. All but the last have aborted.
     pub attempts: Vec<Attempt>,
+    pub obligation: Obligation,
+}
+
+/// What the party owed under an instruction, and when. Nothing that happens later changes what it says of the past.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Obligation {
+    /// The latest of the sides' dates, by the offset from which the node knew it. Before the first, it was the party's own.
+    pub dates: Vec<(Offset, Offset)>,
+    /// Only an offer's instruction has it. It is [`Self::NEVER`] while that has not matched.
+    pub unmatched_until: Option<Offset>,
+    /// If only a part has settled, these are the legs that were due until then.
+    pub instructed_legs: Vec<Leg>,
+}
+
+impl Obligation {
+    pub const NEVER: Offset = crate::timeline::FOR_EVER;
+}
+
+impl InstructionStatus {
+    /// Whether it had been given by that offset, and had matched if it is an offer's.
+    pub fn was_owed(&self, at: Offset) -> bool {
+        self.filed_at.is_some_and(|it| it <= at) && self.obligation.unmatched_until <= Some(at)
+    }
+
+    /// Whether the trade's date had come by that offset. An offer without one is due at once.
+    pub fn was_due(&self, at: Offset) -> bool {
+        let known = self.obligation.dates.iter().rfind(|(since, _)| *since <= at);
+        let date = known.map(|(_, date)| *date).or(self.controls.settle_from);
+        date.map_or(self.obligation.unmatched_until.is_some(), |it| it <= at)
+    }
+
+    pub fn instructed_legs(&self) -> &[Leg] {
+        Some(&self.obligation.instructed_legs).filter(|it| !it.is_empty()).unwrap_or(&self.legs)
+    }
 }

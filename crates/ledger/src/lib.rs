@@ -25,7 +25,7 @@ pub use contract::{
 pub use controls::{Amendment, Controls, Priority};
 pub use instruction::{
     Allegement, Attempt, Coordination, Deadline, Instruction, InstructionChange, InstructionState,
-    InstructionStatus, MAX_ATTEMPTS, MAX_SIDES, Obstacle, Sides, SidesSecret, Term,
+    InstructionStatus, MAX_ATTEMPTS, MAX_SIDES, Obligation, Obstacle, Sides, SidesSecret, Term,
 };
 pub use mandate::{
     MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, MandateUsage, Revocation, Right,

@@ -144,6 +144,7 @@ fn withdrawals_leave_a_members_allegements_their_room_even_those_from_before_the
         let query = InstructionQuery {
             party: party("b"),
             include_finished: false,
+            include_ending: false,
             first: None,
             page_size: 9,
         };

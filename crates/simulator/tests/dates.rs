@@ -333,3 +333,60 @@ fn an_extension_that_a_resumed_log_begins_with_counts_though_the_old_close_has_p
         assert_eq!(market.stage.context("a").calendar().days()[0].closes_at, market.at(close));
     }
 }
+
+#[test]
+fn an_amended_side_without_a_date_is_bound_only_by_the_hours_of_those_with_one() {
+    let mut market = Market::new();
+    let [opens_at, cash_cut_off, closes_at] = [0, 1, 10].map(|it| market.at(it));
+    let day = BusinessDay { date: "2031-03-10".into(), opens_at, cash_cut_off, closes_at };
+    market.stage.govern(&Change::SetCalendar(vec![day].try_into().unwrap())).unwrap();
+    market.pass_to(2);
+    let listing = seal::Listing { kind: ledger::InstrumentKind::Bond, issuer: party("a") };
+    market
+        .stage
+        .govern(&Change::AddInstrument { instrument: "GILT".parse().unwrap(), listing })
+        .unwrap();
+    let held = Controls { is_held: true, ..Controls::default() };
+    for (side, text, controls) in [
+        ("a", "a issues b 1 GILT", market.controls(0)),
+        ("b", "a issues b 1 GILT, b pays c 5 EUR", held),
+        ("c", "b pays c 5 EUR", Controls::default()),
+    ] {
+        let side =
+            Instruction { party: party(side), key: key("b/t"), legs: legs(text), sides: None };
+        market.stage.instruct_with(side, Term::SettleBy(closes_at), controls).unwrap();
+    }
+    market.stage.coordinate_within(Some(Duration::from_secs(99)), "b/t", &["a", "b", "c"]).unwrap();
+    market.pass_to(5);
+    market
+        .stage
+        .amend("b", "b/t", Amendment { hold: Some(false), ..Amendment::default() })
+        .unwrap();
+    market.pass_to(9);
+    let sides = ["a", "b", "c"].map(|it| market.stage.instruction(it, "b/t").unwrap());
+    assert!(sides.iter().all(|it| it.state == Settled), "{sides:?}");
+}
+
+#[test]
+fn an_instruction_that_is_out_of_time_can_be_listed_until_the_stream_has_its_end() {
+    let mut market = Market::new();
+    let end = market.at(1);
+    for number in 0..1100 {
+        let (key, legs) = (key(&format!("c/t{number}")), legs("b pays a 500 EUR"));
+        let side = Instruction { party: party("b"), key, legs, sides: None };
+        market.stage.instruct_until(side, Term::SettleBy(end)).unwrap();
+    }
+    market.stage.delay("b");
+    market.stage.pass_to(end);
+    let listed = [false, true].map(|include_ending| {
+        let query = participant::InstructionQuery {
+            party: party("b"),
+            include_finished: false,
+            include_ending,
+            first: None,
+            page_size: 1000,
+        };
+        market.stage.ask(&party("b"), |it| it.instructions(&query, &|_| false)).unwrap().0.len()
+    });
+    assert_eq!(listed, [0, 100]);
+}

@@ -115,6 +115,11 @@ impl From<InstructionStatus> for v1::InstructionStatus {
             netting: status.controls.netting,
             failing: status.is_failing,
             filed_at: status.filed_at.unwrap_or_default().0,
+            due_dates: (status.obligation.dates.iter())
+                .map(|(since, from)| v1::DueDate { since: since.0, settle_from: from.0 })
+                .collect(),
+            unmatched_until: status.obligation.unmatched_until.unwrap_or_default().0,
+            instructed_legs: convert_all(status.obligation.instructed_legs),
             waiting_for: convert_all(status.waiting_for),
             allegements: convert_all(status.allegements),
             attempts: status.attempts.iter().map(|it| attempt(it, &status.key.id)).collect(),
@@ -144,6 +149,13 @@ impl TryFrom<v1::InstructionStatus> for InstructionStatus {
             sides: status.sides.iter().map(|side| side.parse()).collect::<Result<_, _>>()?,
             term: term(status.expires_at, status.settle_by),
             filed_at: given_offset(status.filed_at),
+            obligation: ledger::Obligation {
+                dates: (status.due_dates.iter())
+                    .map(|it| (Offset(it.since), Offset(it.settle_from)))
+                    .collect(),
+                unmatched_until: given_offset(status.unmatched_until),
+                instructed_legs: try_convert_all(status.instructed_legs)?,
+            },
             controls,
             is_failing: status.failing,
             waiting_for: try_convert_all(status.waiting_for)?,

@@ -85,11 +85,12 @@ export async function findAlleged(api, request, number, signal) {
 async function find(api, party, calendar, { reference, counterparty, state, date, page_token }, signal) {
   if (reference) return { offers: await withReference(api, party, reference, signal) };
   const day = date ? (businessDay(calendar, date) ?? wholeDay(date)) : undefined;
+  // A date has the night before its opening.
   const request = {
     party,
     counterparty,
     ...(state === "all" ? { include_finished: true } : state && { state }),
-    due_from: day?.opens_at,
+    due_from: day && (calendar[calendar.indexOf(day) - 1]?.closes_at ?? day.opens_at),
     due_before: day?.closes_at,
   };
   // A page can be empty without being the last.

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use client::Client;
 use jiff::civil::Date;
-use ledger::{Amendment, Controls, Offset, Priority, Problem};
+use ledger::{Amendment, Controls, Offset, Party, Priority, Problem, Reference, TradeKey};
 
 /// A moment, or a whole day.
 #[derive(Clone, Copy)]
@@ -17,21 +17,65 @@ pub enum When {
     On(Date),
 }
 
+/// What a command would repeat, if it has been given before.
+#[derive(Clone, Copy)]
+pub enum Repeated<'a> {
+    Offer(&'a Party, &'a Reference),
+    Instruction(&'a Party, &'a TradeKey),
+}
+
+impl Repeated<'_> {
+    /// Its settlement date and its deadline, if the node shows it.
+    async fn times(self, client: &Client) -> Result<[Option<Offset>; 2], Problem> {
+        let times = match self {
+            Self::Offer(party, reference) => (client.offer(party, reference).await)
+                .map(|it| [it.controls.settle_from, Some(it.settle_by)]),
+            Self::Instruction(party, key) => (client.instruction(party, key).await)
+                .map(|it| [it.controls.settle_from, it.term.map(|it| it.end())]),
+        };
+        times.or_else(|problem| if problem.retryable() { Err(problem) } else { Ok([None; 2]) })
+    }
+}
+
 impl When {
     /// The moment, or the opening of the day.
-    pub async fn start(self, client: &Client) -> Result<Offset, Problem> {
-        Ok(self.span(client).await?.start)
+    async fn start(self, client: &Client, of: Repeated<'_>) -> Result<Offset, Problem> {
+        self.edge(0, client, Some(of)).await
     }
 
     /// The moment, or the close of the day.
-    pub async fn end(self, client: &Client) -> Result<Offset, Problem> {
-        Ok(self.span(client).await?.end)
+    pub async fn end(self, client: &Client, of: Option<Repeated<'_>>) -> Result<Offset, Problem> {
+        self.edge(1, client, of).await
     }
 
-    async fn span(self, client: &Client) -> Result<Range<Offset>, Problem> {
+    /// A repeat may name a day that has since become a holiday. That stands for the time which it got then.
+    async fn edge(
+        self,
+        which: usize,
+        client: &Client,
+        of: Option<Repeated<'_>>,
+    ) -> Result<Offset, Problem> {
+        let date = match self {
+            Self::At(offset) => return Ok(offset),
+            Self::On(date) => date,
+        };
+        let calendar = client.calendar().await?;
+        match (calendar.hours_of(date), of) {
+            (Err(unlisted), Some(of)) => (of.times(client).await?[which])
+                .filter(|it| calendar.may_have_been_on(date, *it))
+                .ok_or(unlisted),
+            (hours, _) => hours.map(|it| [it.start, it.end][which]),
+        }
+    }
+
+    /// What falls due in this span settles on the day. So it has the night before the opening.
+    pub async fn due_span(self, client: &Client) -> Result<Range<Offset>, Problem> {
         match self {
             Self::At(offset) => Ok(offset..offset),
-            Self::On(date) => client.calendar().await?.hours_of(date),
+            Self::On(date) => match client.calendar().await? {
+                calendar if calendar.days().is_empty() => calendar.hours_of(date),
+                calendar => calendar.span_of(date),
+            },
         }
     }
 }
@@ -77,9 +121,9 @@ pub struct ControlArgs {
 }
 
 impl ControlArgs {
-    pub async fn resolve(self, client: &Client) -> Result<Controls, Problem> {
+    pub async fn resolve(self, client: &Client, of: Repeated<'_>) -> Result<Controls, Problem> {
         let settle_from = match self.settle_from {
-            Some(when) => Some(when.start(client).await?),
+            Some(when) => Some(when.start(client, of).await?),
             None => None,
         };
         let priority = self.priority.unwrap_or_default();
@@ -117,7 +161,7 @@ impl AmendArgs {
     pub async fn resolve(self, client: &Client) -> Result<Amendment, Problem> {
         let Self { hold, release, priority, settle_by, if_revision } = self;
         let settle_by = match settle_by {
-            Some(when) => Some(when.end(client).await?),
+            Some(when) => Some(when.end(client, None).await?),
             None => None,
         };
         Ok(Amendment { hold: (hold || release).then_some(hold), priority, settle_by, if_revision })

@@ -11,7 +11,7 @@ use ledger::{
     TradeState, TradeStatus,
 };
 
-use super::dates::{When, exact_time};
+use super::dates::{Repeated, When, exact_time};
 use super::{Connection, instructions, render};
 use crate::failure::Failure;
 use crate::output::Output;
@@ -57,7 +57,10 @@ impl Instructing {
         let (client, key) = (&connection.client, order.key());
         let deadline = match (self.settle_within, self.settle_by) {
             (Some(span), _) => Deadline::Within(Some(span)),
-            (_, Some(when)) => Deadline::At(when.end(client).await?),
+            (_, Some(when)) => {
+                let repeated = Repeated::Instruction(connection.party()?, key);
+                Deadline::At(when.end(client, Some(repeated)).await?)
+            }
             (None, None) => {
                 controls.check(Term::Once(Offset::MAX))?;
                 let order = if controls.net_funding { Order::net_funded(order) } else { order };

@@ -211,3 +211,34 @@ async fn a_calendar_shows_no_more_days_than_can_be_listed() {
     assert_eq!(answered["earlier_days"][0]["date"], later(0)["date"]);
     success(&mut set_calendar(&test, answered));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_may_name_a_date_that_has_become_a_holiday_and_a_new_call_may_not() {
+    let (test, later) = market_after_the_close().await;
+    success(&mut set_calendar(&test, json!({ "days": [later(1), later(2), later(3)] })));
+    let date = later(2)["date"].as_str().unwrap().to_owned();
+    let calls = |id: &str| {
+        let terms = format!("{id} --settle-from {date} --settle-by {date} --as bank-a");
+        [
+            command(&test, &format!("offer deliver 5 EUR --to bank-b --reference {terms}"), &[]),
+            command(&test, &format!("instruct --coordinator bank-b --id {terms}"), PAYMENT),
+        ]
+    };
+    let times = || calls("first").map(|mut it| success(&mut it)["settle_by"].clone());
+    let first = times();
+    success(&mut set_calendar(&test, json!({ "days": [later(1), later(3)] })));
+    assert_eq!(times(), first);
+    assert_eq!(calls("second").map(|mut it| failure(&mut it).0), ["INVALID_REQUEST"; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offer_that_falls_due_at_night_is_listed_under_the_next_date() {
+    let (test, later) = market_after_the_close().await;
+    let run = |words: &str| success(&mut command(&test, words, &[]));
+    run("offer deliver 5 EUR --to bank-b --reference night --settle-within 9d --as bank-a");
+    let counts = [0, 1].map(|days| {
+        let date = later(days)["date"].as_str().unwrap().to_owned();
+        run(&format!("offers list --date {date} --as bank-a"))["offers"].as_array().unwrap().len()
+    });
+    assert_eq!(counts, [0, 1]);
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 use ledger::{BusinessDay, Offset};
 use serde_json::{Value, json};
 
+use crate::helpers::eventually;
 use crate::importing::command;
 use crate::support::trading::{commit, fund, leg, trade, trust};
 use crate::support::{TestCluster, failure, success};
@@ -86,4 +87,166 @@ async fn each_date_opens_as_the_last_one_closed_and_lists_its_own_movements_and_
     assert!(text("statement 2031-03-14 --as bank-a").contains(" 98.50 "));
     assert!(text("balances --as bank-a").contains(" 98.49 "));
     assert!(text("trade early --as bank-a").contains(" 1.50 "));
+}
+
+/// A cluster whose Monday, 2031-03-03, is closed when the test says so.
+struct Monday(TestCluster);
+
+impl Monday {
+    async fn begin() -> Self {
+        let monday = Self(TestCluster::start().await);
+        monday.run("govern add-instrument GILT --kind bond --issuer central-bank");
+        monday
+    }
+
+    fn run(&self, words: &str) -> Value {
+        success(&mut command(&self.0, words))
+    }
+
+    fn sell(&self, quantity: u64, terms: &str) {
+        let terms = format!("--reference o{quantity} --settle-within 1h {terms}");
+        self.run(format!("offer deliver {quantity} GILT --to bank-a --as bank-b {terms}").trim());
+    }
+
+    async fn buy(&self, quantity: u64, terms: &str) {
+        let terms = format!("--reference o{quantity} --settle-within 1h {terms}");
+        self.run(format!("offer receive {quantity} GILT --from bank-b --as bank-a {terms}").trim());
+        self.both_see(&format!("offers show o{quantity}"), |it| it["state"] == "STATE_PENDING")
+            .await;
+    }
+
+    fn instruct(&self, party: &str, terms: &str) -> Value {
+        let words = format!("instruct --as {party} --coordinator bank-a {terms}");
+        success(command(&self.0, &words).arg("5 GILT from bank-b to bank-a"))
+    }
+
+    async fn both_see(&self, words: &str, check: impl Fn(&Value) -> bool) {
+        for party in ["bank-a", "bank-b"] {
+            let words = format!("{words} --as {party}");
+            eventually(&words, async || check(&self.run(&words)).then_some(())).await;
+        }
+    }
+
+    /// Closes it at that offset, or after all that either bank has seen.
+    async fn close(&self, at: Option<Offset>) {
+        let mut now = Offset::ZERO;
+        for party in ["bank-a", "bank-b"] {
+            let client = self.0.client(party).await;
+            let passed = async || client.offset().await.ok().filter(|it| at < Some(*it));
+            now = now.max(eventually("the close has come", passed).await);
+        }
+        let close = at.unwrap_or(Offset(now.0 + 1));
+        let day = |date: &str, opens_at, closes_at| BusinessDay {
+            date: date.into(),
+            opens_at,
+            cash_cut_off: closes_at,
+            closes_at,
+        };
+        let hour = Duration::from_secs(3600);
+        let days = vec![
+            day("2031-03-03", close.minus(hour), close),
+            day("2031-03-04", close, close.plus(hour)),
+        ];
+        let folder = self.0.dir().join("governance");
+        let mut governance =
+            cluster::Governance::open(self.0.cluster().clone(), &folder).await.unwrap();
+        governance.enact(seal::Change::SetCalendar(days.try_into().unwrap()).into()).await.unwrap();
+    }
+
+    /// The amounts and the reasons of the seller's fails.
+    fn fails(&self, date: &str) -> Value {
+        let statement = self.run(&format!("statement {date} --as bank-b"));
+        let fails = statement["fails"].as_array().unwrap().iter();
+        fails.map(|it| json!([it["amount"], it["reason"]])).collect()
+    }
+}
+
+const PAST: &str = "--settle-from 2020-01-01T00:00:00Z";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn later_parts_leave_a_closed_days_fail_whole() {
+    let (monday, terms) = (Monday::begin().await, format!("--min-partial 10 {PAST}"));
+    monday.sell(100, &terms);
+    monday.buy(100, &terms).await;
+    monday.close(None).await;
+    trust(monday.0.cluster(), "bank-b", "central-bank", &["GILT"]).await;
+    for (part, settled) in [(60, "60"), (30, "90"), (10, "100")] {
+        let kind = ledger::LegKind::Issue { contracts: 1 };
+        let issue = ledger::Leg { kind, ..leg("central-bank", "bank-b", "GILT", part) };
+        commit(monday.0.cluster(), trade("central-bank", &format!("i{part}"), vec![issue])).await;
+        monday.both_see("offers show o100", |it| it["settled_quantity"] == settled).await;
+        assert_eq!(monday.fails("2031-03-03"), json!([[-100, "UNSETTLED"]]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offer_is_a_fail_only_of_the_days_that_closed_after_its_match() {
+    let monday = Monday::begin().await;
+    monday.sell(7, PAST);
+    monday.close(None).await;
+    assert_eq!(monday.fails("2031-03-03"), json!([]));
+    monday.buy(7, PAST).await;
+    assert_eq!(monday.fails("2031-03-03"), json!([]));
+    assert_eq!(monday.fails("2031-03-04"), json!([[-7, "UNSETTLED"]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_day_lists_its_undated_offers_and_what_expires_at_its_close() {
+    let monday = Monday::begin().await;
+    monday.sell(7, "");
+    monday.buy(7, "").await;
+    let taken = monday.instruct("bank-b", "--id t --settle-within 10s");
+    monday.close(taken["settle_by"].as_u64().map(Offset)).await;
+    assert_eq!(monday.fails("2031-03-03"), json!([[-7, "UNSETTLED"], [-5, "EXPIRED"]]));
+    assert_eq!(monday.fails("2031-03-04"), json!([[-7, "UNSETTLED"]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_counterpartys_later_date_counts_from_when_it_is_known() {
+    let monday = Monday::begin().await;
+    let answer = async |id: &str| {
+        let dates = "--settle-from 2090-01-01T00:00:00Z --settle-by 2090-01-02T00:00:00Z";
+        monday.instruct("bank-a", &format!("--id {id} {dates}"));
+        let is_early = |it: &Value| {
+            it["waiting_for"].as_array().unwrap().iter().any(|it| it["kind"] == "date")
+        };
+        monday.both_see(&format!("instructions show {id} --coordinator bank-a"), is_early).await;
+    };
+    for id in ["known", "unknown"] {
+        monday.instruct("bank-b", &format!("--id {id} --settle-within 1h {PAST}"));
+    }
+    answer("known").await;
+    monday.close(None).await;
+    assert_eq!(monday.fails("2031-03-03"), json!([[-5, "UNSETTLED"]]));
+    answer("unknown").await;
+    assert_eq!(monday.fails("2031-03-03"), json!([[-5, "UNSETTLED"]]));
+    assert_eq!(monday.fails("2031-03-04"), json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn csv_says_whether_its_day_is_over() {
+    let monday = Monday::begin().await;
+    monday.close(None).await;
+    let is_interim =
+        ["2031-03-03", "2031-03-04"].map(|date| csv(&monday, date).contains("\ninterim,"));
+    assert_eq!(is_interim, [false, true]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn csv_has_no_formula_wherever_a_spreadsheet_splits_it() {
+    let monday = Monday::begin().await;
+    let cluster = monday.0.cluster();
+    fund(cluster, "bank-a", "EUR", 1).await;
+    trust(cluster, "bank-b", "bank-a", &["EUR"]).await;
+    let memo = "a; b;=1;\"+2\t@3".to_owned().try_into().unwrap();
+    let legs = vec![ledger::Leg { memo, ..leg("bank-a", "bank-b", "EUR", 1) }];
+    commit(cluster, trade("bank-a", "t", legs)).await;
+    monday.close(None).await;
+    let csv = csv(&monday, "2031-03-03");
+    assert!(csv.contains("a; b;'=1;'\"\"+2\t'@3"), "{csv}");
+}
+
+fn csv(monday: &Monday, date: &str) -> String {
+    let output = command(&monday.0, &format!("statement {date} --csv --as bank-a")).output();
+    String::from_utf8(output.unwrap().stdout).unwrap()
 }

@@ -64,6 +64,12 @@ impl Calendar {
         }
     }
 
+    /// Whether a date that is no business day may have had that offset, when it was one.
+    pub fn may_have_been_on(&self, date: Date, at: Offset) -> bool {
+        let gap = self.opening_of(midnight(date)).err();
+        gap.is_some_and(|gap| (gap.start..=gap.end).contains(&at) || date_in_utc(at) == date)
+    }
+
     /// The midnight until which dates are days in UTC: that of the first day's date, or of its opening if that is earlier.
     pub(super) fn start(&self) -> Offset {
         self.0.first().map_or(Offset::MAX, |first| {

@@ -25,6 +25,7 @@ pub async fn list_instructions(
     let query = InstructionQuery {
         party,
         include_finished: body.include_finished,
+        include_ending: body.include_ending,
         first,
         page_size: PAGE_SIZES.choose(body.page_size),
     };

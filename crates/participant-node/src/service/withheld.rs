@@ -24,7 +24,7 @@ impl Caller {
     pub(super) fn shown_instruction(&self, mut status: InstructionStatus) -> InstructionStatus {
         if self.claims.may_read(&status.party).is_err() {
             (status.legs, status.sides, status.waiting_for) = Default::default();
-            (status.allegements, status.attempts) = Default::default();
+            (status.allegements, status.attempts, status.obligation) = Default::default();
         }
         status
     }

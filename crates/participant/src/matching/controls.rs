@@ -3,6 +3,7 @@
 //! A node's vote goes only by its own party's controls. What it has heard of the others' spares attempts
 //! that they would reject, and tells the party why it waits.
 
+use base::version::Feature;
 use ledger::{
     Controls, Hours, Instruction, Instrument, Leg, LegKind, Obstacle, Offset, Party, Priority,
     Term, Window,
@@ -27,17 +28,31 @@ pub struct Restraints {
 }
 
 impl MatchState {
-    pub fn restraints(&self, context: &Context, now: Offset) -> Restraints {
-        let own = self.life.controls();
-        let own_from = own.settle_from.and(self.life.control.as_ref().map(|it| it.window.from));
-        let (mut settle_from, mut obstacles) = (own_from, Vec::new());
-        obstacles.extend(own.is_held.then(|| Obstacle::Hold(self.case.0.clone())));
-        for (other, alleged) in &self.heard {
-            let Some(timing) = alleged.timing else { continue };
-            settle_from = settle_from.max(timing.settle_from);
-            obstacles.extend(timing.is_held.then(|| Obstacle::Hold(other.clone())));
+    /// The latest date of the party and of those that it has heard from.
+    pub fn latest_date(&self) -> Option<Offset> {
+        let own = self.life.control.as_ref().filter(|it| it.controls.settle_from.is_some());
+        let heard = self.heard.values().filter_map(|it| it.timing?.settle_from);
+        heard.chain(own.map(|it| it.window.from)).max()
+    }
+
+    /// The cash cut-off binds a trade only through the legs of a side that has given a date, as its vote does.
+    fn window(&self, context: &Context) -> Window {
+        if self.life.controls().settle_from.is_some()
+            || !context.protocol().allows(Feature::BusinessDates)
+        {
+            return window(self.latest_date(), self.legs(), context);
         }
-        let (is_held, window) = (!obstacles.is_empty(), window(settle_from, self.legs(), context));
+        let dated =
+            self.heard.values().filter(|it| it.timing.is_some_and(|it| it.settle_from.is_some()));
+        window(self.latest_date(), dated.flat_map(|it| &it.legs), context)
+    }
+
+    pub fn restraints(&self, context: &Context, now: Offset) -> Restraints {
+        let own_hold = self.life.controls().is_held.then_some(&self.case.0);
+        let held = self.heard.iter().filter(|(_, it)| it.timing.is_some_and(|it| it.is_held));
+        let holders = own_hold.into_iter().chain(held.map(|(other, _)| other));
+        let mut obstacles = Vec::from_iter(holders.cloned().map(Obstacle::Hold));
+        let (is_held, window) = (!obstacles.is_empty(), self.window(context));
         if now < window.from {
             obstacles.push(Obstacle::Date(window.from));
         } else if !context.calendar().is_open(window.hours, now) {

@@ -6,6 +6,7 @@ pub(crate) mod holdings;
 pub(crate) mod instructions;
 pub(crate) mod lookup;
 pub(crate) mod merged_stream;
+mod obligations;
 pub(crate) mod offers;
 pub(crate) mod receipts;
 pub(crate) mod registry;

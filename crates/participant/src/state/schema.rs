@@ -288,6 +288,10 @@ pub const CLOSING_DATES: Table<(Offset, Offset), ()> = Table::new(0x0e);
 pub const CUT_DEADLINES: Table<InstructionKey, Offset> = Table::new(0x14);
 /// The same for an offer and its instructions.
 pub const CUT_OFFER_DEADLINES: Table<OfferName, Offset> = Table::new(0x15);
+/// [The dates](ledger::Obligation::dates) of an instruction that has not always been due from its party's own.
+pub const DUE_DATES: Table<InstructionKey, Vec<(Offset, Offset)>> = Table::new(0x16);
+/// When an offer matched, by its first instruction.
+pub const MATCH_TIMES: Table<InstructionKey, Offset> = Table::new(0x17);
 /// The offset from which dates follow their days. A node may open a calendar long after it was listed.
 pub const BUSINESS_DATES_SINCE: Table<(), Offset> = Table::new(0x0f);
 

@@ -50,8 +50,13 @@ fn stored_bytes(scene: &Scene) -> usize {
 }
 
 fn listed(scene: &Scene) -> usize {
-    let mut listing =
-        InstructionQuery { party: party("a"), include_finished: true, first: None, page_size: 7 };
+    let mut listing = InstructionQuery {
+        party: party("a"),
+        include_finished: true,
+        include_ending: false,
+        first: None,
+        page_size: 7,
+    };
     let mut count = 0;
     loop {
         let page =

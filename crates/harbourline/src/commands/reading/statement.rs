@@ -3,17 +3,16 @@
 //! A date runs from the close of the business day before it to its own, so that consecutive statements
 //! leave no commit out. Each section is printed as it comes from the node.
 
+mod fails;
 mod printer;
 
+use std::ops::RangeInclusive;
 use std::process::ExitCode;
 
-use client::{Client, Holdings, ReadAt, Show, UpdateBatch};
+use client::{Client, Holdings, ReadAt, UpdateBatch};
 use futures::{Stream, TryStreamExt, stream};
 use jiff::civil::Date;
-use ledger::{
-    Code, InstructionState, InstructionStatus, Instrument, Leg, Offset, Outcome, Party, Problem,
-    TradeKey,
-};
+use ledger::{Code, Instrument, Leg, Offset, Outcome, Party, Problem, TradeKey};
 
 use self::printer::{Entry, Printer, Section};
 use crate::calls::dates::When;
@@ -57,12 +56,16 @@ struct Statement<'a> {
     /// It has the commits after the first of these offsets, up to and including the second.
     opening: Offset,
     closing: Offset,
+    /// A deadline at a close belongs to the day that closes, though its expiry is written after that.
+    deadlines: RangeInclusive<Offset>,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let Arguments { date, instrument, csv, caller } = arguments;
     caller.call(async |connection| {
         let (client, party) = (&connection.client, connection.party()?);
+        // A replica catches up before it gives the calendar. So the present is recent, and the calendar no older.
+        client.calendar().await?;
         let (founded_at, present) = (client.founded_at().await?, client.offset().await?);
         let (opening, closing, is_final) =
             client.calendar().await?.statement_period(date, founded_at, present)?;
@@ -72,6 +75,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             instrument,
             opening: client.offset_at(opening).await?,
             closing,
+            deadlines: Offset(opening.0 + 2)..=Offset(closing.0 + u64::from(is_final)),
         };
         let mut printer =
             Printer::new(client, output, csv, (party, date), (opening, closing, is_final));
@@ -123,68 +127,6 @@ impl Statement<'_> {
             }
         }
         Ok(())
-    }
-
-    /// The trades that aborted, the instructions that ended unsettled, and those that were due and still open at the close.
-    async fn fails(&self, present: Offset, printer: &mut Printer<'_>) -> Result<(), Failure> {
-        // An instruction that was open at the close is either open still, or has ended since.
-        let (mut pages, mut listed_at) =
-            (self.client().instruction_pages(self.party, Show::Open), present);
-        let mut still_open = std::collections::BTreeSet::new();
-        while let Some(page) = pages.try_next().await? {
-            listed_at = page.offset;
-            still_open
-                .extend(page.value.into_iter().filter(|it| self.was_due(it)).map(|it| it.key));
-        }
-        let mut batches = std::pin::pin!(self.batches(listed_at));
-        while let Some(batch) = batches.try_next().await? {
-            for it in batch.updates.iter().filter(|it| it.offset <= self.closing) {
-                let key = TradeKey { submitter: it.submitter.clone(), id: it.trade_id.clone() };
-                // An aborted attempt of an instruction is no fail by itself.
-                if let Outcome::Aborted(code) = it.outcome
-                    && self.instruction(&key).await?.is_none_or(|it| it.legs.is_empty())
-                {
-                    let entries = self.entries(it.offset, &key, &it.legs, Some(code.as_str()));
-                    printer.add(Section::Fails, entries).await?;
-                }
-            }
-            for change in batch.instructions.iter().filter(|it| it.state.is_final()) {
-                let reason = match change.state {
-                    _ if self.closing < change.offset => None,
-                    InstructionState::Failed(code) => Some(code),
-                    InstructionState::Expired => Some(Code::Expired),
-                    _ => continue,
-                };
-                let Some(status) = self.instruction(&change.key).await? else { continue };
-                if let Some(code) = reason {
-                    let entries =
-                        self.entries(change.offset, &status.key, &status.legs, Some(code.as_str()));
-                    printer.add(Section::Fails, entries).await?;
-                } else if self.was_due(&status) {
-                    still_open.insert(status.key);
-                }
-            }
-        }
-        for key in still_open {
-            let legs = self.instruction(&key).await?.map(|it| it.legs).unwrap_or_default();
-            printer
-                .add(Section::Fails, self.entries(self.closing, &key, &legs, Some("UNSETTLED")))
-                .await?;
-        }
-        Ok(())
-    }
-
-    /// Whether it had been given, and its settlement date had come, by the close.
-    fn was_due(&self, status: &InstructionStatus) -> bool {
-        let times = status.filed_at.zip(status.controls.settle_from);
-        times.is_some_and(|(filed_at, from)| filed_at.max(from) <= self.closing)
-    }
-
-    async fn instruction(&self, key: &TradeKey) -> Result<Option<InstructionStatus>, Problem> {
-        match self.client().instruction(self.party, key).await {
-            Err(Problem { code: Code::UnknownInstruction, .. }) => Ok(None),
-            answer => answer.map(Some),
-        }
     }
 
     /// The party's stream from the opening, until a batch has reached `through`.

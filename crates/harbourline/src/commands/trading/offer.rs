@@ -9,7 +9,7 @@ use ledger::{
     Problem, Reference,
 };
 
-use crate::calls::dates::{ControlArgs, When};
+use crate::calls::dates::{ControlArgs, Repeated, When};
 use crate::calls::offers::{offer_json, status_text};
 use crate::calls::{Caller, amount};
 use crate::failure::Failure;
@@ -101,9 +101,10 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     details.caller.call(async |connection| {
         let (client, party) = (&connection.client, connection.party()?.clone());
         let terms = OfferTerms { party, direction, counterparty, instrument, quantity, cash };
-        let controls = details.controls.resolve(client).await?;
+        let repeated = Repeated::Offer(&terms.party, &reference);
+        let controls = details.controls.resolve(client, repeated).await?;
         let settle_by = match details.settle_by {
-            Some(when) => when.end(client).await?,
+            Some(when) => when.end(client, Some(repeated)).await?,
             None => Offset::ZERO,
         };
         let offer = Offer { reference, terms, tolerance, min_partial, settle_by, controls };

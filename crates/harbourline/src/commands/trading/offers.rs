@@ -113,8 +113,8 @@ async fn list(connection: &Connection, search: Search, output: Output) -> Result
     let mut filter =
         OfferFilter { include_finished: all, counterparty, state, ..Default::default() };
     if let Some(day) = date {
-        (filter.due_from, filter.due_before) =
-            (Some(day.start(client).await?), Some(day.end(client).await?));
+        let span = day.due_span(client).await?;
+        (filter.due_from, filter.due_before) = (Some(span.start), Some(span.end));
     }
     let listed = client.offers(connection.party()?, &filter).await?;
     let footer = format!("Offers: {}, as of offset {}.", listed.value.len(), listed.offset);

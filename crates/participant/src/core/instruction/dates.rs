@@ -14,14 +14,16 @@ use seal::Delta;
 use store::StoreError;
 
 use crate::core::Step;
-use crate::matching::offer_link;
+use crate::matching::{MatchState, offer_link};
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::openings;
 use crate::state::schema::{
-    ALLEGEMENTS, BUSINESS_DATES_SINCE, ControlRecord, ERAS, EXPIRIES, INSTRUCTION_RECORDS,
-    InstructionKey, OPENING_DATES, Timer,
+    ALLEGEMENTS, BUSINESS_DATES_SINCE, ControlRecord, DUE_DATES, ERAS, EXPIRIES,
+    INSTRUCTION_RECORDS, InstructionKey, OPENING_DATES, Timer,
 };
 
+/// A hostile counterparty could allege one date after another.
+const MAX_DUE_DATES: usize = 256;
 /// A resumed log begins with the changes that it had lost, and has ordered them within this time.
 const REPLAYED_WITHIN: Duration = Duration::from_secs(2);
 
@@ -204,6 +206,23 @@ impl Step<'_> {
             }
             _ => Ok(given),
         }
+    }
+
+    /// Statements must know which date counted at each close, though allegements come later and are not kept.
+    pub(super) fn note_due_date(
+        &mut self,
+        match_state: &MatchState,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let is_kept = self.context.protocol().allows(Feature::BusinessDates);
+        let Some(date) = match_state.latest_date().filter(|_| is_kept) else { return Ok(()) };
+        let mut dates = DUE_DATES.get(&self.db, &match_state.case)?.unwrap_or_default();
+        if dates.last().map(|it| it.1).or(match_state.life.controls().settle_from) != Some(date) {
+            dates.truncate(MAX_DUE_DATES - 1);
+            dates.push((now, date));
+            DUE_DATES.put(&mut self.db, &match_state.case, &dates);
+        }
+        Ok(())
     }
 
     /// Sets the start of the window by which the node votes.

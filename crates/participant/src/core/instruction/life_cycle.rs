@@ -548,6 +548,7 @@ impl Step<'_> {
         if match_state.needs_expired_party(self.context) {
             return self.run_out(&match_state.case, match_state.life, now);
         }
+        self.note_due_date(&match_state, now)?;
         let mut found = match_state.assess(&self.db, self.context, has_turn, now)?;
         if self.context.protocol().allows(Feature::SuspensionObstacles) {
             found.name_suspensions();

@@ -27,9 +27,9 @@ use crate::state::book::{Book, BookEntry};
 use crate::state::change_log::Changeable;
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::schema::{
-    Advice, Bond, Expiry, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, OFFER_CHANGES,
-    OFFER_COUNTS, OFFER_LINKS, OFFERS, OPEN_OFFERS, OfferId, OfferKey, OfferLink, OfferName,
-    OfferRecord, Pairing, REFERENCES, Serial, Stance, Timer, UNTOLD_OFFERS,
+    Advice, Bond, Expiry, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, MATCH_TIMES,
+    OFFER_CHANGES, OFFER_COUNTS, OFFER_LINKS, OFFERS, OPEN_OFFERS, OfferId, OfferKey, OfferLink,
+    OfferName, OfferRecord, Pairing, REFERENCES, Serial, Stance, Timer, UNTOLD_OFFERS,
 };
 
 /// An offer to receive is alleged only if it is still unmatched after this long, unless it asks after a dropped one.
@@ -293,7 +293,14 @@ impl Step<'_> {
             // The receiver's node has taken the offer out of its book.
             record.told.unmatched.take_if(|_| record.offer.terms.delivers());
         }
+        let was_matched = record.is_matched();
         record.pairing.iter_mut().for_each(|it| it.bond = it.bond.max(bond));
+        if !was_matched
+            && record.is_matched()
+            && self.context.protocol().allows(Feature::BusinessDates)
+        {
+            MATCH_TIMES.put(&mut self.db, case, &now);
+        }
         Ok(())
     }
 

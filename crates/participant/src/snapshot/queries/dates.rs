@@ -9,8 +9,9 @@ use crate::state::schema::{InstructionRecord, OfferRecord};
 impl LedgerSnapshot<'_> {
     /// An offer that is over keeps the opening that its date had then.
     pub(super) fn due_at(&self, settle_from: Option<Offset>, made_at: Offset) -> Answer<Offset> {
-        let present = |from| openings::present(self.db, self.context.calendar(), from);
-        Ok(settle_from.map_or(Ok(made_at), present)?)
+        let Some(from) = settle_from else { return Ok(made_at) };
+        let calendar = self.context.calendar();
+        Ok(openings::earliest(self.db, calendar, openings::present(self.db, calendar, from)?)?)
     }
 
     /// The offer that is `given`, with the record's offsets for the dates that the two have in common.

@@ -31,6 +31,8 @@ pub(super) type IsSilent<'a> = &'a dyn Fn(MemberId) -> bool;
 pub struct InstructionQuery {
     pub party: Party,
     pub include_finished: bool,
+    /// Also those whose time is over, and whose end has yet to be written.
+    pub include_ending: bool,
     pub first: Option<TradeKey>,
     pub page_size: usize,
 }
@@ -64,8 +66,13 @@ impl LedgerSnapshot<'_> {
             if page.len() >= query.page_size || bytes >= BATCH_BYTES {
                 return Ok((page, Some(key)));
             }
-            if let Some(status) = self.describe((query.party.clone(), key), is_silent)?
-                && (query.include_finished || !status.state.is_final())
+            let case = (query.party.clone(), key);
+            let is_unwritten = |it: InstructionRecord| !it.state.is_final();
+            if let Some(status) = self.describe(case.clone(), is_silent)?
+                && (query.include_finished
+                    || !status.state.is_final()
+                    || query.include_ending
+                        && INSTRUCTION_RECORDS.get(self.db, &case)?.is_some_and(is_unwritten))
             {
                 let alleged = status.allegements.iter().map(|it| rough_bytes(&it.legs));
                 bytes += rough_bytes(&status.legs) + alleged.sum::<usize>();
@@ -144,6 +151,7 @@ impl LedgerSnapshot<'_> {
             waiting_for: Vec::new(),
             allegements,
             attempts: Vec::new(),
+            obligation: ledger::Obligation::default(),
         };
         let Some(match_state) = MatchState::read(self.db, &case)? else {
             return Ok(status.allegements.iter().any(|it| !it.is_withdrawn).then_some(status));
@@ -158,6 +166,7 @@ impl LedgerSnapshot<'_> {
         status.controls.is_held |= self.has_deferred_hold(&case)?;
         status.is_failing =
             !status.state.is_final() && match_state.is_failing(self.context, self.offset);
+        status.obligation = self.obligation(&case, &match_state.life)?;
         let MatchState { life, side, .. } = match_state;
         let (legs, named) = side.map(|it| (it.legs, it.sides)).unwrap_or_default();
         status.legs = legs;

@@ -102,7 +102,12 @@ impl<'a> Printer<'a> {
             Output::Json => (Form::Json, String::new()),
             // Without the byte order mark, spreadsheets take a memo for text in the local encoding.
             Output::Text if is_csv => {
-                (Form::Csv, format!("\u{feff}section,{}\n", COLUMNS.join(",")))
+                let mut heading = format!("\u{feff}section,{}\n", COLUMNS.join(","));
+                if !is_final {
+                    heading +=
+                        &format!("interim,{},,,,,,,{}\n", exact_time(closing), so_far.trim());
+                }
+                (Form::Csv, heading)
             }
             Output::Text => {
                 let span = format!("after offset {opening} and up to {closing}");
@@ -164,18 +169,26 @@ impl<'a> Printer<'a> {
     }
 }
 
-/// A counterparty chose the memo and the id. Text that a spreadsheet would run as a formula gets an apostrophe in front.
 fn csv_of(section: &str, rows: impl Iterator<Item = [String; 8]>) -> String {
     let mut writer = csv::Writer::from_writer(Vec::new());
     for row in rows {
-        let cells = row.into_iter().zip(COLUMNS).map(|(cell, column)| {
-            let is_formula = cell.trim_start().starts_with(['=', '+', '-', '@'])
-                || cell.starts_with(['\t', '\r']);
-            if is_formula && column != "amount" { format!("'{cell}") } else { cell }
-        });
+        let cells = row
+            .into_iter()
+            .zip(COLUMNS)
+            .map(|(cell, column)| if column == "amount" { cell } else { without_formulas(&cell) });
         writer
             .write_record([section.to_owned()].into_iter().chain(cells))
             .expect("memory takes it");
     }
     String::from_utf8(writer.into_inner().expect("memory takes it")).expect("every cell is text")
+}
+
+/// A counterparty chose the memo and the id. Text that a spreadsheet would run as a formula gets an apostrophe in
+/// front. One that splits at semicolons or tabs does not heed our quotes, so a cell can also begin within the text.
+fn without_formulas(text: &str) -> String {
+    let pieces = text.split_inclusive([';', '\t', '\r', '\n']).flat_map(|piece| {
+        let bare = piece.trim_start_matches(|it: char| it.is_whitespace() || it == '"');
+        [if bare.starts_with(['=', '+', '-', '@']) { "'" } else { "" }, piece]
+    });
+    pieces.collect()
 }

@@ -1,0 +1,130 @@
+//! A statement's fails: what aborted or ended unsettled on its date, and what was due and still open at its close.
+//!
+//! **Invariant:** they depend only on what had happened by the close, and on the end of what was out of time by then.
+//! So they are the same whenever they are asked for, and at either twin.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use client::Show;
+use futures::TryStreamExt;
+use ledger::{Code, InstructionState, InstructionStatus, Offset, Outcome, Problem, TradeKey};
+
+use super::Statement;
+use super::printer::{Printer, Section};
+use crate::failure::Failure;
+
+const POLL_EVERY: Duration = Duration::from_millis(100);
+
+impl Statement<'_> {
+    pub(super) async fn fails(
+        &self,
+        present: Offset,
+        printer: &mut Printer<'_>,
+    ) -> Result<(), Failure> {
+        // An instruction that was open at the close is either open still, or has ended since.
+        let (mut pages, mut listed_at) =
+            (self.client().instruction_pages(self.party, Show::OpenOrEnding), present);
+        let mut open_at_close = BTreeSet::new();
+        while let Some(page) = pages.try_next().await? {
+            listed_at = page.offset;
+            let late = page.value.into_iter().filter(|it| self.was_late(it));
+            open_at_close.extend(late.map(|it| it.key));
+        }
+        let mut batches = std::pin::pin!(self.batches(listed_at));
+        while let Some(batch) = batches.try_next().await? {
+            for it in batch.updates.iter().filter(|it| it.offset <= self.closing) {
+                let key = TradeKey { submitter: it.submitter.clone(), id: it.trade_id.clone() };
+                // An aborted attempt of an instruction is no fail by itself.
+                let is_attempt = |status: InstructionStatus| {
+                    !status.legs.is_empty() && status.filed_at <= Some(it.offset)
+                };
+                if let Outcome::Aborted(code) = it.outcome
+                    && !self.instruction(&key).await?.is_some_and(is_attempt)
+                {
+                    let entries = self.entries(it.offset, &key, &it.legs, Some(code.as_str()));
+                    printer.add(Section::Fails, entries).await?;
+                }
+            }
+            for change in batch.instructions.iter().filter(|it| it.state.is_final()) {
+                let ending = failure(change.state).filter(|_| change.offset <= self.closing);
+                if ending.is_none() && change.offset <= self.closing {
+                    continue;
+                }
+                let Some(status) = self.instruction(&change.key).await? else { continue };
+                let is_of_this_date = *self.deadlines.start() <= deadline(&status);
+                match ending {
+                    Some(reason) if is_of_this_date && status.was_owed(change.offset) => {
+                        self.add_fail(change.offset, &status, reason, printer).await?;
+                    }
+                    None if self.was_late(&status) => _ = open_at_close.insert(status.key),
+                    _ => {}
+                }
+            }
+        }
+        for key in open_at_close {
+            let status = self.once_decided(&key).await?;
+            let ending = failure(status.state).filter(|_| self.was_out_of_time(&status));
+            if let Some(reason) = ending.or(status.was_due(self.closing).then_some("UNSETTLED")) {
+                self.add_fail(self.closing, &status, reason, printer).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn add_fail(
+        &self,
+        at: Offset,
+        status: &InstructionStatus,
+        reason: &'static str,
+        printer: &mut Printer<'_>,
+    ) -> Result<(), Failure> {
+        let entries = self.entries(at, &status.key, status.instructed_legs(), Some(reason));
+        printer.add(Section::Fails, entries).await
+    }
+
+    /// For one that was open at the close.
+    fn was_late(&self, status: &InstructionStatus) -> bool {
+        status.was_owed(self.closing)
+            && (status.was_due(self.closing) || self.was_out_of_time(status))
+    }
+
+    fn was_out_of_time(&self, status: &InstructionStatus) -> bool {
+        deadline(status) <= *self.deadlines.end()
+    }
+
+    /// One that was out of time may still have had its last attempt in flight. This waits for that.
+    async fn once_decided(&self, key: &TradeKey) -> Result<InstructionStatus, Problem> {
+        let decided = async {
+            loop {
+                let status = self.client().instruction(self.party, key).await?;
+                if status.state.is_final() || !self.was_out_of_time(&status) {
+                    return Ok(status);
+                }
+                tokio::time::sleep(POLL_EVERY).await;
+            }
+        };
+        tokio::time::timeout(self.connection.timeout, decided).await.map_err(|_| {
+            Problem::new(Code::Unavailable, format!("The last attempt at {} is undecided", key.id))
+        })?
+    }
+
+    async fn instruction(&self, key: &TradeKey) -> Result<Option<InstructionStatus>, Problem> {
+        match self.client().instruction(self.party, key).await {
+            Err(Problem { code: Code::UnknownInstruction, .. }) => Ok(None),
+            answer => answer.map(Some),
+        }
+    }
+}
+
+fn deadline(status: &InstructionStatus) -> Offset {
+    status.term.map_or(Offset::MAX, |it| it.end())
+}
+
+fn failure(state: InstructionState) -> Option<&'static str> {
+    match state {
+        InstructionState::Failed(code) => Some(code.as_str()),
+        InstructionState::Expired => Some(Code::Expired.as_str()),
+        _ => None,
+    }
+}

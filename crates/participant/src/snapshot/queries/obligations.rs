@@ -1,0 +1,64 @@
+//! What a party owed under an instruction, and when, for the statements of days that have closed.
+
+use ledger::{InstructionState, Leg, Obligation, TradeState};
+
+use crate::matching::offer_link;
+use crate::snapshot::{Answer, LedgerSnapshot};
+use crate::state::schema::{
+    DUE_DATES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, MATCH_TIMES, OFFERS,
+    OfferRecord,
+};
+
+impl LedgerSnapshot<'_> {
+    pub(super) fn obligation(
+        &self,
+        case: &InstructionKey,
+        life: &InstructionRecord,
+    ) -> Answer<Obligation> {
+        let dates = DUE_DATES.get(self.db, case)?.unwrap_or_default();
+        let mut obligation = Obligation { dates, ..Obligation::default() };
+        let Some(link) = offer_link(self.db, case)? else { return Ok(obligation) };
+        let Some(record) = OFFERS.get(self.db, &(case.0.clone(), link.serial))? else {
+            return Ok(obligation);
+        };
+        // A remainder has no time of its own, and nor has a match from before format 6.
+        let is_of_match = || record.is_matched() && parts(&record).any(|it| it == *case);
+        let matched_at = MATCH_TIMES.get(self.db, case)?;
+        let matched_at = matched_at.or_else(|| is_of_match().then_some(life.filed_at));
+        obligation.unmatched_until = Some(matched_at.unwrap_or(Obligation::NEVER));
+        if life.state == InstructionState::Settled && record.offer.min_partial.is_some() {
+            obligation.instructed_legs = self.legs_before_part(case, &record)?.unwrap_or_default();
+        }
+        Ok(obligation)
+    }
+
+    /// It counts back from what is left now. `None` if the case has settled all that was left, or is older than the history.
+    fn legs_before_part(
+        &self,
+        case: &InstructionKey,
+        record: &OfferRecord,
+    ) -> Answer<Option<Vec<Leg>>> {
+        let (terms, mut left) = (record.agreed_terms(), record.remainder());
+        for part in parts(record).skip(1) {
+            let Some(life) = INSTRUCTION_RECORDS.get(self.db, &part)? else { break };
+            let Some(TradeState::Decided(update)) = self.last_attempt(&part, &life)? else { break };
+            let delivery = update.legs.iter().find(|leg| leg.instrument == terms.instrument);
+            let Some(due) = delivery.map(|leg| left + leg.amount.get()) else { break };
+            if part == *case {
+                let delivered = terms.quantity.get().checked_sub(due).filter(|_| left > 0);
+                return Ok(delivered.and_then(|it| terms.legs(it, due)));
+            }
+            left = due;
+        }
+        Ok(None)
+    }
+}
+
+/// The case of the offer's next part, and then those that have settled, the newest first.
+fn parts(record: &OfferRecord) -> impl Iterator<Item = InstructionKey> {
+    let terms = &record.offer.terms;
+    record.pairing.iter().flat_map(move |pairing| {
+        let case = move |part| (terms.party.clone(), pairing.id.trade_key(terms, part));
+        (1..=pairing.parts + 1).rev().map(case)
+    })
+}
