@@ -8,6 +8,6 @@
 
 **The fix.** Only a revocation or another expiry starts the count afresh, and does so at that grant, with or without a total. Merely keeping any row that is there would have carried an old mandate's count into a new one (argued).
 
-**Which tests show it.** `a_grant_without_a_total_ends_the_count_only_if_it_has_another_expiry` in `simulator/tests/late_changes.rs`.
+**Which tests show it.** `a_grant_without_a_total_ends_the_count_only_if_it_has_another_expiry` in `simulator/tests/late_changes.rs`. The simulator's model of mandates had the old rule too, and so failed four seeds after the fix, each with a total that was left out and put back. It now demands the rule of the format in force at each grant.
 
 **What it cost.** It changes votes, so it waits for format 6. A mandate without a total that was granted before then can still inherit an older one's count when it is given a total.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use base::version::Feature;
 use ledger::{Amount, Code, Mandate, MandateStatus, MandateTerms, Offset, Revocation, Right};
 use participant::{ChangeMandates, MandateChange};
 use seal::Directory;
@@ -198,14 +199,18 @@ impl Mandates {
         self.requests.iter().any(|request| !request.is_answered())
     }
 
-    fn model<'a>(&'a self, trades: Vec<Decided<'a>>) -> MandateModel<'a> {
+    fn model<'a>(
+        &'a self,
+        trades: Vec<Decided<'a>>,
+        counts_kept_after: Offset,
+    ) -> MandateModel<'a> {
         let confirmed = self.requests.iter().filter_map(|it| Some((it.confirmed_at?, &it.change)));
-        MandateModel::new(confirmed.collect(), &self.retracted, trades)
+        MandateModel::new(confirmed.collect(), &self.retracted, trades, counts_kept_after)
     }
 
     /// Holds the trades, and what every process lists, against the model.
     pub fn judge(&self, env: &mut Environment, nodes: &Nodes, trades: Vec<Decided>) -> Checked {
-        let model = self.model(trades);
+        let model = self.model(trades, env.witness.log.start_of(Feature::OrderedChanges));
         model.judge_trades(env)?;
         let consortium = env.consortium;
         for grantor in consortium.world.party_ids() {
@@ -222,7 +227,7 @@ impl Mandates {
 
     /// The nodes must revoke whatever was revoked or narrowed at these offsets. Call it before [`Self::forget`].
     pub fn expect_repetitions(&mut self, lost: &std::ops::Range<Offset>) {
-        self.retracted = self.model(Vec::new()).retracted_after(lost);
+        self.retracted = self.model(Vec::new(), Offset::ZERO).retracted_after(lost);
     }
 
     /// The changes that were confirmed at these offsets have been lost, and no client makes them again.
@@ -339,7 +344,7 @@ mod tests {
             let gap = Offset(15)..Offset(25);
             mandates.expect_repetitions(&gap);
             mandates.forget(&gap);
-            let model = mandates.model(Vec::new());
+            let model = mandates.model(Vec::new(), Offset::ZERO);
             let accepts = |listed| model.judge_listing(grantor, &listed, Offset(30)).is_ok();
             assert_eq!(accepts(BTreeMap::new()), !stands);
             assert_eq!(accepts([(pair, (full_trust(100), [0, 0]))].into()), stands);

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
+use base::version::Feature;
 use commit::codec::decode;
 use commit::{Message, Roster};
 use envelope::PublicKeys;
@@ -168,6 +169,13 @@ impl TrueLog {
         let truth = |it| self.proposed.get(&key(it)).map_or(it.offset, |it| it.stamped_at);
         self.cold_start_at.is_some_and(|at| truth(before) <= at && at < truth(after))
             && after.offset.since(before.offset) > truth(after).since(truth(before)) + LEAST_JUMP
+    }
+
+    /// The offset after which the format in force has `feature`, or else the end of time.
+    pub fn start_of(&self, feature: Feature) -> Timestamp {
+        let earlier = self.earlier_rosters.iter().map(|(until, roster)| (*until, roster));
+        let mut rosters = earlier.chain([(Timestamp::MAX, &self.roster)]);
+        rosters.rfind(|it| !it.1.protocol().allows(feature)).map_or(Timestamp::ZERO, |it| it.0)
     }
 
     /// What every later head must reach.

@@ -70,6 +70,8 @@ pub struct MandateModel<'a> {
     retracted: &'a Retracted,
     changes: BTreeMap<Offset, &'a Change>,
     trades: Vec<Decided<'a>>,
+    /// Until format 6 is in force, a grant without a total ends the count.
+    counts_kept_after: Offset,
 }
 
 /// What a trade asks of one party's mandate for one instrument, in one direction.
@@ -109,8 +111,9 @@ impl<'a> MandateModel<'a> {
         changes: BTreeMap<Offset, &'a Change>,
         retracted: &'a Retracted,
         trades: Vec<Decided<'a>>,
+        counts_kept_after: Offset,
     ) -> Self {
-        Self { retracted, changes, trades }
+        Self { retracted, changes, trades, counts_kept_after }
     }
 
     /// Adds the mandates that were revoked or narrowed at the `lost` offsets to those of earlier losses.
@@ -148,16 +151,15 @@ impl<'a> MandateModel<'a> {
             }
             for (.., new) in change.grant.iter().filter(|it| (it.0, it.1) == (grantee, instrument))
             {
-                let kept = filed.filter(|(old, _)| {
-                    old.total_limit.is_some() && old.expires_at == new.expires_at
-                });
+                let may_keep = new.total_limit.is_some() || *offset > self.counts_kept_after;
+                let kept = filed.filter(|(old, _)| may_keep && old.expires_at == new.expires_at);
                 filed = Some((new, kept.map_or(*offset, |(_, since)| since)));
             }
         }
         filed
     }
 
-    /// What the chosen commits that were requested after `since` have moved under a mandate.
+    /// What the chosen commits that were requested after `since` have moved under a mandate's total.
     fn used(
         &self,
         key: Key,
@@ -166,7 +168,9 @@ impl<'a> MandateModel<'a> {
         counts: impl Fn(&Decided) -> bool,
     ) -> u64 {
         let commits = self.trades.iter().filter(|it| it.outcome == Outcome::Committed);
-        let counted = commits.filter(|it| it.requested_at > since && counts(it));
+        let has_total = |at| self.on_file(key, at).is_some_and(|it| it.0.total_limit.is_some());
+        let counted = commits
+            .filter(|it| it.requested_at > since && counts(it) && has_total(it.requested_at));
         let demands = counted.flat_map(|it| demands(it.trade));
         demands.filter(|it| (it.key, it.is_sent) == (key, is_sent)).map(|it| it.amount).sum()
     }
