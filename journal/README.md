@@ -888,3 +888,16 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3226: [offers due at night were under no date](bugs/3226-offers-due-at-night-were-under-no-date.md)
 - 3227: [a repeat was refused on a new holiday](bugs/3227-a-repeat-was-refused-on-a-new-holiday.md)
 - 3241: [a resumed log dropped an extension](bugs/3241-a-resumed-log-dropped-an-extension.md)
+- 1531: [instructions stayed pending after a suspension](bugs/1531-instructions-stayed-pending-after-a-suspension.md)
+- 2050: [cash was saved past the payee's deadline](bugs/2050-cash-was-saved-past-the-payees-deadline.md)
+- 2051: [a pause outlasted the coordinator's deadline](bugs/2051-a-pause-outlasted-the-coordinators-deadline.md)
+- 2213: [a funded trade paused through the cut-off](bugs/2213-a-funded-trade-paused-through-the-cut-off.md)
+- 2306: [a pending trade was dropped by a rotation](bugs/2306-a-pending-trade-was-dropped-by-a-rotation.md)
+- 2308: [no allegement went out while an issuer was down](bugs/2308-no-allegement-went-out-while-an-issuer-was-down.md)
+- 2604: [a ring was not tried behind 20,000 larger fails](bugs/2604-a-ring-was-not-tried-behind-20000-larger-fails.md)
+- 2605: [rings with long memos never settled](bugs/2605-rings-with-long-memos-never-settled.md)
+- 2608: [a member that was down made payments to others expire](bugs/2608-a-member-that-was-down-made-payments-to-others-expire.md)
+- 2609: [a member that was down held up allegements to others](bugs/2609-a-member-that-was-down-held-up-allegements-to-others.md)
+- 2904: [a ring with two bulk issues never settled](bugs/2904-a-ring-with-two-bulk-issues-never-settled.md)
+- 3200: [a ring was never netted beside other waiting receipts](bugs/3200-a-ring-was-never-netted-beside-other-waiting-receipts.md)
+- 3202: [a ring was not netted on a day that was brought forward](bugs/3202-a-ring-was-not-netted-on-a-day-that-was-brought-forward.md)

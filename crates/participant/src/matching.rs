@@ -5,6 +5,7 @@
 
 mod controls;
 mod offers;
+mod pauses;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,8 +13,7 @@ use std::time::Duration;
 use base::FlatSet;
 use base::version::Feature;
 use ledger::{
-    Code, Hours, Instruction, InstructionState, Leg, Obstacle, Offset, Outcome, Party, Term,
-    TradeKey,
+    Code, Instruction, InstructionState, Leg, Obstacle, Offset, Outcome, Party, Term, TradeKey,
 };
 use seal::{Contribution, Directory};
 use store::{Read, StoreError};
@@ -21,11 +21,12 @@ use stream::MemberId;
 
 pub use self::controls::{lacks, may_release_at_once, needs_of, needs_under, window};
 pub use self::offers::{deliverable, largest_part, offer_link};
+pub use self::pauses::PRESSING;
 use crate::Context;
 use crate::state::schema::{
     ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, ControlRecord, DROPPED_UNTIL,
     INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, OfferLink, Rank,
-    Shortfall,
+    Shortfall, TIME_LIMITS, TimeLimit,
 };
 
 /// An instruction is alleged only if it is still open after this long: the first if it waits, and
@@ -33,8 +34,6 @@ use crate::state::schema::{
 const ALLEGE_AFTER: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(2));
 /// A coordinator asks after the sides that it has not heard from for this long.
 const ASK_SIDES_AFTER: Duration = Duration::from_secs(2);
-/// The pause after the first abort, which doubles with each further one, and the longest.
-const BACKOFF: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
 
 pub struct MatchState {
     pub case: InstructionKey,
@@ -43,6 +42,8 @@ pub struct MatchState {
     /// From those that the party has [named](Self::named).
     pub heard: BTreeMap<Party, Alleged>,
     pub offer: Option<OfferLink>,
+    /// This is what the coordinator has last told the sides.
+    told_limit: Option<TimeLimit>,
 }
 
 /// What a node does for an instruction with no client there.
@@ -57,6 +58,8 @@ pub enum FollowUp {
     Release,
     /// Tell the counterparties and the coordinator of the instruction.
     Allege,
+    /// As the coordinator, tell the sides the trade's [`TimeLimit`].
+    TellTimeLimit,
 }
 
 pub struct Assessment {
@@ -118,7 +121,8 @@ impl MatchState {
         side: Option<Instruction>,
     ) -> Result<Self, StoreError> {
         let offer = offer_link(db, &case)?;
-        let mut match_state = Self { case, life, side, heard: BTreeMap::new(), offer };
+        let told_limit = if life.may_pause() { TIME_LIMITS.get(db, &case)? } else { None };
+        let mut match_state = Self { case, life, side, heard: BTreeMap::new(), offer, told_limit };
         if let Some(mut allegers) = ALLEGERS.get(db, &match_state.case)? {
             let named = match_state.named();
             allegers.retain(|it| named.contains(it));
@@ -159,7 +163,14 @@ impl MatchState {
         life: InstructionRecord,
     ) -> Result<Self, StoreError> {
         let side = INSTRUCTIONS.get(db, case)?.flatten();
-        Ok(Self { case: case.clone(), life, side, heard: BTreeMap::new(), offer: None })
+        Ok(Self {
+            case: case.clone(),
+            life,
+            side,
+            heard: BTreeMap::new(),
+            offer: None,
+            told_limit: None,
+        })
     }
 
     /// Whether it must end, since the time of a party that it names is over.
@@ -231,6 +242,7 @@ impl MatchState {
         let can_serve = others_can_serve && released.iter().all(|it| !is_own(it) || is_current(it));
         let others_are_ready = others_can_serve && unready.iter().all(|it| **it == self.case.0);
         let is_ready = can_serve && unready.len() == usize::from(self.pays_directly());
+        let owes_time_limit = self.owes_time_limit(&unready, context);
         let is_last_side = can_serve && unready == [&self.case.0];
         let state = if obstacles.is_empty() {
             InstructionState::Pending
@@ -278,13 +290,15 @@ impl MatchState {
             }
             lack => lack,
         };
-        let mut release_at = (may_release && lack.is_none()).then(|| self.rested_at());
+        let mut release_at = (may_release && lack.is_none()).then(|| self.rested_at(context));
         let assemble_at = if self.pays_directly() { release_at.take() } else { Some(Offset::ZERO) };
         let follow_ups = [
             assemble_at.filter(|_| is_ready).map(|at| (at, FollowUp::Assemble)),
             self.recall_at(db, context, &obstacles, now)?.map(|at| (at, FollowUp::Recall)),
             release_at.map(|at| (at, FollowUp::Release)),
             self.allege_at().map(|at| (at, FollowUp::Allege)),
+            owes_time_limit
+                .then(|| (self.life.filed_at.plus(ALLEGE_AFTER.0), FollowUp::TellTimeLimit)),
         ];
         let next = follow_ups.into_iter().flatten().min();
         let needed_members = self.needed_members(&named, &released, context);
@@ -402,28 +416,6 @@ impl MatchState {
         self.life.alleged_at.is_some() && self.life.control.as_deref().is_some_and(is_untold)
     }
 
-    /// The earliest of the trade's times that the node has heard of.
-    pub fn deadline(&self) -> Offset {
-        self.heard.values().map(|it| it.term.end()).fold(self.life.term.end(), Offset::min)
-    }
-
-    /// By then half of its time has gone, from its filing to the trade's deadline or the end of its `hours`.
-    pub fn halfway(&self, hours: Hours, context: &Context) -> Offset {
-        let filed_at = self.life.filed_at;
-        let cut_off = context.calendar().next_end(hours, filed_at).unwrap_or(Offset::MAX);
-        filed_at.plus(self.deadline().min(cut_off).since(filed_at) / 2)
-    }
-
-    /// No attempt is released before this. A pause takes at most half of the time that is left.
-    fn rested_at(&self) -> Offset {
-        let doublings = self.life.attempts.len().saturating_sub(1).min(16);
-        let pause = BACKOFF.1.min(BACKOFF.0 * (1 << doublings));
-        let last = self.life.attempts.last().and_then(|it| it.outcome);
-        last.map_or(Offset::ZERO, |(_, aborted_at)| {
-            aborted_at.plus((self.deadline().since(aborted_at) / 2).clamp(BACKOFF.0, pause))
-        })
-    }
-
     fn recall_at(
         &self,
         db: &dyn Read,
@@ -442,7 +434,7 @@ impl MatchState {
 
     /// Once, and once more for each counterparty that has since said that it has not heard. Only a
     /// hostile one asks again after its instruction has expired, to use up this node's quota.
-    fn allege_at(&self) -> Option<Offset> {
+    pub fn allege_at(&self) -> Option<Offset> {
         let InstructionRecord { term, filed_at, alleged_at, .. } = self.life;
         let mut heard = self.heard.iter().filter(|(from, _)| !self.life.lapsed.contains(from));
         let is_owed = alleged_at.is_none_or(|at| heard.any(|(_, it)| it.asks && at < it.at));

@@ -16,6 +16,7 @@
 mod agent;
 mod book;
 mod candidates;
+mod credits;
 mod host;
 mod links;
 mod saving;
@@ -99,6 +100,7 @@ impl Netting {
         let roster = context.keyring.roster();
         let is_absent = |member| congestion.is_silent(member) || roster.is_suspended(member);
         let host_of = |party: &_| context.directory.host(party).ok().filter(|it| !is_absent(*it));
+        self.book.pass_to(now);
         let mut host = Host { book: &mut self.book, surroundings };
         let mut messages = Vec::new();
 

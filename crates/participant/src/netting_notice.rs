@@ -1,10 +1,14 @@
 //! What the netting agent and the other participants tell each other. None of it has an instrument or an amount.
 
 use commit::Confirmers;
+use commit::codec::encode;
 use ledger::{Coordination, Offset, Party, TradeKey};
 use seal::compact::MAX_NAMES;
 use seal::{BatchRelease, Warrant};
 use serde::{Deserialize, Serialize};
+
+/// A notice takes no further item beyond this size. With its last it is still well within one submission.
+const FULL_BYTES: usize = 512 << 10;
 
 /// A proposal is named by the offset of its suggestion, and by its place in that message.
 pub type ProposalId = (Offset, u16);
@@ -69,22 +73,23 @@ fn names_in(trades: &[Prospect]) -> usize {
     trades.iter().map(|it| 1 + it.coordination.sides.len()).sum()
 }
 
-/// Makes as few notices as the limit on the names in one allows.
-fn split<T>(
+/// Makes as few notices as the limits on the names and the bytes in one allow.
+fn split<T: Serialize>(
     items: Vec<T>,
     count_names: impl Fn(&T) -> usize,
     notice: fn(Vec<T>) -> NettingNotice,
 ) -> Vec<NettingNotice> {
-    let (mut parts, mut names) = (Vec::<Vec<T>>::new(), 0);
+    let (mut parts, mut names, mut bytes) = (Vec::<Vec<T>>::new(), 0, 0);
     for item in items {
-        names += count_names(&item);
-        match parts.last_mut().filter(|_| names <= MAX_NAMES) {
+        let (its_names, its_bytes) = (count_names(&item), encode(&item).len());
+        match parts.last_mut().filter(|_| names + its_names <= MAX_NAMES && bytes < FULL_BYTES) {
             Some(part) => part.push(item),
             None => {
-                names = count_names(&item);
+                (names, bytes) = (0, 0);
                 parts.push(vec![item]);
             }
         }
+        (names, bytes) = (names + its_names, bytes + its_bytes);
     }
     parts.into_iter().map(notice).collect()
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use stream::{DedupKey, MemberId};
 
 use crate::Statement;
-use crate::state::schema::{Role, Timing};
+use crate::state::schema::{Role, TimeLimit, Timing};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Notice {
@@ -141,6 +141,8 @@ pub enum CoordinatorSignal {
     Recall,
     /// All are ready, overload holds the attempt back, and the settle-by time is near.
     HeldBack,
+    /// No pause is to outlast this.
+    TimeLimit(TimeLimit),
 }
 
 /// What an allegement says to one party.

@@ -4,11 +4,15 @@
 //! from the store, and counts only if the core accepts it when it comes back from the log. So a
 //! scheduler is not stored, twins each keep their own, and a look too many is harmless.
 //!
+//! **Invariant:** every open instruction has an appointment, or an obstacle whose end gives it one. The core
+//! reports the end of most. The registry's changes bring a rescan, and a member's return empties its queues.
+//!
 //! **Why its memory is bounded:** only an instruction that has something to send has an appointment,
 //! and there are at most [`MAX_APPOINTMENTS`]. Any that finds no room, or was lost with the process,
 //! is found again by a slow *rescan* of the store.
 //!
 //! **Why none is starved:** an attempt that needs a silent member is [parked](parking) and has no appointment.
+//! Whatever else is addressed to such a member is [deferred], and so takes no room from the others' messages.
 //! A rescan has its own queue and a share of every period, however many repeats are turned away.
 //! Attempts that have been held back are offered from a [line], oldest first and ahead of any new one.
 //! What has time to spare is [deferred] while a node that it needs has enough to do.
@@ -37,16 +41,16 @@ use store::{Read, ScanLimits, StoreError};
 use stream::wire::Role;
 use stream::{AdmissionError, Congestion, Submission, TIME_TO_SPARE, Work};
 
-use self::deferred::Deferred;
+use self::deferred::{Deferred, Wait};
 use self::line::{Line, Ticket};
 pub use self::look::FollowUps;
-use self::look::{Finding, Look, Report, Reports, Scene, TRY_AGAIN_AFTER};
+use self::look::{Blocked, Cause, Finding, Look, Report, Reports, Scene, TRY_AGAIN_AFTER};
 use self::parking::Parking;
 use self::waitlists::Waitlists;
 use crate::matching::MatchState;
 use crate::netting::{Netting, Surroundings};
 use crate::overload::Reporter;
-use crate::state::schema::{EXPIRIES, InstructionKey, Timer};
+use crate::state::schema::{EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, Timer};
 use crate::{CallError, Context, CoordinatorSignal, LedgerSnapshot, State};
 
 /// Every open instruction has one for its allegement, and a counterparty may have tens of thousands open.
@@ -86,6 +90,8 @@ pub struct Scheduler {
     /// Where the rescan that is under way goes on, and whether another must begin after it.
     rescan_from: Option<Vec<u8>>,
     wants_rescan: bool,
+    /// It counts the changes that may concern every case.
+    generation: u64,
     period_ends: Offset,
     /// In this period, by queue.
     refusals: [u32; QUEUES],
@@ -143,6 +149,7 @@ impl Default for Scheduler {
             held_back: BTreeSet::new(),
             rescan_from: None,
             wants_rescan: true,
+            generation: 0,
             period_ends: Offset::ZERO,
             refusals: [0; QUEUES],
             rescan_share: 0,
@@ -194,8 +201,10 @@ impl Scheduler {
         self.reporter.congestion.role != Role::Primary
     }
 
+    /// Something has changed that may concern every case, including those whose looks are with other threads.
     pub fn want_rescan(&mut self) {
         self.wants_rescan = true;
+        self.generation += 1;
     }
 
     /// How long the oldest attempt has been held back. A new coordination needs eight times as long.
@@ -342,15 +351,23 @@ impl Scheduler {
         context: &Context,
         now: Offset,
     ) -> Result<Option<Look>, StoreError> {
-        let Some((case, has_turn)) = self.next_look(db, context, now)? else { return Ok(None) };
-        let kind = self.appointments.get(&case).map(|(_, kind)| *kind);
-        let (has_turn, is_found) =
-            (has_turn || kind == Some(Kind::Turn), kind == Some(Kind::Found));
+        let Some((case, cause)) = self.next_look(db, context, now)? else { return Ok(None) };
+        let cause = match self.appointments.get(&case) {
+            Some((_, Kind::Turn)) => Cause::Turn,
+            _ => cause,
+        };
         let (held_back_since, overdue_at) = (self.strike(&case), now.plus(TRY_AGAIN_AFTER));
         self.line.leave(&case);
         self.waitlists.unqueue(&case);
         let has_had_turn = self.waitlists.has_had_turn(&case);
-        Ok(Some(Look { case, has_turn, has_had_turn, is_found, held_back_since, overdue_at }))
+        Ok(Some(Look {
+            case,
+            cause,
+            has_had_turn,
+            held_back_since,
+            overdue_at,
+            generation: self.generation,
+        }))
     }
 
     /// Gives the case its next appointment. It returns how many messages were offered for it.
@@ -358,10 +375,10 @@ impl Scheduler {
         &mut self,
         db: &dyn Read,
         snapshot: &LedgerSnapshot,
-        Report { look, finding, waitlisted, may_net, has_sent_attempt }: Report,
+        Report { look, finding, blocked, waitlisted, may_net, has_sent_attempt }: Report,
         send: &mut impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<usize, StoreError> {
-        let Look { case, is_found, held_back_since, .. } = look;
+        let Look { case, cause, held_back_since, generation, .. } = look;
         let since = held_back_since.unwrap_or(snapshot.offset());
         if has_sent_attempt {
             self.waitlists.on_attempt(&case);
@@ -372,10 +389,19 @@ impl Scheduler {
         if let Some(it) = waitlisted {
             self.waitlists.join(it.resource, it.place, it.first_half);
         }
+        match blocked {
+            Some(Blocked::Attempt(member, ticket)) => self.parking.park(member, &case, ticket),
+            Some(Blocked::Release(wait)) => self.defer(case.clone(), wait),
+            None => {}
+        }
         let is_refused = matches!(finding, Finding::RefusedUntil(_) | Finding::Overloaded(_));
-        self.refusals[if is_found { FOUND } else { REPEATS }] += u32::from(is_refused);
+        self.refusals[if cause == Cause::Rescan { FOUND } else { REPEATS }] +=
+            u32::from(is_refused);
         let offers = usize::from(is_refused || matches!(finding, Finding::RepeatAt(_)));
         match finding {
+            Finding::Nothing | Finding::DueAt(_) if generation != self.generation => {
+                self.put(case, snapshot.offset(), Kind::News)
+            }
             Finding::Nothing => {}
             Finding::DueAt(due) => self.put(case, due, Kind::News),
             Finding::RepeatAt(due) | Finding::RefusedUntil(due) => {
@@ -385,8 +411,7 @@ impl Scheduler {
                 self.waitlists.queue(case.clone(), *queued);
                 self.put(case, until, Kind::News);
             }
-            Finding::Deferred(wait) => self.wants_rescan |= !self.deferred.insert(case, wait),
-            Finding::Silent(member, ticket) => self.parking.park(member, &case, ticket),
+            Finding::Deferred(wait) => self.defer(case, wait),
             Finding::Overloaded(ticket) => {
                 self.line.refusals.note(&ticket, &self.reporter.congestion.paced);
                 self.hold_back(db, snapshot, case, (ticket, since), send)?;
@@ -396,6 +421,10 @@ impl Scheduler {
             }
         }
         Ok(offers)
+    }
+
+    fn defer(&mut self, case: InstructionKey, wait: Wait) {
+        self.wants_rescan |= !self.deferred.insert(case, wait);
     }
 
     /// Puts an attempt in line. It warns the sides if time is short, and returns how many messages that took.
@@ -423,50 +452,67 @@ impl Scheduler {
         Ok(usize::from(warns))
     }
 
-    /// Returns a case, and whether it is its turn at the funds that it has been waiting for.
+    /// A turn that a silent member keeps from an outcome holds up the others only until its release is in
+    /// the log. If that member is the coordinator's host there is no release, so it holds up none.
+    fn next_turn(
+        &mut self,
+        db: &dyn Read,
+        context: &Context,
+        now: Offset,
+    ) -> Result<Option<InstructionKey>, StoreError> {
+        let next = self.waitlists.next_turn(db, context, &mut self.netting.book, now)?;
+        let Some(case) = next else { return Ok(None) };
+        let is_silent = |member| self.reporter.congestion.is_silent(member);
+        if context.directory.host(&case.1.submitter).is_ok_and(is_silent) {
+            self.waitlists.forgo_turn(&case);
+        } else if let Some(life) = INSTRUCTION_RECORDS.get(db, &case)?
+            && life.needed_members.iter().copied().any(is_silent)
+        {
+            self.waitlists.expect_no_attempt(&case);
+        }
+        Ok(Some(case))
+    }
+
     fn next_look(
         &mut self,
         db: &dyn Read,
         context: &Context,
         now: Offset,
-    ) -> Result<Option<(InstructionKey, bool)>, StoreError> {
+    ) -> Result<Option<(InstructionKey, Cause)>, StoreError> {
         let is_standby = self.is_standby();
-        while is_standby
-            && let Some(case) =
-                self.waitlists.next_turn(db, context, &mut self.netting.book, now)?
-        {
+        while is_standby && let Some(case) = self.next_turn(db, context, now)? {
             self.strike(&case);
             self.put(case, now, Kind::Turn);
         }
-        let due = |queue: usize| {
-            let is_open = queue == NEWS || self.refusals[queue] < REFUSALS_PER_PERIOD;
-            let by = if queue == NEWS && is_standby { now.minus(STANDBY_DELAY) } else { now };
-            let (_, case) = self.by_due[queue].first().filter(|(due, _)| is_open && *due <= by)?;
-            Some((case.clone(), false))
-        };
         if self.rescan_share > 0
-            && let Some(found) = due(FOUND)
+            && let Some(found) = self.due(FOUND, now)
         {
             self.rescan_share -= 1;
             return Ok(Some(found));
         }
         if let Some(held_back) = self.line.next() {
-            return Ok(Some((held_back, false)));
+            return Ok(Some((held_back, Cause::Due)));
         }
-        if let Some(news) = due(NEWS) {
+        if let Some(news) = self.due(NEWS, now) {
             return Ok(Some(news));
         }
-        if !is_standby
-            && let Some(case) =
-                self.waitlists.next_turn(db, context, &mut self.netting.book, now)?
-        {
-            return Ok(Some((case, true)));
+        if !is_standby && let Some(case) = self.next_turn(db, context, now)? {
+            return Ok(Some((case, Cause::Turn)));
+        }
+        if let Some(repeat) = self.due(REPEATS, now) {
+            return Ok(Some(repeat));
         }
         // One that has had an appointment since it was deferred is looked at then.
-        let mut deferred =
-            std::iter::from_fn(|| self.deferred.next(now, &self.reporter.congestion));
-        let deferred = || Some((deferred.find(|it| !self.appointments.contains_key(it))?, false));
-        Ok(due(REPEATS).or_else(deferred).or_else(|| due(FOUND)))
+        let deferred = std::iter::from_fn(|| self.deferred.next(now, &self.reporter.congestion))
+            .find(|(case, _)| !self.appointments.contains_key(case));
+        Ok(deferred.or_else(|| self.due(FOUND, now)))
+    }
+
+    fn due(&self, queue: usize, now: Offset) -> Option<(InstructionKey, Cause)> {
+        let is_open = queue == NEWS || self.refusals[queue] < REFUSALS_PER_PERIOD;
+        let by = if queue == NEWS && self.is_standby() { now.minus(STANDBY_DELAY) } else { now };
+        let (_, case) = self.by_due[queue].first().filter(|(due, _)| is_open && *due <= by)?;
+        Some((case.clone(), if queue == FOUND { Cause::Rescan } else { Cause::Due }))
     }
 
     /// Gives the next open instructions an appointment, if the last ones have had theirs. It finds them by
@@ -487,9 +533,12 @@ impl Scheduler {
                 self.rescan_from = Some(EXPIRIES.encode(&expiry));
                 break;
             }
+            // A new calendar may have cut a long pause short.
+            let is_pause = |&(due, kind): &_| kind == Kind::News && now.plus(TRY_AGAIN_AFTER) < due;
             if let (_, case, Timer::InstructionRecord) = expiry
-                && !self.appointments.contains_key(&case)
+                && self.appointments.get(&case).is_none_or(is_pause)
             {
+                self.strike(&case);
                 self.book(case, now, Kind::Found);
             }
         }
@@ -501,7 +550,7 @@ impl Scheduler {
         if self.by_due[kind.queue()].len() < room {
             self.book(case, due, kind)
         } else {
-            self.want_rescan()
+            self.wants_rescan = true
         }
     }
 

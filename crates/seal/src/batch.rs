@@ -12,6 +12,7 @@
 use std::collections::BTreeMap;
 
 use base::FlatSet;
+use base::version::Feature;
 use commit::codec::{Malformed, encode, require};
 use commit::{
     BlindBatch, BlindLeaf, Keyring, MAX_BATCH_TRADES, MAX_SIDE_LEAVES, Preamble, Root, SealedPart,
@@ -306,8 +307,11 @@ impl BatchView {
             shown.push((usize::from(index), trade.root.in_batch(legs_before)));
             opened.push((trade, index, legs_before));
         }
-        let legs = Vec::from_iter(opened.iter().flat_map(|(trade, ..)| &trade.legs));
-        Leg::check_size(legs.into_iter().map(|(_, leg)| leg)).map_err(|_| Malformed)?;
+        let counts_each_trade = reader.protocol().allows(Feature::BulkIssuesInBatches);
+        for trades in opened.chunks(if counts_each_trade { 1 } else { MAX_BATCH_TRADES }) {
+            let legs = Vec::from_iter(trades.iter().flat_map(|(trade, ..)| &trade.legs));
+            Leg::check_size(legs.into_iter().map(|(_, leg)| leg)).map_err(|_| Malformed)?;
+        }
 
         let secret = TradeSecret::of_batch(&salt);
         let root = Root::of_batch(blinding.top(&shown).ok_or(Malformed)?, &secret);

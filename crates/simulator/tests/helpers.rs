@@ -240,3 +240,37 @@ fn the_core_sends_the_attempts_of_a_helper_that_hangs_or_drops_them() {
     assert_eq!(attempts_sent(|_, _| Vec::new()), [0, READY]);
     assert_eq!(attempts_sent(|_, sets| sets.drain(..).filter(|_| false).collect()), [0, READY]);
 }
+
+#[test]
+fn a_look_that_a_helper_took_before_a_suspension_ended_is_taken_again() {
+    let mut stage = Stage::default();
+    let suspension =
+        |is_suspended| Change::Suspend { subject: Subject::Party(party("b")), is_suspended };
+    stage.instruct_within(Some(HOUR), "a", trade("c/t", "a pays b 10 EUR")).unwrap();
+    stage.govern(&suspension(true)).unwrap();
+    stage.fund("a", "10 EUR");
+    (0..30).for_each(|_| stage.pass_to(stage.now().plus(PERIOD)));
+    let (mut core, mut releases) = (open("a", stage.disk("a")), 0);
+    core.on_head(stage.now());
+    stage.pause("a");
+    for period in 0..5 {
+        if period == 1 {
+            stage.govern(&suspension(false)).unwrap();
+        }
+        stage.pass_to(stage.now().plus(PERIOD));
+        let unread = stage.log.iter().filter(|it| core.position().offset < it.timestamp);
+        let deliveries =
+            unread.filter_map(|it| it.submission.delivery_to(member("a"), it.sender, it.timestamp));
+        let through = Position { offset: stage.now(), ..Position::default() };
+        let batch = Batch { deliveries: deliveries.collect(), through };
+        core.on_batch(&batch, &own_votes(&stage.log, member("a"))).unwrap();
+        let mut send = |submission: stream::Submission, _| {
+            releases += submission.parts.iter().filter(|(to, _)| *to == member("c")).count();
+            Ok(())
+        };
+        let sets = core.hand_out_follow_ups().unwrap();
+        core.follow_up(&mut stage.rng, &mut send).unwrap();
+        sets.into_iter().for_each(|set| set.run(&mut stage.rng, &mut send));
+    }
+    assert_eq!(releases, 1);
+}

@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use base::version::Protocol;
+use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, legs, member, offer, party};
 use ledger::InstructionState::{self, InFlight, Pending, Settled};
 use ledger::{
-    Amendment, Code, Controls, Coordination, Instruction, Offset, Priority, Problem, Term,
-    TradeState,
+    Amendment, Code, Controls, Coordination, Instruction, LegKind, Offset, Priority, Problem, Term,
+    TradeKey, TradeState,
 };
 use participant::{NettingAnswer, NettingNotice, NettingQuestion, Notice};
 use seal::Change;
@@ -28,7 +28,11 @@ fn netting() -> Controls {
 
 /// Each bank holds 99 EUR.
 fn market(agent: &str) -> Stage {
-    let mut stage = Stage::default();
+    market_under(Protocol::default(), agent)
+}
+
+fn market_under(protocol: Protocol, agent: &str) -> Stage {
+    let mut stage = Stage::founded_under(protocol);
     stage.govern(&Change::SetNettingAgent { name: agent.into() }).unwrap();
     BANKS.into_iter().for_each(|bank| stage.fund(bank, "99 EUR"));
     stage
@@ -79,11 +83,21 @@ fn ring(stage: &Stage) -> [InstructionState; 3] {
 
 /// The hostile member asks a host to release these trades, and returns the releases that it is given.
 fn ask_for_releases(stage: &mut Stage, host: &str, names: &[&str]) -> Vec<seal::BatchRelease> {
+    ask_at_once(stage, host, &[names.iter().map(|name| key(name)).collect()])
+}
+
+/// The same, with one question for each of these proposals.
+fn ask_at_once(
+    stage: &mut Stage,
+    host: &str,
+    proposals: &[Vec<TradeKey>],
+) -> Vec<seal::BatchRelease> {
     let (now, keyring, read) = (stage.now(), stage.keyring(member("mallory")), stage.log.len());
-    let cases = names.iter().map(|name| (party(host), key(name))).collect();
-    let question =
-        NettingQuestion { id: (now, 0), cases, wants_releases: true, to_warrant: Vec::new() };
-    let notices = [(member(host), Notice::Netting(NettingNotice::Questions(vec![question])))];
+    let questions = (0..).zip(proposals).map(|(index, keys)| {
+        let cases = keys.iter().map(|key| (party(host), key.clone())).collect();
+        NettingQuestion { id: (now, index), cases, wants_releases: true, to_warrant: Vec::new() }
+    });
+    let notices = [(member(host), Notice::Netting(NettingNotice::Questions(questions.collect())))];
     let once = DedupKey((read as u128).to_be_bytes());
     let question = Notice::submission(notices, once, now.plus(SECOND), &keyring).unwrap();
     stage.send(member("mallory"), question).unwrap();
@@ -192,11 +206,15 @@ fn the_search_goes_on_after_every_node_has_lost_its_disk_and_the_agent_has_chang
 #[test]
 fn the_search_goes_round_a_member_that_never_answers() {
     let mut stage = market("registrar");
-    // Each bank's first choice is the older credit, from the member that then falls silent.
-    for bank in BANKS {
-        agree(&mut stage, &[(&format!("{bank}/bait"), &format!("mallory pays {bank} 100 EUR"))]);
-    }
+    // Each bank's oldest and newest credits are from the member that then falls silent.
+    let lay_bait = |stage: &mut Stage, id: &str| {
+        for bank in BANKS {
+            agree(stage, &[(&format!("{bank}/{id}"), &format!("mallory pays {bank} 100 EUR"))]);
+        }
+    };
+    lay_bait(&mut stage, "old-bait");
     agree(&mut stage, &RING);
+    lay_bait(&mut stage, "new-bait");
     pass(&mut stage, SECOND);
     stage.pause("mallory");
     pass(&mut stage, 30 * SECOND);
@@ -416,4 +434,134 @@ fn releases_that_the_agent_never_uses_keep_no_funds_from_gross_settlement() {
     assert_eq!(ask_for_releases(&mut stage, "a", &["a/out", "b/in"]).len(), 2);
     stage.fund("a", "1 EUR");
     assert_eq!(state(&stage, "a/gross"), Settled);
+}
+
+#[test]
+fn cash_is_not_saved_past_the_payees_deadline_or_a_cut_off_that_is_brought_forward() {
+    for is_cut_off in [false, true] {
+        let mut stage = market("registrar");
+        stage.pause("registrar");
+        let (opening, close) = (stage.now().plus(SECOND), stage.now().plus(HOUR));
+        stage.set_calendar(&[[opening, close, close]]).unwrap();
+        let dated = |_: &str| Controls { settle_from: Some(opening), ..netting() };
+        agree_with(&mut stage, ("a/away", "a pays c 1000 EUR"), dated);
+        agree(&mut stage, &[("a/never", "a pays c 9000 EUR"), ("b/never", "b pays a 9000 EUR")]);
+        pass(&mut stage, 5 * SECOND);
+        stage.fund("a", "901 EUR");
+        assert_eq!(state(&stage, "a/away"), Pending);
+        let end = stage.now().plus(2 * SECOND);
+        if is_cut_off {
+            stage.set_calendar(&[[opening, end, close]]).unwrap();
+        } else {
+            let sooner = Amendment { settle_by: Some(end), ..Amendment::default() };
+            stage.amend("c", "a/away", sooner).unwrap();
+        }
+        pass(&mut stage, 5 * SECOND);
+        assert_eq!(state(&stage, "a/away"), Settled, "cut-off: {is_cut_off}");
+    }
+}
+
+#[test]
+fn a_ring_is_netted_when_its_day_opens_sooner_than_was_listed() {
+    let mut stage = market("registrar");
+    let (opening, close) = (stage.now().plus(HOUR / 2), stage.now().plus(HOUR));
+    stage.set_calendar(&[[opening, close, close]]).unwrap();
+    for trade in RING {
+        agree_with(&mut stage, trade, |_| Controls { settle_from: Some(opening), ..netting() });
+    }
+    pass(&mut stage, 2 * SECOND);
+    stage.set_calendar(&[[stage.now().plus(2 * SECOND), close, close]]).unwrap();
+    pass(&mut stage, 5 * SECOND);
+    assert_eq!(ring(&stage), [Settled; 3]);
+}
+
+#[test]
+fn a_ring_is_netted_beside_receipts_that_are_not_due_or_never_come() {
+    // The last kind fits each shortfall better than the ring's own receipt does.
+    for (count, amount, is_dated, within) in
+        [(70, 200, true, 3), (70, 200, false, 3), (9, 150, false, 15)]
+    {
+        let mut stage = market("registrar");
+        let settle_from = is_dated.then(|| stage.now().plus(HOUR / 2));
+        for (number, payee) in (0..count).flat_map(|it| [(it, "a"), (it, "b")]) {
+            let (name, text) =
+                (format!("c/{payee}{number}"), format!("c pays {payee} {amount} EUR"));
+            agree_with(&mut stage, (&name, &text), |_| Controls { settle_from, ..netting() });
+        }
+        pass(&mut stage, 3 * SECOND);
+        agree(&mut stage, &[("a/1", "a pays b 200 EUR"), ("b/2", "b pays a 200 EUR")]);
+        pass(&mut stage, within * SECOND);
+        assert_eq!(state(&stage, "a/1"), Settled, "{count} of {amount}, dated: {is_dated}");
+    }
+}
+
+#[test]
+fn a_small_ring_is_netted_at_once_behind_more_large_fails_than_a_round_looks_at() {
+    let mut stage = market("registrar");
+    let fail = "a pays b 5000000000 EUR, b pays a 5000000000 BOND";
+    // A round is then an eighth of its usual size.
+    stage.pace("registrar", Some(1000));
+    (0..200).for_each(|it| agree(&mut stage, &[(&format!("a/fail-{it}"), fail)]));
+    pass(&mut stage, 2 * SECOND);
+    agree(&mut stage, &[("a/1", "a pays b 1 JUNK"), ("b/2", "b pays a 1 JUNK")]);
+    pass(&mut stage, 4 * SECOND);
+    assert_eq!(state(&stage, "a/1"), Settled);
+}
+
+#[test]
+fn releases_that_fill_more_than_one_submission_all_reach_the_agent() {
+    let mut stage = market("mallory");
+    stage.pause("mallory");
+    let term = Term::SettleBy(stage.now().plus(HOUR));
+    for (number, [payer, payee]) in (0..30).flat_map(|it| [(it, ["a", "b"]), (it, ["b", "a"])]) {
+        let name = format!("{payer}/{number}");
+        let mut leg = legs(&format!("{payer} pays {payee} {} BOND", 1u64 << number)).remove(0);
+        leg.memo = "m".repeat(4000).try_into().unwrap();
+        for side in [payer, payee] {
+            let legs = vec![leg.clone(); 8];
+            let side = Instruction { party: party(side), key: key(&name), legs, sides: None };
+            stage.instruct_with(side, term, netting()).unwrap();
+        }
+        coordinate(&mut stage, term, &name, &["a", "b"], true).unwrap();
+    }
+    pass(&mut stage, 3 * SECOND);
+    let rings = (0..30).map(|it| vec![key(&format!("a/{it}")), key(&format!("b/{it}"))]);
+    assert_eq!(ask_at_once(&mut stage, "a", &Vec::from_iter(rings)).len(), 60);
+}
+
+#[test]
+fn cash_is_not_saved_past_the_deadline_of_a_coordinator_that_is_no_side() {
+    for (version, end) in [(5, InstructionState::Expired), (6, Settled)] {
+        let mut stage = market_under(Protocol::of(Version(version)), "registrar");
+        stage.pause("registrar");
+        agree(&mut stage, &[("mint/away", "a pays c 1000 EUR")]);
+        agree(&mut stage, &[("a/never", "a pays c 9000 EUR"), ("b/never", "b pays a 9000 EUR")]);
+        pass(&mut stage, 5 * SECOND);
+        stage.fund("a", "901 EUR");
+        let settle_by = Some(stage.now().plus(2 * SECOND));
+        stage.amend("mint", "mint/away", Amendment { settle_by, ..Amendment::default() }).unwrap();
+        pass(&mut stage, 5 * SECOND);
+        assert_eq!(state(&stage, "mint/away"), end);
+    }
+}
+
+#[test]
+fn each_trade_of_a_ring_may_issue_as_many_contracts_as_it_could_alone() {
+    for (version, end) in [(5, Pending), (6, Settled)] {
+        let mut stage = market_under(Protocol::of(Version(version)), "mint");
+        let term = Term::SettleBy(stage.now().plus(HOUR));
+        for (name, cash) in [("a/1", "a pays registrar"), ("a/2", "registrar pays a")] {
+            let mut legs = legs(&format!("registrar issues a 60000 BOND, {cash} 500 EUR"));
+            legs[0].kind = LegKind::Issue { contracts: 60_000 };
+            for side in ["a", "registrar"] {
+                let legs = legs.clone();
+                let side = Instruction { party: party(side), key: key(name), legs, sides: None };
+                stage.instruct_with(side, term, netting()).unwrap();
+            }
+            coordinate(&mut stage, term, name, &["a", "registrar"], true).unwrap();
+        }
+        pass(&mut stage, 3 * SECOND);
+        assert_eq!(state(&stage, "a/1"), end);
+        assert_eq!(stage.balance("a", "BOND", "a"), if end == Settled { 120_000 } else { 0 });
+    }
 }

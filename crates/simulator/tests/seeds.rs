@@ -511,13 +511,6 @@ fn a_member_with_new_keys_comes_back_though_the_log_was_resumed_from_before_its_
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
-/// Panics with the issue's name if a seed fails with that symptom. A change of timing can move a failure to other seeds.
-fn showing(issue: &str, symptom: &str, seeds: &[u64]) {
-    let failures = sweep(seeds, NonZeroUsize::MIN, |_| {}).failures;
-    assert!(failures.iter().all(|it| it.message.contains(symptom)), "{failures:#?}");
-    assert!(failures.is_empty(), "{issue}: {failures:#?}");
-}
-
 /// The dice have shifted since this seed failed. The sequencer's own tests stage its cause.
 #[test]
 fn a_real_disk_that_is_put_back_among_old_ones_keeps_its_commits() {
@@ -525,9 +518,8 @@ fn a_real_disk_that_is_put_back_among_old_ones_keeps_its_commits() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 1531")]
 fn a_funded_instruction_gets_its_next_attempt_after_faults_and_a_rotation() {
-    showing("known issue 1531", "[NextAttempt]", &[131_001_470_312, 152_001_470_187]);
+    passing([131_001_470_312, 152_001_470_187], 2);
 }
 
 #[test]

@@ -53,6 +53,10 @@ pub enum Feature {
     StableOffers,
     /// Two nodes come to agree on an instruction or an offer, whatever either has dropped or has read too late.
     AgreeingEnds,
+    /// A coordinator tells the sides of a deadline or a date that they may not know of.
+    SharedTimeLimits,
+    /// Each trade in a batch may issue as many contracts as it could alone.
+    BulkIssuesInBatches,
     /// A part of an offer goes by what its deliverer holds now, and not by what it held at its release.
     CurrentParts,
     /// The log decides whether a change takes effect: at most once, and never over one that its caller had not seen.
@@ -84,6 +88,8 @@ impl Feature {
             Self::GovernedSettings => Version(6),
             Self::StableOffers => Version(6),
             Self::AgreeingEnds => Version(6),
+            Self::SharedTimeLimits => Version(6),
+            Self::BulkIssuesInBatches => Version(6),
             Self::CurrentParts => Version(6),
             Self::OrderedChanges => Version(6),
             Self::BusinessDates => Version(6),

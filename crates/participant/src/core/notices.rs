@@ -10,7 +10,7 @@ use super::{Step, Topic};
 use crate::core::recovery::retransmit::Question;
 use crate::core::trade::look_ahead::Opened;
 use crate::state::schema::{BARRIERS, Timing};
-use crate::{Context, Notice, overload};
+use crate::{Context, CoordinatorSignal, Notice, overload};
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
 pub(super) const MAX_NOTICES: usize = 2;
@@ -23,6 +23,14 @@ pub struct OpenedNotices(pub Vec<Notice>);
 impl OpenedNotices {
     pub fn new(delivery: &Delivery, Context { keyring, directory, .. }: &Context) -> Self {
         let mut notices = Notice::open(delivery, keyring, directory).unwrap_or_default();
+        // A build of format 5 cannot read a part that has such a word.
+        let is_time_limit =
+            |it: &_| matches!(it, Notice::ToSides { word: CoordinatorSignal::TimeLimit(_), .. });
+        if !keyring.protocol().allows(Feature::SharedTimeLimits)
+            && notices.iter().any(is_time_limit)
+        {
+            notices.clear();
+        }
         notices.truncate(MAX_NOTICES);
         notices.retain(
             |it| !matches!(it, Notice::Contribution(it) if it.check(keyring, directory).is_err()),

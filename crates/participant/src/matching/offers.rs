@@ -50,11 +50,6 @@ impl MatchState {
         self.offer.is_some() && self.case.0 == self.case.1.submitter
     }
 
-    /// Whether its allegement would bind a match that nothing has bound yet.
-    pub fn has_match_to_bind(&self) -> bool {
-        self.pays_directly() && self.life.alleged_at.is_none()
-    }
-
     /// The party's side of the least trade that it may take part in now.
     pub fn least_side(&self) -> Option<Cow<'_, Instruction>> {
         let side = self.side.as_ref()?;

@@ -12,8 +12,10 @@ use ledger::{Instruction, InstructionState, Obstacle, Offset, Party, Priority};
 use store::{Read, StoreError};
 
 use super::candidates::Candidates;
+use super::credits::{Credit, Credits};
 use super::saving::{Inflow, Saving};
 use crate::Context;
+use crate::matching::{MatchState, PRESSING};
 use crate::state::schema::{
     Account, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, Rank, Resource,
 };
@@ -23,8 +25,8 @@ const MAX_ENTRIES: usize = 1 << 19;
 const GROSS_FIRST: Duration = Duration::from_secs(1);
 /// That time doubles with each release, this many times at most.
 const MAX_DOUBLINGS: u32 = 5;
-/// This close to its deadline, any payment is preferred. Time is then scarcer than funds.
-const PRESSING: Duration = Duration::from_secs(15);
+/// One call adds no more than this many entries to the credits, since a whole wave may have one date.
+const MAX_FALLING_DUE: usize = 16_384;
 
 /// The book numbers its entries, and never gives a number twice.
 pub type Serial = u64;
@@ -37,6 +39,8 @@ pub struct Book {
     accounts: HashMap<Account, AccountIndex>,
     dealings: HashMap<(Account, Party), Dealings>,
     pub(super) candidates: Candidates,
+    /// The open entries that are not yet among their accounts' credits, by when they will be.
+    upcoming: BTreeSet<(Offset, Serial)>,
     next_serial: Serial,
     has_overflowed: bool,
 }
@@ -65,7 +69,10 @@ pub(super) struct Entry {
     /// It counts the releases that the agent has been given.
     pub releases: u32,
     rests_until: Offset,
-    settle_by: Offset,
+    /// While it is open but not yet among its accounts' credits: when it will be.
+    credited_from: Option<Offset>,
+    /// It counts how often it has been tried as a link.
+    pub tries: u16,
 }
 
 /// What one instruction takes from the balance of one account, and adds to it. A lot is no part of a balance.
@@ -82,8 +89,10 @@ struct AccountIndex {
     entries: usize,
     /// So many of those stand in its waitlist.
     waiting: usize,
-    /// These are the open entries that add to the balance, by how much.
-    credits: BTreeSet<(u128, Serial)>,
+    /// So many of those are open and add to the balance.
+    receipts: usize,
+    /// These are the receipts that are due.
+    credits: Credits,
     /// One of its entries has stood in its waitlist.
     is_wanted: bool,
     /// This is what all of its entries take from it.
@@ -156,7 +165,8 @@ impl Entry {
             awaits_other_side: false,
             is_in_batch: false,
             releases: 0,
-            settle_by: life.term.end(),
+            credited_from: None,
+            tries: 0,
             rests_until: now.plus(GROSS_FIRST),
         }
     }
@@ -214,8 +224,8 @@ impl Book {
         if std::mem::replace(&mut entry.is_in_batch, life.batch().is_some()) {
             entry.rest(now);
         }
-        entry.rank = life.control.as_ref().map(|it| it.rank).unwrap_or_default();
-        entry.settle_by = life.term.end();
+        let rank = life.control.as_ref().map(|it| it.rank).unwrap_or_default();
+        let has_moved = std::mem::replace(&mut entry.rank, rank).window != rank.window;
         entry.awaits_other_side = entry.roles.1 && entry.sides.len() > 1 && !others_are_ready;
         let stops = |it: &Obstacle| it.is_suspension() || matches!(it, Obstacle::Hold(_));
         let lacked = life.lack.as_ref().map(|(resource, _)| resource);
@@ -225,6 +235,9 @@ impl Book {
         let is_lacked =
             |it: &Move| matches!(lacked, Some(Resource::Funds(of)) if *of == it.account);
         let lack = entry.moves.iter().position(is_lacked).filter(|_| is_open);
+        if has_moved {
+            self.set_standing(serial, false, None);
+        }
         self.set_standing(serial, is_open, lack);
         Ok(())
     }
@@ -254,22 +267,28 @@ impl Book {
         self.serials.contains_key(case)
     }
 
-    /// A payment is *preferred* if it is [useful](Self::is_useful), and otherwise once its deadline or the day's cut-off is near.
-    pub fn placing(&self, case: &InstructionKey, context: &Context, now: Offset) -> Placing {
+    /// A payment is *preferred* if it is [useful](Self::is_useful), and otherwise once its last chance is near.
+    pub fn placing(
+        &self,
+        db: &dyn Read,
+        case: &InstructionKey,
+        context: &Context,
+        now: Offset,
+    ) -> Result<Placing, StoreError> {
         let entry = self.serial(case).map(|it| self.entry(it));
-        match entry.and_then(|it| Some((it, &it.moves[it.lack?]))) {
+        Ok(match entry.and_then(|it| Some((it, &it.moves[it.lack?]))) {
             None => Placing::Usual,
             Some((entry, _)) if entry.rank.priority == Priority::High => Placing::Usual,
             Some((entry, _)) if entry.awaits_other_side => Placing::Idle,
             Some((entry, lack)) if self.is_useful(entry, lack) => {
                 Placing::Ordered { preferred_from: Offset::ZERO }
             }
-            Some((entry, _)) => {
-                let cut_off = context.calendar().next_end(entry.rank.window.hours, now);
-                let last_chance = entry.settle_by.min(cut_off.unwrap_or(Offset::MAX));
-                Placing::Ordered { preferred_from: last_chance.minus(PRESSING) }
+            Some(_) => {
+                let last_chance =
+                    MatchState::read(db, case)?.map(|it| it.last_chance(context, now));
+                Placing::Ordered { preferred_from: last_chance.unwrap_or(now).minus(PRESSING) }
             }
-        }
+        })
     }
 
     /// A payment is useful if its receiver also pays into that account, since the funds may then come back.
@@ -291,7 +310,7 @@ impl Book {
             Inflow::Credit => 1,
             Inflow::Funding => index.waiting,
         });
-        let is_in_gridlock = supply < index.debits && !index.credits.is_empty();
+        let is_in_gridlock = supply < index.debits && index.receipts > 0;
         Some(index.saving.ends_at()).filter(|end| is_in_gridlock && now < *end)
     }
 
@@ -323,8 +342,44 @@ impl Book {
     }
 
     /// The account must be that of an entry's move.
-    pub(super) fn credits(&self, account: &Account) -> &BTreeSet<(u128, Serial)> {
+    pub(super) fn credits(&self, account: &Account) -> &Credits {
         &self.accounts[account].credits
+    }
+
+    /// Adds the entries that have fallen due to their accounts' credits.
+    pub(super) fn pass_to(&mut self, now: Offset) {
+        for _ in 0..MAX_FALLING_DUE {
+            let Some(&(_, serial)) = self.upcoming.first().filter(|(due, _)| *due <= now) else {
+                return;
+            };
+            self.upcoming.pop_first();
+            self.entries.entry(serial).and_modify(|it| it.credited_from = None);
+            self.index_credits(serial, Credits::insert);
+        }
+    }
+
+    /// These credits were proposed as links, or stood in the way of others. It returns whether that was any one's first try.
+    pub(super) fn note_tries(&mut self, credits: impl IntoIterator<Item = Serial>) -> bool {
+        let mut has_first = false;
+        for serial in credits {
+            has_first |= self.entry(serial).tries == 0;
+            self.index_credits(serial, Credits::remove);
+            self.entries.entry(serial).and_modify(|it| it.tries = it.tries.saturating_add(1));
+            self.index_credits(serial, Credits::insert);
+        }
+        has_first
+    }
+
+    fn index_credits(&mut self, serial: Serial, change: fn(&mut Credits, Credit)) {
+        let entry = &self.entries[&serial];
+        for Move { account, debit, credit, .. } in &entry.moves {
+            if debit < credit
+                && let Some(index) = self.accounts.get_mut(account)
+            {
+                let credit = Credit { serial, amount: credit - debit, tries: entry.tries };
+                change(&mut index.credits, credit);
+            }
+        }
     }
 
     fn insert(&mut self, entry: Entry) -> Option<Serial> {
@@ -380,21 +435,26 @@ impl Book {
             index.waiting += usize::from(lack == Some(place));
             index.is_wanted |= lack == Some(place);
             index.waiting -= usize::from(entry.lack == Some(place));
-            if debit < credit {
-                match is_open {
-                    true => index.credits.insert((credit - debit, serial)),
-                    false => index.credits.remove(&(credit - debit, serial)),
-                };
-            }
+            index.receipts += usize::from(debit < credit && is_open);
+            index.receipts -= usize::from(debit < credit && entry.is_open);
         }
+        let due = entry.rests_until.max(entry.rank.window.from);
         match (entry.lack, lack) {
-            (None, Some(_)) => {
-                let due = entry.rests_until.max(entry.rank.window.from);
-                self.candidates.insert(serial, entry.size, due);
-            }
+            (None, Some(_)) => self.candidates.insert(serial, entry.size, due),
             (Some(_), None) => self.candidates.remove(serial),
             _ => {}
         }
-        (entry.is_open, entry.lack) = (is_open, lack);
+        entry.lack = lack;
+        match (std::mem::replace(&mut entry.is_open, is_open), is_open) {
+            (false, true) => {
+                entry.credited_from = Some(due);
+                self.upcoming.insert((due, serial));
+            }
+            (true, false) => match entry.credited_from.take() {
+                Some(due) => _ = self.upcoming.remove(&(due, serial)),
+                None => self.index_credits(serial, Credits::remove),
+            },
+            _ => {}
+        }
     }
 }

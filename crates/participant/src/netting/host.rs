@@ -28,6 +28,11 @@ const CANDIDATES_PER_SUGGESTION: usize = 512;
 const SUGGESTIONS: RangeInclusive<usize> = 2..=64;
 /// It looks at no more than this many candidates for each suggestion that it may make.
 const LOOKS_PER_SUGGESTION: usize = 8;
+/// Those that have been passed over may have one in so many of a round's suggestions, and this much effort.
+/// A look costs one, and each link that it chooses costs as much as that many looks.
+const SHARE_OF_PASSED_OVER: usize = 4;
+const EFFORT_FOR_PASSED_OVER: usize = 2048;
+const EFFORT_PER_LINK: usize = 8;
 
 pub struct Host<'a> {
     pub book: &'a mut Book,
@@ -56,14 +61,17 @@ impl Host<'_> {
             .max(self.book.candidates.count() / CANDIDATES_PER_SUGGESTION)
             .clamp(*SUGGESTIONS.start(), *SUGGESTIONS.end())
             .div_ceil(1 << slowdown);
-        let mut suggestions = Vec::new();
+        let (mut suggestions, mut effort) = (Vec::new(), 0);
+        self.book.candidates.begin_round(now);
+        while suggestions.len() < most.div_ceil(SHARE_OF_PASSED_OVER).min(most - 1)
+            && effort < EFFORT_FOR_PASSED_OVER >> slowdown
+            && let Some(serial) = self.book.candidates.passed_over(now)
+        {
+            effort += self.try_candidate(serial, &mut suggestions, rng)?;
+        }
         for _ in 0..most * LOOKS_PER_SUGGESTION {
-            let Some(serial) = self.book.candidates.next(now) else { break };
-            let funds = |account: &_| self.surroundings.funds(account);
-            let mut group = Group::new(self.book, context, now, &funds);
-            if group.add(serial)? && !group.is_funded_gross() && group.fund(rng)? {
-                suggestions.extend(self.trades_of(&group.members));
-            }
+            let Some(serial) = self.book.candidates.heaviest(now) else { break };
+            self.try_candidate(serial, &mut suggestions, rng)?;
             if suggestions.len() == most {
                 break;
             }
@@ -71,15 +79,38 @@ impl Host<'_> {
         Ok(suggestions)
     }
 
+    /// Adds a suggestion if links can fund the candidate, and returns the effort that this took.
+    fn try_candidate(
+        &mut self,
+        serial: Serial,
+        suggestions: &mut Vec<Vec<Prospect>>,
+        rng: &mut impl CryptoRng,
+    ) -> Result<usize, StoreError> {
+        let Surroundings { snapshot, congestion, .. } = self.surroundings;
+        let (context, now) = (snapshot.context(), snapshot.offset());
+        let funds = |account: &_| self.surroundings.funds(account);
+        let mut group = Group::new(self.book, context, congestion, now, &funds);
+        let is_funded = group.add(serial)? && !group.is_funded_gross() && group.fund(rng)?;
+        let effort = 1 + EFFORT_PER_LINK * group.links.len() + group.in_the_way.len();
+        if is_funded {
+            suggestions.extend(self.trades_of(&group.members));
+        }
+        let had_new_choice = is_funded && group.had_new_choice;
+        if self.book.note_tries(group.into_tried()) || had_new_choice {
+            self.book.candidates.shorten_rest(serial, now);
+        }
+        Ok(effort)
+    }
+
     pub fn answer(
         &mut self,
         Question { cases, wants_releases, to_warrant, .. }: &Question,
         rng: &mut impl CryptoRng,
     ) -> Result<Answer, StoreError> {
-        let snapshot = self.surroundings.snapshot;
+        let Surroundings { snapshot, congestion, .. } = self.surroundings;
         let (context, now) = (snapshot.context(), snapshot.offset());
         let funds = |account: &_| self.surroundings.funds(account);
-        let mut group = Group::new(self.book, context, now, &funds);
+        let mut group = Group::new(self.book, context, congestion, now, &funds);
         if cases.len() > MAX_SIDE_LEAVES + MAX_BATCH_TRADES {
             return Ok(Answer::Declined);
         }
@@ -90,6 +121,7 @@ impl Host<'_> {
         }
         if !wants_releases {
             let trades = group.fund(rng)?.then(|| self.trades_of(&group.members)).flatten();
+            self.book.note_tries(group.into_tried());
             return Ok(trades.map_or(Answer::Declined, Answer::Accepted));
         }
         if !group.is_funded() {

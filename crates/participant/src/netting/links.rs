@@ -1,6 +1,6 @@
 //! Chooses the *links* of some instructions: the others of the same parties with which they could be funded net.
 //!
-//! The choice is greedy. It takes a shortfall, and adds the smallest credit that covers it without opening another.
+//! The choice is greedy. It takes a shortfall, and adds the [first credit](super::credits) that covers it without opening another.
 //! Securities come before cash, since they leave less choice, and buying them changes what cash is needed.
 
 use std::collections::BTreeMap;
@@ -9,18 +9,19 @@ use commit::MAX_BATCH_TRADES;
 use ledger::Offset;
 use rand::{Rng, RngExt};
 use store::StoreError;
+use stream::Congestion;
 
 use super::book::{Book, Move, Serial};
+use super::credits::MAX_PASSED;
 use crate::Context;
 use crate::state::schema::Account;
 
 /// Most choices stop at this many links. Larger ones rarely close, but a few are tried.
 const USUAL_LINKS: usize = 7;
 const LARGE_CHOICES: f64 = 0.25;
-/// The choice is among this many credits on either side of the shortfall, of no more than so many that it passes.
+/// The choice is among this many credits on either side of the shortfall.
 const NEAREST: usize = 8;
-const MAX_PASSED: usize = 64;
-/// This share of the links is drawn at random, or one credit that never comes would be chosen for ever.
+/// This share of the links is drawn at random, so that several small credits get their chance beside one that covers.
 const RANDOM_LINKS: f64 = 0.2;
 
 /// What an account can spend, and how much of that its instructions of high priority keep from the others.
@@ -34,9 +35,15 @@ pub struct Funds {
 pub struct Group<'a> {
     book: &'a Book,
     context: &'a Context,
+    congestion: &'a Congestion,
     now: Offset,
     funds: &'a dyn Fn(&Account) -> Result<Funds, StoreError>,
     pub members: Vec<Serial>,
+    pub links: Vec<Serial>,
+    /// These credits are not free, and were so many that they may have hidden one that is.
+    pub in_the_way: Vec<Serial>,
+    /// The first choice for some link had never been tried, whether or not it was taken.
+    pub had_new_choice: bool,
     positions: BTreeMap<&'a Account, Position>,
 }
 
@@ -72,10 +79,23 @@ impl<'a> Group<'a> {
     pub fn new(
         book: &'a Book,
         context: &'a Context,
+        congestion: &'a Congestion,
         now: Offset,
         funds: &'a dyn Fn(&Account) -> Result<Funds, StoreError>,
     ) -> Self {
-        Self { book, context, now, funds, members: Vec::new(), positions: BTreeMap::new() }
+        let (members, links, in_the_way, had_new_choice, positions) = Default::default();
+        Self {
+            book,
+            context,
+            congestion,
+            now,
+            funds,
+            members,
+            links,
+            in_the_way,
+            had_new_choice,
+            positions,
+        }
     }
 
     /// Adds an entry and those of its trade's other parties here. It returns false if one of them is not free.
@@ -111,8 +131,15 @@ impl<'a> Group<'a> {
             let Some((&account, position)) = first else { break };
             let Some(link) = self.choose(account, position.shortfall(), rng)? else { break };
             self.add(link)?;
+            self.links.push(link);
         }
         Ok(self.is_funded())
+    }
+
+    /// Returns the credits that have had a try. Links count only if they were enough.
+    pub fn into_tried(self) -> Vec<Serial> {
+        let links = if self.is_funded() { self.links } else { Vec::new() };
+        [links, self.in_the_way].concat()
     }
 
     fn choose(
@@ -121,10 +148,18 @@ impl<'a> Group<'a> {
         shortfall: u128,
         rng: &mut impl Rng,
     ) -> Result<Option<Serial>, StoreError> {
-        let credits = self.book.credits(account);
-        let covering = self.nearest(credits.range((shortfall, 0)..));
-        let near =
-            Vec::from_iter(covering.chain(self.nearest(credits.range(..(shortfall, 0)).rev())));
+        let mut near = Vec::new();
+        for credits in self.book.credits(account).around(shortfall) {
+            let others = credits.iter().map(|it| it.serial).filter(|it| !self.members.contains(it));
+            let before = near.len();
+            near.extend(
+                others.clone().filter(|it| self.parts_of_trade(*it).is_some()).take(NEAREST),
+            );
+            if credits.len() == MAX_PASSED && near.len() == before {
+                self.in_the_way.extend(others);
+            }
+        }
+        self.had_new_choice |= near.first().is_some_and(|it| self.book.entry(*it).tries == 0);
         if near.len() > 1 && rng.random_bool(RANDOM_LINKS) {
             return Ok(Some(near[rng.random_range(0..near.len())]));
         }
@@ -134,15 +169,6 @@ impl<'a> Group<'a> {
             }
         }
         Ok(near.first().copied())
-    }
-
-    fn nearest(
-        &self,
-        credits: impl Iterator<Item = &'a (u128, Serial)>,
-    ) -> impl Iterator<Item = Serial> {
-        let is_usable =
-            |it: &Serial| !self.members.contains(it) && self.parts_of_trade(*it).is_some();
-        credits.take(MAX_PASSED).map(|(_, serial)| *serial).filter(is_usable).take(NEAREST)
     }
 
     fn deepens_a_shortfall(&mut self, serial: Serial) -> Result<bool, StoreError> {
@@ -156,11 +182,13 @@ impl<'a> Group<'a> {
         Ok(false)
     }
 
-    /// Returns the entries of all of this node's parties in the entry's trade, if all are free.
+    /// Returns the entries of all of this node's parties in the entry's trade, if all are free and need no silent member.
     fn parts_of_trade(&self, serial: Serial) -> Option<Vec<Serial>> {
         let (mut parts, mut checked) = (vec![serial], 0);
         while let Some(entry) = parts.get(checked).map(|it| self.book.entry(*it)) {
-            let (_, key) = entry.is_free(self.context, self.now).then_some(&entry.case)?;
+            let is_free = entry.is_free(self.context, self.now)
+                && !entry.confirmers.iter().any(|it| self.congestion.is_silent(*it));
+            let (_, key) = is_free.then_some(&entry.case)?;
             for other in &entry.neighbours {
                 let part = self.book.serial(&(other.clone(), key.clone()))?;
                 parts.extend(Some(part).filter(|it| !parts.contains(it)));

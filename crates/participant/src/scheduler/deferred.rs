@@ -2,6 +2,9 @@
 //!
 //! A case in one of them has no appointment, and costs nothing until there is room or it can wait no
 //! longer. So a burst leaves the appointments to the instructions that are short of time.
+//!
+//! What is addressed to a silent member waits here too. A release waits for its return, and anything else
+//! *trickles* out, so slowly that the sequencer never has to hold up this node's other messages for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -11,19 +14,27 @@ use ledger::Offset;
 use stream::{Congestion, MemberId, TIME_TO_SPARE};
 
 use crate::matching::FollowUp;
+use crate::scheduler::look::Cause;
 use crate::state::schema::InstructionKey;
 
-/// For all queues together. Any beyond these are left to a rescan.
+/// For the queues of all silent members together, and as many again for the rest. Any beyond these are left to a rescan.
 const MAX_DEFERRED: usize = 1 << 19;
 /// In a burst, most sides wait for others that are merely behind them in some line. Telling those would
 /// double the work, so allegements and recalls wait this long for the burst to end. Where time is short, they wait for half of it.
 const LONGEST_SILENCE: Duration = Duration::from_secs(20);
+/// This makes 200 a second, and the sequencer takes 512 for a member that reads nothing.
+const TRICKLE_INTERVAL: Duration = Duration::from_millis(5);
+/// A trickle makes up for no more than this much time in which nothing was sent.
+const TRICKLE_BURST: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Awaited {
     Reader(MemberId),
     Window,
     Calm,
+    Return(MemberId),
+    /// The member's return, or a place in the trickle.
+    Trickle(MemberId),
 }
 
 impl Awaited {
@@ -32,7 +43,12 @@ impl Awaited {
             Self::Reader(member) => congestion.paused.contains(&member),
             Self::Window => congestion.room == Some(0),
             Self::Calm => congestion.is_deferring,
+            Self::Return(member) | Self::Trickle(member) => congestion.is_silent(member),
         }
+    }
+
+    fn is_silence(self) -> bool {
+        matches!(self, Self::Return(_) | Self::Trickle(_))
     }
 }
 
@@ -43,7 +59,7 @@ pub struct Wait {
 }
 
 impl Wait {
-    /// For a follow-up that is `due` until its trade's deadline. An attempt ends work that is under way,
+    /// For a follow-up that is `due` until its trade's last chance. An attempt ends work that is under way,
     /// so it does not wait for the node's own window.
     pub fn of(
         follow_up: FollowUp,
@@ -54,7 +70,7 @@ impl Wait {
         let mut until = due.end.minus(TIME_TO_SPARE);
         let own: &[Awaited] = match follow_up {
             FollowUp::Assemble => &[],
-            FollowUp::Allege | FollowUp::Recall => {
+            FollowUp::Allege | FollowUp::Recall | FollowUp::TellTimeLimit => {
                 let halfway = due.start.plus(due.end.since(due.start) / 2);
                 until = until.max(halfway).min(due.start.plus(LONGEST_SILENCE));
                 &[Awaited::Calm, Awaited::Window]
@@ -65,18 +81,28 @@ impl Wait {
         let awaited = own.iter().copied().chain(readers).find(|it| it.holds(congestion))?;
         Some(Self { awaited, until })
     }
+
+    pub fn for_return(silent: MemberId, until: Offset) -> Self {
+        Self { awaited: Awaited::Return(silent), until }
+    }
+
+    pub fn for_trickle(silent: MemberId, until: Offset) -> Self {
+        Self { awaited: Awaited::Trickle(silent), until }
+    }
 }
 
 #[derive(Default)]
 pub struct Deferred {
     /// Each case is there with the time until which it can wait. Some may have ended since.
     queues: BTreeMap<Awaited, BTreeSet<(Offset, InstructionKey)>>,
+    trickles_at: Offset,
 }
 
 impl Deferred {
     /// Returns whether there was room.
     pub fn insert(&mut self, case: InstructionKey, Wait { awaited, until }: Wait) -> bool {
-        let has_room = self.queues.values().map(BTreeSet::len).sum::<usize>() < MAX_DEFERRED;
+        let alike = self.queues.iter().filter(|(it, _)| it.is_silence() == awaited.is_silence());
+        let has_room = alike.map(|(_, queue)| queue.len()).sum::<usize>() < MAX_DEFERRED;
         self.queues.entry(awaited).or_default().extend(has_room.then_some((until, case)));
         has_room
     }
@@ -88,12 +114,30 @@ impl Deferred {
         due.map(|(awaited, _)| *awaited)
     }
 
-    pub fn is_due(&self, now: Offset, congestion: &Congestion) -> bool {
-        self.due_queue(now, congestion).is_some()
+    /// The queue with the earliest deadline, if the trickle has room.
+    fn trickling_queue(&self, now: Offset) -> Option<Awaited> {
+        let queues = self.queues.iter().filter(|(it, _)| matches!(it, Awaited::Trickle(_)));
+        let (_, awaited) = queues.filter_map(|(it, queue)| Some((queue.first()?, *it))).min()?;
+        (self.trickles_at <= now).then_some(awaited)
     }
 
-    pub fn next(&mut self, now: Offset, congestion: &Congestion) -> Option<InstructionKey> {
-        let queue = self.queues.get_mut(&self.due_queue(now, congestion)?)?;
-        queue.pop_first().map(|(_, case)| case)
+    pub fn is_due(&self, now: Offset, congestion: &Congestion) -> bool {
+        self.due_queue(now, congestion).or_else(|| self.trickling_queue(now)).is_some()
+    }
+
+    pub fn next(
+        &mut self,
+        now: Offset,
+        congestion: &Congestion,
+    ) -> Option<(InstructionKey, Cause)> {
+        let (awaited, cause) = match self.due_queue(now, congestion) {
+            Some(due) => (due, Cause::Due),
+            None => (self.trickling_queue(now)?, Cause::Trickle),
+        };
+        if cause == Cause::Trickle {
+            self.trickles_at =
+                self.trickles_at.max(now.minus(TRICKLE_BURST)).plus(TRICKLE_INTERVAL);
+        }
+        self.queues.get_mut(&awaited)?.pop_first().map(|(_, case)| (case, cause))
     }
 }

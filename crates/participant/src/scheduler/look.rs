@@ -27,20 +27,37 @@ const MIN_REPEAT_AFTER: Duration = Duration::from_millis(500);
 
 pub struct Look {
     pub case: InstructionKey,
-    /// It is its turn at the funds that it has been waiting for.
-    pub has_turn: bool,
+    pub cause: Cause,
     /// It has had a turn since its last attempt.
     pub has_had_turn: bool,
-    /// A rescan has found it.
-    pub is_found: bool,
+    /// This is the scheduler's, as it was when the look began.
+    pub generation: u64,
     pub held_back_since: Option<Offset>,
     /// The case has another look at this offset, unless this one has been reported by then.
     pub overdue_at: Offset,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cause {
+    Due,
+    /// It is its turn at the funds that it has been waiting for.
+    Turn,
+    Rescan,
+    /// It may send a message to a silent member.
+    Trickle,
+}
+
+/// What must wait until a silent member is back.
+pub enum Blocked {
+    Attempt(MemberId, Ticket),
+    Release(Wait),
+}
+
 pub struct Report {
     pub look: Look,
     pub finding: Finding,
+    /// The finding is then about what else the case has to send.
+    pub blocked: Option<Blocked>,
     /// The instruction stands in a waitlist, and its last turn may have been lost.
     pub waitlisted: Option<Box<Queued>>,
     /// It allows netting, and the node may have lost its entry in the book.
@@ -55,8 +72,6 @@ pub enum Finding {
     RepeatAt(Offset),
     /// The link has turned the message away until that offset.
     RefusedUntil(Offset),
-    /// The attempt needs this member, which is silent.
-    Silent(MemberId, Ticket),
     /// The link has turned the attempt away for overload.
     Overloaded(Ticket),
     /// An older attempt has just been turned away.
@@ -127,6 +142,10 @@ impl FollowUps {
 }
 
 impl Look {
+    fn has_turn(&self) -> bool {
+        self.cause == Cause::Turn
+    }
+
     pub fn take(
         self,
         scene: &Scene,
@@ -139,16 +158,20 @@ impl Look {
                 .inspect(|()| has_sent_attempt = matches!(work, Work::Promised(_)))
         };
         let open = MatchState::read(scene.db, &self.case)?.filter(|it| it.life.fate(now).is_none());
-        let finding = match open.as_ref().map(|it| self.act(it, scene, rng, send)) {
+        let mut blocked = None;
+        let finding = match open.as_ref().map(|it| self.act(it, scene, &mut blocked, rng, send)) {
             None => Finding::Nothing,
             Some(Ok(finding)) => finding,
             Some(Err(CallError::Problem(_))) => Finding::RepeatAt(now.plus(TRY_AGAIN_AFTER)),
             Some(Err(CallError::Store(error))) => return Err(error),
         };
         let may_net = open.as_ref().is_some_and(|it| it.life.allows_netting());
+        // The message's coming back renews its place. A turn before that would have it trickle out twice.
+        let has_trickled = self.cause == Cause::Trickle && matches!(finding, Finding::RepeatAt(_));
         let waitlisted = open.filter(|it| {
             it.life.lack.is_some()
-                && !self.has_turn
+                && !has_trickled
+                && !self.has_turn()
                 && !it.needs_expired_party(scene.snapshot.context())
         });
         let waitlisted = waitlisted.and_then(|it| {
@@ -156,7 +179,7 @@ impl Look {
             let first_half = it.life.filed_at..it.halfway(place.hours, scene.snapshot.context());
             Some(Queued { resource, place, first_half }.into())
         });
-        Ok(Report { look: self, finding, may_net, has_sent_attempt, waitlisted })
+        Ok(Report { look: self, finding, blocked, may_net, has_sent_attempt, waitlisted })
     }
 
     /// A new instruction does not jump the queue, and makes no attempt for which its funds have already gone.
@@ -196,16 +219,18 @@ impl Look {
         &self,
         match_state: &MatchState,
         &Scene { db, snapshot, congestion, refusals }: &Scene,
+        blocked: &mut Option<Blocked>,
         rng: &mut impl CryptoRng,
         mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<Finding, CallError> {
         let (now, context) = (snapshot.offset(), snapshot.context());
+        let last_chance = match_state.last_chance(context, now);
         // With a ticket, the message is an attempt.
         let mut offer = |submission: Submission, work, ticket: Option<Ticket>, rng: &mut _| {
             // Its coming back changes the case. Only its expiry shows that it was lost, which may be too late.
             // So it is repeated once half of the time left has gone, and the sequencer takes only one copy.
             let sent_at = now.max(congestion.through);
-            let patience = MIN_REPEAT_AFTER.max(match_state.deadline().since(sent_at) / 2);
+            let patience = MIN_REPEAT_AFTER.max(last_chance.since(sent_at) / 2);
             let lost_at = submission.expires_at.min(sent_at.plus(patience));
             let promised = Work::Promised(now.since(self.held_back_since.unwrap_or(now)));
             Ok(match (send(submission, if ticket.is_some() { promised } else { work }), ticket) {
@@ -221,34 +246,36 @@ impl Look {
         }
         // Whatever else the case has to send may wait, for a turn, a silent node or the end of a burst.
         if match_state.owes_extension()
-            && !self.has_turn
+            && !self.has_turn()
             && let Some((allegement, _)) = snapshot.do_chore(match_state, FollowUp::Allege, rng)?
         {
             return offer(allegement, Work::Unpaced, None, rng);
         }
         // One that the core has put in no waitlist needs no turn. A recount would not put it there either.
-        let is_let_through = self.has_turn || match_state.life.lack.is_none();
-        let found = match_state.assess(db, context, is_let_through, now)?;
+        let is_let_through = self.has_turn() || match_state.life.lack.is_none();
+        let mut found = match_state.assess(db, context, is_let_through, now)?;
         if let Some(waits) = self.wait_for_turn(match_state, &found, db, snapshot)? {
             return Ok(waits);
         }
-        let ticket = matches!(found.next, Some((_, FollowUp::Assemble))).then(|| Ticket {
+        let end = match_state.life.term.end();
+        let mut ticket = matches!(found.next, Some((_, FollowUp::Assemble))).then(|| Ticket {
             filed_at: match_state.life.filed_at,
             needed_members: found.needed_members.to_vec(),
         });
-        if let Some(ticket) = &ticket {
-            if let Some(silent) = silent_among(&ticket.needed_members, congestion) {
-                if match_state.has_match_to_bind()
-                    && let Some((answer, work)) =
-                        snapshot.do_chore(match_state, FollowUp::Allege, rng)?
-                {
-                    return offer(answer, work, None, rng);
-                }
-                return Ok(Finding::Silent(silent, ticket.clone()));
+        *blocked = match found.next {
+            Some((_, FollowUp::Assemble)) => silent_among(&found.needed_members, congestion)
+                .and_then(|silent| Some(Blocked::Attempt(silent, ticket.take()?))),
+            Some((_, FollowUp::Release)) => {
+                let host = context.directory.host(&self.case.1.submitter)?;
+                congestion.is_silent(host).then(|| Blocked::Release(Wait::for_return(host, end)))
             }
-            if refusals.must_wait(&ticket.needed_members) {
-                return Ok(Finding::MustWait(ticket.clone()));
-            }
+            _ => None,
+        };
+        if blocked.is_some() {
+            found.next = match_state.allege_at().map(|due| (due, FollowUp::Allege));
+        }
+        if let Some(ticket) = ticket.take_if(|it| refusals.must_wait(&it.needed_members)) {
+            return Ok(Finding::MustWait(ticket));
         }
         let told = match_state.life.waiting_for.iter().filter(|it| it.is_suspension());
         // A recount would take one that is funded, and awaits its turn, past the others in its waitlist.
@@ -257,8 +284,8 @@ impl Look {
             && (is_short || found.lack.is_none())
             && told.ne(&found.suspensions);
         // The core has yet to hear that the funds have come, or that they have gone.
-        let has_other_funds =
-            self.has_turn || found.lack.is_some() && match_state.life.lack.is_none();
+        let has_other_funds = self.has_turn() && blocked.is_none()
+            || found.lack.is_some() && match_state.life.lack.is_none();
         match found.next {
             Some((_, FollowUp::Release | FollowUp::Assemble))
                 if snapshot.awaits_upgrade(&match_state.case)? =>
@@ -268,11 +295,11 @@ impl Look {
             // A turn at the funds is paced by its waitlist, and would be lost by waiting.
             Some((due, follow_up))
                 if due <= now
-                    && !self.has_turn
+                    && !self.has_turn()
                     && match_state.life.term.retries()
                     && let Some(wait) = Wait::of(
                         follow_up,
-                        due..match_state.deadline(),
+                        due..last_chance,
                         &found.needed_members,
                         congestion,
                     )
@@ -286,7 +313,7 @@ impl Look {
                 // One with controls always does, since that is how a twin learns that the funds are promised.
                 let needed = &found.needed_members;
                 if follow_up == FollowUp::Release
-                    && self.has_turn
+                    && self.has_turn()
                     && found.is_last_side
                     && match_state.life.control.is_none()
                     && silent_among(needed, congestion).is_none()
@@ -298,9 +325,15 @@ impl Look {
                 {
                     return Ok(sent);
                 }
-                match snapshot.do_chore(match_state, follow_up, rng)? {
-                    Some((submission, work)) => offer(submission, work, ticket, rng),
-                    None => Ok(Finding::Nothing),
+                let Some((submission, work)) = snapshot.do_chore(match_state, follow_up, rng)?
+                else {
+                    return Ok(Finding::Nothing);
+                };
+                match submission.parts.iter().find(|(to, _)| congestion.is_silent(*to)) {
+                    Some(&(silent, _)) if self.cause != Cause::Trickle => {
+                        Ok(Finding::Deferred(Wait::for_trickle(silent, end)))
+                    }
+                    _ => offer(submission, work, ticket, rng),
                 }
             }
             _ if has_other_funds || has_other_suspensions => {

@@ -60,6 +60,12 @@ impl NettingOrder {
         });
     }
 
+    /// Removes and returns those that are not preferred yet.
+    pub fn take_deferred(&mut self) -> impl Iterator<Item = WaitKey> {
+        self.classes.retain(|(_, standing), _| *standing == Standing::Preferred);
+        std::mem::take(&mut self.promotions).into_iter().map(|(_, it)| Arc::unwrap_or_clone(it))
+    }
+
     /// Prefers those whose time has come, and returns when it next has to.
     pub fn promote(&mut self, now: Offset) -> Option<Offset> {
         for _ in 0..MAX_PROMOTIONS {

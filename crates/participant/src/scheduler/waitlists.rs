@@ -137,7 +137,7 @@ impl List {
                 waiting => break waiting,
             };
             let preferred_from =
-                match book.placing(&(party.clone(), place.key.clone()), context, now) {
+                match book.placing(db, &(party.clone(), place.key.clone()), context, now)? {
                     Placing::Usual => break Next::Ready(place),
                     _ if *bypasses == 0 => return Ok(Some(Next::Unfinished)),
                     Placing::Ordered { preferred_from } => Some(preferred_from),
@@ -191,6 +191,8 @@ struct Turn {
     is_overdue: bool,
     /// It has been released for a date and no attempt has begun, so the other sides are probably in their own waitlists.
     awaits_other_turns: bool,
+    /// Its trade needs a silent member, so it leaves the window as soon as its release is in the log.
+    expects_no_attempt: bool,
 }
 
 pub struct Waitlists {
@@ -261,8 +263,12 @@ impl Waitlists {
             .or_insert_with(|| List { overbooking: 1, ..List::default() })
     }
 
+    /// Those from which funds may be saved are placed again, since their cut-off may have moved.
     pub fn on_new_calendar(&mut self) {
         self.calendar_changes_at = Some(Offset::ZERO);
+        for List { netting, waiting, .. } in self.lists.values_mut() {
+            netting.take_deferred().for_each(|place| waiting.insert(place));
+        }
     }
 
     /// The table has this row, and its instruction is to have a turn, even if it has had one.
@@ -339,6 +345,11 @@ impl Waitlists {
         if let Some(turn) = self.turns.get_mut(case) {
             turn.awaits_other_turns = turn.is_dated;
             self.delay.on_release(turn.began_at, now);
+            if turn.expects_no_attempt && !std::mem::replace(&mut turn.is_overdue, true) {
+                let gives_way = turn.gives_way;
+                self.turns_out -= 1;
+                self.resize(STEP_IF_DECIDED, gives_way, now);
+            }
         } else if let Some(rank) = rank
             && f64::from(self.turns_out) < WINDOW.3
         {
@@ -366,6 +377,7 @@ impl Waitlists {
             is_dated,
             gives_way: is_dated,
             awaits_other_turns: false,
+            expects_no_attempt: false,
             has_attempt: false,
             is_overdue: false,
         };
@@ -373,6 +385,18 @@ impl Waitlists {
             self.turns_out -= u32::from(!earlier.is_overdue);
             self.take_back(earlier.promise, |same| same);
         }
+    }
+
+    pub(super) fn expect_no_attempt(&mut self, case: &InstructionKey) {
+        self.turns.get_mut(case).into_iter().for_each(|turn| turn.expects_no_attempt = true);
+    }
+
+    /// Nothing will be released in this turn, so it gives up its funds and its place in the window.
+    pub(super) fn forgo_turn(&mut self, case: &InstructionKey) {
+        let Some(turn) = self.turns.get_mut(case) else { return };
+        self.turns_out -= u32::from(!std::mem::replace(&mut turn.is_overdue, true));
+        let promise = turn.promise.take();
+        self.take_back(promise, |same| same);
     }
 
     pub fn on_attempt(&mut self, case: &InstructionKey) {

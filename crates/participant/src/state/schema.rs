@@ -41,7 +41,8 @@ pub use self::directory::{
 };
 pub use self::drift::{Census, OfferFate, OfferName};
 pub use self::instructions::{
-    Alleged, Expiry, InstructionKey, InstructionRecord, Kept, Role, Shortfall, Side, Timer,
+    Alleged, Expiry, InstructionKey, InstructionRecord, Kept, Role, Shortfall, Side, TimeLimit,
+    Timer,
 };
 pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::names::{Dictionary, Names, Number};
@@ -193,6 +194,8 @@ pub const INSTRUCTIONS: Table<InstructionKey, Option<Instruction>> = Table::new(
 /// The time that a party gave in each role, while it has both and is open. Its life has only the earlier.
 /// No vote depends on these rows, and what an earlier build filed has none.
 pub const DEADLINES: Table<(InstructionKey, Role), Deadline> = Table::new(b'$');
+/// What its coordinator has last told an open instruction of the trade's time, from format 6 on.
+pub const TIME_LIMITS: Table<InstructionKey, TimeLimit> = Table::new(0x0c);
 /// The latest expiry until which one of the member's replicas may hold a coordination that has no settle-by time.
 pub const HELD_COORDINATIONS: Table<TradeKey, Deadline> = Table::new(b';');
 /// The ids under which a call without an expiry was refused, and whether for overload. None is ever pruned.

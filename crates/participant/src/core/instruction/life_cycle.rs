@@ -33,7 +33,7 @@ use crate::overload;
 use crate::state::cut_deadlines;
 use crate::state::schema::{
     DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, LocalTrade,
-    OfferLink, REFUSALS, Role, Side, TRADES, Timer, Timing,
+    OfferLink, REFUSALS, Role, Side, TIME_LIMITS, TRADES, Timer, Timing,
 };
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
@@ -260,6 +260,13 @@ impl Step<'_> {
             if let CoordinatorSignal::Recall = word {
                 self.answer_latecomer(&case, &key.submitter, Offset::MAX, now)?;
             }
+            if let CoordinatorSignal::TimeLimit(limit) = word
+                && let Some(life) = INSTRUCTION_RECORDS.get(&self.db, &case)?
+                && life.may_pause()
+                && !life.state.is_final()
+            {
+                TIME_LIMITS.put(&mut self.db, &case, &limit);
+            }
             self.amend(&case, now, |life| match word {
                 CoordinatorSignal::HeldBack => life.is_held_back = true,
                 CoordinatorSignal::Recall if *party == key.submitter => life.must_recall = false,
@@ -271,7 +278,7 @@ impl Step<'_> {
                     }
                     life.recalls += u8::from(life.released.take().is_some() || alleges);
                 }
-                CoordinatorSignal::Recall => {}
+                CoordinatorSignal::Recall | CoordinatorSignal::TimeLimit(_) => {}
             })?;
         }
         Ok(())
@@ -567,6 +574,9 @@ impl Step<'_> {
         if state.is_final() {
             self.clear_expiry(&(life.term.end(), case.clone(), Timer::InstructionRecord));
             self.effects.touched.push(Topic::Trade(case.1.clone()));
+            if life.may_pause() && TIME_LIMITS.get(&self.db, case)?.is_some() {
+                TIME_LIMITS.delete(&mut self.db, case);
+            }
             if life.has_both_roles() {
                 for role in Role::ALL {
                     DEADLINES.delete(&mut self.db, &(case.clone(), role));

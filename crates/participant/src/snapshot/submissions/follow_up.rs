@@ -31,6 +31,10 @@ impl LedgerSnapshot<'_> {
             (FollowUp::Recall, _) => {
                 Some((self.word(match_state, CoordinatorSignal::Recall)?, Work::Unpaced))
             }
+            (FollowUp::TellTimeLimit, _) => {
+                let word = CoordinatorSignal::TimeLimit(match_state.time_limit(self.context));
+                Some((self.word(match_state, word)?, Work::Unpaced))
+            }
             (FollowUp::Release, Some(side)) => {
                 Some((self.turn(side, match_state, rng)?, Work::Unpaced))
             }

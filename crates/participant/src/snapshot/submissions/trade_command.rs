@@ -50,6 +50,8 @@ enum Task {
         terms: CommandHash,
         edition: u64,
         key_ids: seal::KeyIds,
+        /// If the node has sealed it, and so can again: the trade, and whether it is funded net.
+        plain: Option<(Trade, bool)>,
     },
     Instruct(Instruction, Term, Controls),
     /// One that waits is filed, and the node makes its attempts, in `follow_up.rs`. One that is to fail
@@ -196,7 +198,11 @@ impl LedgerSnapshot<'_> {
         if net_funding {
             draft.fund_net(self.context.protocol())?;
         }
-        self.submit_sealed(&trade.key.submitter, self.encrypt(&draft, rng)?)
+        let mut command = self.submit_sealed(&trade.key.submitter, self.encrypt(&draft, rng)?)?;
+        if let Task::Submit { plain, .. } = &mut command.task {
+            *plain = Some((trade.clone(), net_funding));
+        }
+        Ok(command)
     }
 
     /// The node opens only its own view, and vouches for the root if the header names `submitter`.
@@ -215,7 +221,7 @@ impl LedgerSnapshot<'_> {
         Ok(TradeCommand::new(
             &header.key,
             header.expires_at,
-            Task::Submit { request, terms, edition, key_ids },
+            Task::Submit { request, terms, edition, key_ids, plain: None },
         ))
     }
 
@@ -361,6 +367,13 @@ impl LedgerSnapshot<'_> {
         }
         if is_on_its_way {
             return progress(TradeState::Pending, None, false);
+        }
+        if let Task::Submit { request, edition, key_ids, plain: Some((trade, is_net)), .. } =
+            &trade_command.task
+            && self.check_keys_are_current(request, *edition, key_ids).is_err()
+        {
+            trade_command.task =
+                self.submit_with(trade, trade_command.expires_at, *is_net, rng)?.task;
         }
         let mut send = match &trade_command.task {
             Task::Submit { request, edition, key_ids, .. } => {

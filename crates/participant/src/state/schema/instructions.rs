@@ -154,6 +154,12 @@ impl InstructionRecord {
         })
     }
 
+    /// Whether its node may keep it waiting although it is funded: after an abort, or to save for a batch.
+    pub fn may_pause(&self) -> bool {
+        !self.attempts.is_empty()
+            || self.control.as_ref().is_some_and(|it| it.controls.netting || it.coordinates_netting)
+    }
+
     /// Its place in a waitlist, if it has one.
     pub fn place(&self, key: &TradeKey) -> Option<(Resource, WaitKey)> {
         let (resource, need) = self.lack.clone()?;
@@ -187,6 +193,14 @@ impl InstructionRecord {
     pub fn is_waiting(&self, at: Offset) -> bool {
         self.fate(Offset::ZERO).is_none() && at <= self.term.end()
     }
+}
+
+/// What limits a trade's time. Only the coordinator hears of every party's part in that.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeLimit {
+    pub deadline: Offset,
+    /// A party has given a date, so the trade keeps to the calendar's hours.
+    pub is_dated: bool,
 }
 
 /// The terms on which a coordinator's node keeps a contribution.

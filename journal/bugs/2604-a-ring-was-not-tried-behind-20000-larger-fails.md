@@ -1,0 +1,13 @@
+# 2604: a ring was not tried behind 20,000 larger fails
+
+**Who found it.** An independent, model-run test of `85bf3a9d`.
+
+**How it showed.** A small ring expired after a minute without having been suggested.
+
+**The cause.** Each round went to the heaviest candidates, and a long backlog always has heavier ones ready.
+
+**The fix.** Up to a quarter of a round's suggestions go to those that have been passed over: in turn the latest that was never tried, and the one that has waited longest.
+
+**Which test shows it.** `a_small_ring_is_netted_at_once_behind_more_large_fails_than_a_round_looks_at`.
+
+**What it cost.** Up to 2,048 more looks in a round. A round is still bounded, since it runs on the thread that votes, so in a long backlog a second try can come later than 16 s.
