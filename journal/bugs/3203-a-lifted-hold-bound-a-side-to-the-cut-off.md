@@ -8,6 +8,6 @@
 
 **The fix.** A side without a date takes the hours from the legs that it shares with sides that have one.
 
-**Which test shows it.** `an_amended_side_without_a_date_is_bound_only_by_the_hours_of_those_with_one`, which was not run without the fix. The script 3203 now holds.
+**Which test shows it.** `an_amended_side_without_a_date_is_bound_only_by_the_hours_of_those_with_one` failed without the fix. The script 3203 now holds.
 
 **What it cost.** It waits for `govern upgrade`, since the window is stored.
