@@ -94,7 +94,7 @@ function Progress({ offer }) {
  *
  * @param {Offer} offer
  * @param {Sender} amending
- * @param {{hold?: string, priority?: string, settle_by?: string}} change
+ * @param {{hold?: string, priority?: string, settle_by?: string, withdraw_cancellation?: boolean}} change
  */
 function amend({ party, reference, revision, offset }, amending, change) {
   const if_revision = change.hold === "HOLD_ON" ? undefined : revision;
@@ -144,13 +144,17 @@ function Actions({ offer, amending, cancelling }) {
   const { party, reference, counterparty, hold, cancel_requested, offset } = offer;
   const disabled = amending.isSending || cancelling.isSending;
   const release = cancel_requested ? "Withdraw the request" : "Release";
+  const lifting = cancel_requested ? { withdraw_cancellation: true } : { hold: "HOLD_OFF" };
+  const question = cancel_requested
+    ? "Withdraw the request to cancel? Unless you have also put it on hold, it can then settle at once."
+    : "Release this offer? It can then settle at once.";
   return html`
     <${GuardedButton}
-      key=${hold}
+      key="${hold} ${cancel_requested}"
       alwaysAsks=${hold}
-      question=${hold ? "Release this offer? It can then settle at once." : "Put this offer on hold?"}
+      question=${hold ? question : "Put this offer on hold?"}
       disabled=${disabled}
-      onPress=${() => amend(offer, amending, { hold: hold ? "HOLD_OFF" : "HOLD_ON" })}
+      onPress=${() => amend(offer, amending, hold ? lifting : { hold: "HOLD_ON" })}
     >
       ${hold ? release : "Put on hold"}
     <//>

@@ -180,3 +180,18 @@ async fn an_offers_dates_are_shown_as_they_were_given() {
     buyer.go("#/offers/P").await;
     buyer.sees("Terms", &["Settles from 2099-03-02", "Settles by 2099-03-05"]).await;
 }
+
+#[tokio::test]
+async fn an_offer_is_still_on_hold_after_its_request_to_cancel_is_withdrawn() {
+    let test = market().await;
+    offer(&test, "bank-b", "deliver 10 XS0001 --to bank-a --reference S", "995 EUR");
+    offer(&test, "bank-a", "receive 10 XS0001 --from bank-b --reference P --hold", "995 EUR");
+    let buyer = signed_in(&test, "bank-a").await;
+    buyer.go("#/offers/P").await;
+    buyer.sees("main", &["Pending"]).await;
+    for button in ["Cancel offer", "Yes, cancel it", "Withdraw the request", "Yes"] {
+        buyer.press(button).await;
+    }
+    let withdrawn = async || Some(shown(&test, "P")).filter(|it| it["cancel_requested"] == false);
+    assert_eq!(eventually("the request is withdrawn", withdrawn).await["hold"], true);
+}
