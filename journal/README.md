@@ -901,3 +901,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 2904: [a ring with two bulk issues never settled](bugs/2904-a-ring-with-two-bulk-issues-never-settled.md)
 - 3200: [a ring was never netted beside other waiting receipts](bugs/3200-a-ring-was-never-netted-beside-other-waiting-receipts.md)
 - 3202: [a ring was not netted on a day that was brought forward](bugs/3202-a-ring-was-not-netted-on-a-day-that-was-brought-forward.md)
+- 3428: [a slip in the quantity still settled twice](bugs/3428-a-slip-in-quantity-settled-twice.md)
+- 3429: [the console stopped repeating a revocation after ten seconds](bugs/3429-a-revocation-lapsed-in-the-console.md)
+- 3430: [a near miss showed a neighbouring date](bugs/3430-a-near-miss-showed-a-neighbouring-date.md)

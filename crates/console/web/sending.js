@@ -46,7 +46,9 @@ export function useSend(api, path, conclusiveCodes) {
         const problem = /** @type {Problem} */ (error);
         isInDoubt ||= request !== undefined && leavesItOpen(problem);
         isInDoubt &&= !conclusiveCodes.includes(problem.code);
-        const isSending = (isInDoubt || !!retraction) && problem.retryable;
+        const hasLapsed = !!retraction && problem.code === "EXPIRED" && conclusiveCodes.includes("EXPIRED");
+        if (hasLapsed) request = undefined;
+        const isSending = hasLapsed || ((isInDoubt || !!retraction) && problem.retryable);
         if (!isSending && !isInDoubt && !page.signal.aborted && problem.code !== "UNAUTHENTICATED") strike?.();
         setState({ isSending, isInDoubt, problem });
         if (!isSending) return undefined;

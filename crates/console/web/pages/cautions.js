@@ -137,10 +137,14 @@ export async function examineOffer(api, offer, alleged, isRepeat, signal) {
   }
   // If both sides have entered the deal and one has slipped, each finds the other's offer alleged.
   /** @param {Offer} it */
-  const resembles = (it) =>
-    !!alleged &&
-    it.state === "STATE_UNMATCHED" &&
-    it.counterparty === counterparty &&
-    (it.instrument === offer.instrument || it.quantity === offer.quantity);
+  const resembles = (it) => {
+    const shared = [
+      it.instrument === offer.instrument,
+      it.quantity === offer.quantity,
+      it.currency && it.cash_amount === offer.cash_amount,
+    ];
+    const needed = it.state === "STATE_UNMATCHED" ? 1 : 2;
+    return !!alleged && it.counterparty === counterparty && shared.filter(Boolean).length >= needed;
+  };
   return duplicates(api, party, { id: reference, legs: deliveryOf(offer), resembles }, isRepeat, signal);
 }

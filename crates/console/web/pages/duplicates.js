@@ -123,7 +123,10 @@ export async function duplicates(api, party, deal, isRepeat, signal) {
   ];
   const byKey = new Map(alike.map((it) => [`${it.submitter} ${it.trade_id}`, it]));
   if (deal.submitter) byKey.delete(`${deal.submitter} ${deal.id}`);
-  const trades = [...byKey.values()].filter((it) => MAY_SETTLE.test(it.status));
+  const inPart = new Set(ownOffers.filter((it) => it.settled_quantity !== "0").map((it) => it.reference));
+  const trades = [...byKey.values()].filter(
+    (it) => MAY_SETTLE.test(it.status) || (it.isOffer && inPart.has(it.trade_id)),
+  );
 
   const text =
     "This deal may have been entered already, and would then settle twice. To settle it once, keep " +

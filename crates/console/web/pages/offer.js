@@ -24,6 +24,12 @@ const moment = (offset) => {
   return format.isNever(offset) ? "No end" : format.exactTime(offset);
 };
 
+/** @type {(calendar: BusinessDay[], edge: "opens_at" | "closes_at", offset: string) => string} */
+const day = (calendar, edge, offset) => {
+  const date = offset !== "0" && dateAt(calendar, edge, offset);
+  return date ? `${date}, which ${edge.replace("_", " ")} ${moment(offset)}` : moment(offset);
+};
+
 /** @param {{rows: unknown[][], titles: string[]}} props */
 function Pairs({ rows, titles }) {
   const columns = titles.map((title, index) => ({
@@ -36,19 +42,14 @@ function Pairs({ rows, titles }) {
 
 /** @param {{offer: OfferRequest, calendar: BusinessDay[]}} props */
 export function Terms({ offer, calendar }) {
-  /** @type {(edge: "opens_at" | "closes_at", offset: string) => string} */
-  const day = (edge, offset) => {
-    const date = offset !== "0" && dateAt(calendar, edge, offset);
-    return date ? `${date}, which ${edge.replace("_", " ")} ${moment(offset)}` : moment(offset);
-  };
   const { party, currency, tolerance, min_partial } = offer;
   const rows = [
     ["Your legs", html`<${Movements} legs=${legsOf(offer)} party=${party} />`],
     currency
       ? ["Tolerance", `${quantity(tolerance, currency)} ${currency}`]
       : ["Payment", "None: it is free of payment"],
-    ["Settles from", day("opens_at", offer.settle_from)],
-    ["Settles by", day("closes_at", offer.settle_by)],
+    ["Settles from", day(calendar, "opens_at", offer.settle_from)],
+    ["Settles by", day(calendar, "closes_at", offer.settle_by)],
     ["In parts", min_partial === "0" ? "No" : `Of at least ${quantity(min_partial, offer.instrument)}`],
     ["Priority", format.words(offer.priority.replace("PRIORITY_", ""))],
     ["On hold", offer.hold ? "Yes" : "No"],
@@ -57,10 +58,10 @@ export function Terms({ offer, calendar }) {
   return html`<${Pairs} rows=${rows} titles=${["Term", "Value"]} />`;
 }
 
-/** @param {{offer: Offer}} props */
-function NearMisses({ offer }) {
+/** @param {{offer: Offer, calendar: BusinessDay[]}} props */
+function NearMisses({ offer, calendar }) {
   const rows = offer.near_misses.map(({ field, theirs }) => {
-    if (field === "settle_from") return ["Settles from", moment(theirs)];
+    if (field === "settle_from") return ["Settles from", day(calendar, "opens_at", theirs)];
     if (field === "direction") return ["Direction", "The same as yours"];
     const unit = field === "quantity" ? offer.instrument : field === "cash_amount" && offer.currency;
     return [format.words(field), unit ? quantity(theirs, unit) : theirs || "None"];
@@ -192,7 +193,7 @@ export function OfferPage({ api, party, mayAct, history, route }) {
       <${Card} title="Terms"><${Terms} offer=${offer} calendar=${calendar} /><//>
       <${Progress} offer=${offer} />
     </div>
-    ${offer.near_misses.length > 0 && html`<${NearMisses} offer=${offer} />`}
+    ${offer.near_misses.length > 0 && html`<${NearMisses} offer=${offer} calendar=${calendar} />`}
     ${mayChange && html`<${Amendment} key=${offer.revision} ...${{ offer, calendar, amending }} />`}
   `;
   return html`

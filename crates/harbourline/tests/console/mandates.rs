@@ -73,3 +73,23 @@ async fn an_amendment_does_not_bring_back_a_mandate_that_was_revoked_meanwhile()
     browser.sees("[role=alert]", &["Not accepted", "has changed meanwhile"]).await;
     assert_eq!(command(&test, "bank-a", "mandate list bank-c", &[])["mandates"].get(0), None);
 }
+
+#[tokio::test]
+async fn a_revocation_is_made_anew_if_an_outage_outlasts_its_request() {
+    let (test, browser) = amending().await;
+    let outage = "const real = fetch;
+        window.fetch = async (url, options) => {
+            if (url.endsWith('set-mandates')) {
+                window.firstExpiry ??= Number(JSON.parse(options.body).expires_at);
+                const clock = await real(url.replace('set-mandates', 'offset'), { ...options, body: '{}' });
+                if (!(Number((await clock.json()).offset) > firstExpiry)) throw new Error('away');
+            }
+            return real(url, options);
+        }";
+    browser.run(outage).await;
+    browser.press("Revoke").await;
+    browser.until("window.firstExpiry").await;
+    browser.press("Holdings").await;
+    let listed = || command(&test, "bank-a", "mandate list bank-c", &[])["mandates"][0].clone();
+    crate::support::eventually("it is revoked", async || listed().is_null().then_some(())).await;
+}

@@ -179,6 +179,9 @@ async fn an_offers_dates_are_shown_as_they_were_given() {
     let buyer = signed_in(&test, "bank-a").await;
     buyer.go("#/offers/P").await;
     buyer.sees("Terms", &["Settles from 2099-03-02", "Settles by 2099-03-05"]).await;
+    let near = "offer deliver 5 XS0001 --to bank-a --reference S --settle-from 2099-03-03 --settle-by 2099-03-05";
+    command(&test, "bank-b", near, &[]);
+    buyer.sees("Near misses", &["2099-03-03, which opens at"]).await;
 }
 
 #[tokio::test]
@@ -194,4 +197,17 @@ async fn an_offer_is_still_on_hold_after_its_request_to_cancel_is_withdrawn() {
     }
     let withdrawn = async || Some(shown(&test, "P")).filter(|it| it["cancel_requested"] == false);
     assert_eq!(eventually("the request is withdrawn", withdrawn).await["hold"], true);
+}
+
+#[tokio::test]
+async fn a_slip_in_the_quantity_is_still_warned_of_once_the_other_bank_has_matched_it() {
+    let test = market().await;
+    offer(&test, "bank-b", "deliver 10 XS0001 --to bank-a --reference S", "995 EUR");
+    offer(&test, "bank-a", "receive 1 XS0001 --from bank-b --reference slip", "995 EUR");
+    offer(&test, "bank-b", "deliver 1 XS0001 --to bank-a --reference matched", "995 EUR");
+    let settled = async || (shown(&test, "slip")["state"] == "STATE_SETTLED").then_some(());
+    eventually("the slip has settled", settled).await;
+    let buyer = signed_in(&test, "bank-a").await;
+    review_match(&buyer, "again").await;
+    is_held_back(&buyer, &["settle twice", "Offer slip"]).await;
 }

@@ -28,6 +28,7 @@ pub struct Saved {
     pub test: TestCluster,
     /// This folder has everything that was saved beside the cluster.
     beside: TempDir,
+    format: u32,
     is_upgraded: Cell<bool>,
 }
 
@@ -56,7 +57,7 @@ impl Saved {
             };
             test.cluster().configure(&node.name, back_up_often).unwrap();
         }
-        Self { test, beside, is_upgraded: Cell::new(false) }
+        Self { test, beside, format, is_upgraded: Cell::new(false) }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -106,7 +107,7 @@ impl Saved {
                 }
             }
             let mut now = joined(pages.map(Result::unwrap));
-            if self.is_upgraded.get() {
+            if self.format == 5 && self.is_upgraded.get() {
                 note_moved_dates(&mut before, &mut now, words.starts_with("updates"));
             }
             assert_includes(&now, &before, &words);
@@ -147,7 +148,9 @@ fn note_moved_dates(before: &mut Value, now: &mut Value, is_stream: bool) {
     for (name, list) in before.as_object_mut().unwrap() {
         if is_stream && name != "allegements" {
             let kept = list.as_array().unwrap().len();
-            for gained in now[name].as_array_mut().unwrap().split_off(kept) {
+            let gained = now[name].as_array_mut().unwrap().split_off(kept);
+            assert!(gained.len() <= MOVED_OPENINGS.len(), "{gained:?}");
+            for gained in gained {
                 let kind = gained["waiting_for"][0]["kind"].as_str();
                 assert!(matches!(kind, Some("date" | "KIND_DATE")), "{gained}");
             }

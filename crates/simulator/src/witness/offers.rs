@@ -77,7 +77,7 @@ impl Record {
             );
         }
         for life in &lives {
-            check_against_the_other_side(life, &lives, env.witness.log.has_had_a_disaster())?;
+            check_against_the_other_side(life, &lives, env.witness.log.cut_at())?;
             count(env, life);
             let end = last(life);
             if end.settlements.iter().any(|key| self.commits_of(self.requests[key]) > 1) {
@@ -213,7 +213,7 @@ fn check_life(life: &[OfferStatus], commits: &BTreeMap<TradeKey, Update>) -> Che
 fn check_against_the_other_side(
     life: &[OfferStatus],
     lives: &[Vec<OfferStatus>],
-    has_lost_history: bool,
+    cut_at: Option<Offset>,
 ) -> Checked {
     let end = last(life);
     if end.terms.counterparty == HostileNode::party() {
@@ -235,13 +235,17 @@ fn check_against_the_other_side(
         "{end:?} has expired early"
     );
     let has_asked = |it: &[OfferStatus]| it.iter().any(|it| it.is_cancel_requested);
-    let is_cancelled = |it: &[OfferStatus]| last(it).state == State::Cancelled;
+    let is_cancelled_across_the_cut = |it: &[OfferStatus]| {
+        last(it).state == State::Cancelled
+            && cut_at.is_some_and(|cut| it[0].offset <= cut && cut < last(it).offset)
+    };
     let mut after_match =
         life.iter().skip_while(|it| it.state != State::Pending || it.terms.delivers());
     require!(
         !after_match.any(|it| matches!(it.state, State::Unmatched | State::Cancelled))
             || has_asked(life) && others.iter().any(|it| has_asked(it))
-            || has_lost_history && (is_cancelled(life) || others.iter().any(|it| is_cancelled(it))),
+            || is_cancelled_across_the_cut(life)
+            || others.iter().any(|it| is_cancelled_across_the_cut(it)),
         "a match was undone though only one side asked: {life:?}"
     );
     Ok(())
