@@ -501,8 +501,7 @@ fn a_small_ring_is_netted_at_once_behind_more_large_fails_than_a_round_looks_at(
     let fail = "a pays b 5000000000 EUR, b pays a 5000000000 BOND";
     // A round is then an eighth of its usual size.
     stage.pace("registrar", Some(1000));
-    (0..200).for_each(|it| agree(&mut stage, &[(&format!("a/fail-{it}"), fail)]));
-    pass(&mut stage, 2 * SECOND);
+    (0..400).for_each(|it| agree(&mut stage, &[(&format!("a/fail-{it}"), fail)]));
     agree(&mut stage, &[("a/1", "a pays b 1 JUNK"), ("b/2", "b pays a 1 JUNK")]);
     pass(&mut stage, 4 * SECOND);
     assert_eq!(state(&stage, "a/1"), Settled);
@@ -518,7 +517,7 @@ fn releases_that_fill_more_than_one_submission_all_reach_the_agent() {
         let mut leg = legs(&format!("{payer} pays {payee} {} BOND", 1u64 << number)).remove(0);
         leg.memo = "m".repeat(4000).try_into().unwrap();
         for side in [payer, payee] {
-            let legs = vec![leg.clone(); 8];
+            let legs = vec![leg.clone(); 24];
             let side = Instruction { party: party(side), key: key(&name), legs, sides: None };
             stage.instruct_with(side, term, netting()).unwrap();
         }
