@@ -8,6 +8,6 @@
 
 **The fix.** It passes over a folder's own marker, and over any other empty entry that no read finds. A missing object that was listed with content is still an error.
 
-**Which test shows it.** `the_marker_of_a_folder_is_not_taken_for_an_object_to_put_under_a_new_key`. Its store can read the marker, so only the script has one that cannot be read.
+**Which test shows it.** `the_marker_of_a_folder_is_not_taken_for_an_object_to_put_under_a_new_key`. Its first version passed without the fix, since its store did not list the marker.
 
 **What it cost.** Nothing.

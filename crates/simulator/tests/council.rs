@@ -319,8 +319,14 @@ fn a_proposal_does_not_count_after_a_change_that_conflicts_with_it() {
     let mut stage = with_founder_seated();
     stage.govern_with(&admission("d"), &["x", "y"].map(governor)).unwrap();
     let after = stage.governor().roster().charter.last_subject();
+    let correction = |bic: &str| {
+        let row = seal::NewParty { name: party("b"), host: "b".into(), bic: bic.parse().ok() };
+        Change::Add(seal::Additions { corrects: true, parties: vec![row], instruments: vec![] })
+    };
     for (first, second) in [
         (timeout(5), timeout(9)),
+        // Bug 2502.
+        (correction("DEUTDEFF"), correction("COBADEFF")),
         (admission("f"), admission("g")),
         // The second would end the suspension, since it carries all of the member's terms.
         (member, quota("b", 1 << 20)),

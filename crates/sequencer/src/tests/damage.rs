@@ -195,9 +195,11 @@ fn start_all(world: &mut World) {
 /// Bug 2810.
 #[test]
 fn the_marker_of_a_folder_is_not_taken_for_an_object_to_put_under_a_new_key() {
-    let (mut world, ..) = with_a_member_long_stopped();
-    block_on(world.store.put(&"segments".into(), PutPayload::new())).unwrap();
-    assert_eq!(rekey(&mut world), [""; 0]);
+    let (world, ..) = with_a_member_long_stopped();
+    let store = Distant { inner: world.store.fork(), unreadable: None, room_bytes: u64::MAX };
+    block_on(store.inner.put(&"markers/segments".into(), PutPayload::new())).unwrap();
+    let rekeyed = finish(archive::rekey(&store, LEDGER, &KEY, &KEY.successor())).unwrap();
+    assert!(rekeyed.objects > 0 && rekeyed.damaged.is_empty());
 }
 
 /// Bug 427.
@@ -459,7 +461,7 @@ async fn round_trip() {
     .await;
 }
 
-fn finish(job: impl Future<Output = Outcome>) -> Outcome {
+fn finish<T>(job: impl Future<Output = T>) -> T {
     let mut job = pin!(job);
     loop {
         match job.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
@@ -507,7 +509,12 @@ impl ObjectStore for Distant {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.inner.list(prefix)
+        // `markers/NAME` stands for an object `NAME/`, which is listed as `NAME`.
+        let marker = prefix.and_then(|folder| {
+            let found = self.inner.head(&format!("markers/{folder}").into()).now_or_never()?;
+            Some(Ok(ObjectMeta { location: folder.clone(), ..found.ok()? }))
+        });
+        futures::stream::iter(marker).chain(self.inner.list(prefix)).boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
