@@ -904,3 +904,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3428: [a slip in the quantity still settled twice](bugs/3428-a-slip-in-quantity-settled-twice.md)
 - 3429: [the console stopped repeating a revocation after ten seconds](bugs/3429-a-revocation-lapsed-in-the-console.md)
 - 3430: [a near miss showed a neighbouring date](bugs/3430-a-near-miss-showed-a-neighbouring-date.md)
+- 3420: [a void instruction no longer matches an undated offer](bugs/3420-a-void-instruction-no-longer-matches-an-undated-offer.md)
+- 3421: [a new state rejects an instruction that matched an undated offer](bugs/3421-a-new-state-rejects-an-instruction-that-matched-an-undated-offer.md)
+- 3422: [a void hold from before the upgrade is confirmed and settles](bugs/3422-a-void-hold-from-before-the-upgrade-is-confirmed-and-settles.md)
+- 3423: [a running feed ends when a restore drops its tables](bugs/3423-a-running-feed-ends-when-a-restore-drops-its-tables.md)
+- 3424: [a feed that met a restore never starts again](bugs/3424-a-feed-that-met-a-restore-never-starts-again.md)
+- 3425: [the feed's repair makes a right balance wrong](bugs/3425-the-feeds-repair-makes-a-right-balance-wrong.md)
+- 3431: [a release sent again after void lifts a later hold](bugs/3431-a-release-sent-again-after-void-lifts-a-later-hold.md)
+- 3433: [an outbox from before the upgrade stays open to all](bugs/3433-an-outbox-from-before-the-upgrade-stays-open-to-all.md)
+- 3436: [a new feed stores receipts that format 5 refuses](bugs/3436-a-new-feed-stores-receipts-that-format-5-refuses.md)

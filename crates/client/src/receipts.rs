@@ -10,13 +10,23 @@ use crate::{Client, TradeQuery};
 impl Client {
     /// Proof that the party's legs of a trade committed. Ask while the node still has its history.
     pub async fn receipt(&self, query: &TradeQuery) -> Result<Receipt, Problem> {
+        self.unchecked_receipt(query).await?.try_into()
+    }
+
+    /// [The receipt](Self::receipt) as the node wrote it, in a version that every program of the format in force takes.
+    pub async fn receipt_to_keep(&self, query: &TradeQuery) -> Result<v1::Receipt, Problem> {
+        let message = self.unchecked_receipt(query).await?;
+        Receipt::try_from(message.clone()).map(|_| message)
+    }
+
+    async fn unchecked_receipt(&self, query: &TradeQuery) -> Result<v1::Receipt, Problem> {
         let request = v1::GetReceiptRequest {
             party: query.party.to_string(),
             submitter: query.key.submitter.to_string(),
             trade_id: query.key.id.to_string(),
             min_offset: query.min_offset.max(self.floor()).unwrap_or_default().0,
         };
-        self.call(request, rpc!(get_receipt)).await?.try_into()
+        self.call(request, rpc!(get_receipt)).await
     }
 
     /// Take them from a node that you trust, and not from whoever shows you a receipt.

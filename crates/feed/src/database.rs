@@ -390,7 +390,8 @@ async fn prepare_tables(
     if !transaction.query_typed(lacks_identity, &[]).await?.is_empty() {
         transaction.batch_execute("ALTER TABLE gaps REPLICA IDENTITY FULL").await?;
     }
-    match transaction.query_typed_one("SELECT version FROM version", &[]).await?.try_get(0)? {
+    // The table has no key, so a restore may have added a second row.
+    match transaction.query_typed_one("SELECT max(version) FROM version", &[]).await?.try_get(0)? {
         SCHEMA_VERSION => Ok(()),
         other => Err(FeedError::Refused(format!(
             "its tables are of version {other}, and this build writes version {SCHEMA_VERSION}"
@@ -449,7 +450,12 @@ async fn mend_gaps(transaction: &Transaction<'_>, parties: &[&str]) -> Result<()
         return Ok(());
     }
     let clear = "UPDATE balances SET amount = 0, amount_in_lots = 0 WHERE party = ANY($1)";
-    for step in [include_str!("repair.sql"), include_str!("refill.sql"), clear] {
+    for step in [
+        include_str!("later_gap.sql"),
+        include_str!("repair.sql"),
+        include_str!("refill.sql"),
+        clear,
+    ] {
         transaction.execute_typed(step, &[texts(&&suspects[..])]).await?;
     }
     add_to_balances(transaction, &suspects, Offset::ZERO, 1).await
@@ -496,6 +502,11 @@ impl From<tokio_postgres::Error> for FeedError {
         // The server's detail is left out, since it can quote a row and so a memo.
         if let Some(error) = error.as_db_error() {
             let (class, why) = (error.code().code().get(..2), error.message().to_owned());
+            if [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_SCHEMA, SqlState::UNDEFINED_DATABASE]
+                .contains(error.code())
+            {
+                return Self::Absent(why);
+            }
             let can_pass = matches!(class, Some("08" | "25" | "40" | "53" | "55" | "57" | "58"))
                 || *error.code() == SqlState::INTERNAL_ERROR;
             return if can_pass { Self::Interrupted(why) } else { Self::Refused(why) };

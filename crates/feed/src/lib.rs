@@ -48,6 +48,9 @@ pub enum FeedError {
     /// The database cannot be used at present, or is not where this feed left it.
     #[error("{0}")]
     Interrupted(String),
+    /// The database or a table is not there. A feed that has seen its tables waits for their restore.
+    #[error("{0}")]
+    Absent(String),
     /// An operator must see to the database or its address.
     #[error("{0}")]
     Refused(String),
@@ -80,7 +83,7 @@ impl Feed {
             // A file that is being replaced may be unreadable for a moment.
             let renewed = Profile::load(&self.profile_file).ok().filter(|it| *it != profile);
             let complaint = match error {
-                FeedError::Interrupted(why) => why,
+                FeedError::Interrupted(why) | FeedError::Absent(why) => why,
                 FeedError::Node(problem) if problem.retryable() || renewed.is_some() => {
                     problem.to_string()
                 }
@@ -173,7 +176,11 @@ impl Feed {
             }
         }
         let why = Vec::from_iter(failures.iter().map(|(host, why)| format!("at {host}, {why}")));
-        let is_hopeless = failures.iter().all(|it| matches!(it.1, FeedError::Refused(_)));
+        let is_hopeless = failures.iter().all(|it| match it.1 {
+            FeedError::Absent(_) => !has_seen_tables,
+            FeedError::Refused(_) => true,
+            FeedError::Node(_) | FeedError::Interrupted(_) => false,
+        });
         Err(if is_hopeless { FeedError::Refused } else { FeedError::Interrupted }(why.join("; ")))
     }
 }
@@ -334,17 +341,18 @@ impl Source<'_> {
         let query = TradeQuery { min_offset: Some(update.offset), ..TradeQuery::new(party, &key) };
         // Stolen keys can commit twice under one id, and the node's answer is then about the first.
         // That may have been pruned, or the party may have had no part in it.
-        let receipt = match self.persist(|| self.client.receipt(&query)).await {
-            Err(Problem { code: Code::NotCommitted, .. }) => return Ok(None),
-            Err(Problem { code: Code::HistoryPruned, earliest_offset: Some(earliest), .. })
-                if earliest < update.offset =>
-            {
-                return Ok(None);
-            }
-            answer => answer?,
-        };
-        let is_of_this_commit = receipt.finality.committed_at == update.offset;
-        let json = json_api::to_json(&api::v1::Receipt::from(receipt));
+        let receipt: api::v1::Receipt =
+            match self.persist(|| self.client.receipt_to_keep(&query)).await {
+                Err(Problem { code: Code::NotCommitted, .. }) => return Ok(None),
+                Err(Problem {
+                    code: Code::HistoryPruned, earliest_offset: Some(earliest), ..
+                }) if earliest < update.offset => {
+                    return Ok(None);
+                }
+                answer => answer?,
+            };
+        let is_of_this_commit = Offset(receipt.committed_at) == update.offset;
+        let json = json_api::to_json(&receipt);
         Ok(is_of_this_commit.then(|| String::from_utf8_lossy(&json).into_owned()))
     }
 

@@ -4,9 +4,10 @@
 //! may not. So each call takes one name within a folder that is open already, whatever has become of its path.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::File;
+use std::fs::{DirBuilder, File};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use rustix::fs::{self, AtFlags, Dir, FileType, Mode, OFlags};
@@ -14,6 +15,19 @@ use rustix::io::Errno;
 
 /// A file's time of change, in seconds and nanoseconds, and its length.
 pub type Stamp = ((i128, i128), i128);
+
+/// Makes the folder, or shuts other users out of one that is open to all. Its group then stays only if it may write.
+pub fn make_private(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    let mode = Mode::from_raw_mode(fs::stat(path)?.st_mode);
+    let shut = if mode.contains(Mode::WGRP) { Mode::RWXO } else { Mode::RWXO | Mode::RWXG };
+    if mode.intersects(Mode::RWXO)
+        && let Err(why) = fs::chmod(path, mode - shut)
+    {
+        tracing::warn!(%why, "{} stays open to all users until its owner shuts it", path.display());
+    }
+    Ok(())
+}
 
 pub struct Folder {
     file: File,

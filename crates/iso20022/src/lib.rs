@@ -22,8 +22,6 @@ mod write;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -80,7 +78,7 @@ impl Gateway {
     /// Outlasts any outage of the node, and ends only with what no retry can cure.
     pub async fn run(self) -> Result<Infallible, GatewayError> {
         std::fs::create_dir_all(self.folder.join("inbox"))?;
-        DirBuilder::new().recursive(true).mode(0o700).create(self.folder.join("outbox"))?;
+        folder::make_private(&self.folder.join("outbox"))?;
         let lock = shell::DataDir::lock(self.folder.join("state"))?;
         let file = lock.path().join("gateway.redb");
         let (state, writer) = State::open(&file)?;

@@ -26,7 +26,9 @@ const NOTES: TableDefinition<(&str, &str), &[u8]> = TableDefinition::new("notes"
 const ANSWERS: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("answers");
 const OWNERS: TableDefinition<(&str, &str), &[u8]> = TableDefinition::new("owners");
 const PARTIES: TableDefinition<&str, &[u8]> = TableDefinition::new("parties");
-const UNDATED: TableDefinition<(u64, u64), &[u8]> = TableDefinition::new("undated");
+const UNDATED: TableDefinition<(u64, u64), &[u8]> = TableDefinition::new("undated allegements");
+const ENDED_UNDATED: TableDefinition<(u64, u64), &[u8]> =
+    TableDefinition::new("ended undated allegements");
 const CACHE_BYTES: usize = 128 << 20;
 
 type Result<T> = std::result::Result<T, GatewayError>;
@@ -115,6 +117,13 @@ pub struct Consent {
     pub overruled_releases: Vec<[u8; 32]>,
 }
 
+/// An allegement without a date.
+#[derive(Serialize, Deserialize)]
+struct Undated {
+    reported_date: String,
+    alleged_at: Offset,
+}
+
 /// The hash that a note keeps of a text.
 pub fn digest(text: &str) -> u64 {
     let hash = blake3::hash(text.as_bytes());
@@ -161,8 +170,10 @@ pub struct Tables<'t> {
     pub owners: Table<'t, (&'static str, &'static str), Vec<PartyId>>,
     /// Those that a gateway of several parties has served. One that a token has lacked is reported only up to this offset.
     pub parties: Table<'t, &'static str, Option<Offset>>,
-    /// The date that was reported of each allegement that has none, by a hash of its terms and its number.
-    undated: Table<'t, (u64, u64), String>,
+    /// By a hash of the allegement's terms, and its number.
+    undated: Table<'t, (u64, u64), Undated>,
+    /// Those that were answered, dated or withdrawn, each with that offset, which the ledger may yet give up.
+    ended_undated: Table<'t, (u64, u64), (Undated, Offset)>,
 }
 
 impl Tables<'_> {
@@ -200,23 +211,45 @@ impl Tables<'_> {
     /// Notes the `date` that is reported of an allegement, for as long as that has none of its own.
     pub fn note_allegement(&mut self, alleged: &OfferStatus, date: Date) -> Result<()> {
         let key = (digest_of_terms(&alleged.terms), alleged.number);
-        match alleged.is_withdrawn || alleged.controls.settle_from.is_some() {
-            true => self.undated.remove(key),
-            false => self.undated.put(key, &date.to_string()),
+        if alleged.is_withdrawn || alleged.controls.settle_from.is_some() {
+            return self.end_undated(key, alleged.offset);
         }
+        let alleged_at = self.remove_undated(key)?.map_or(alleged.offset, |it| it.alleged_at);
+        self.undated.put(key, &Undated { reported_date: date.to_string(), alleged_at })
+    }
+
+    fn remove_undated(&mut self, key: (u64, u64)) -> Result<Option<Undated>> {
+        let found = self.undated.get(key)?.or(self.ended_undated.get(key)?.map(|it| it.0));
+        self.undated.remove(key).and(self.ended_undated.remove(key)).map(|()| found)
+    }
+
+    fn end_undated(&mut self, key: (u64, u64), at: Offset) -> Result<()> {
+        self.remove_undated(key)?.map_or(Ok(()), |it| self.ended_undated.put(key, &(it, at)))
+    }
+
+    /// Leaves the allegements without a date as they stood at that offset.
+    pub fn wind_back_undated(&mut self, offset: Offset) -> Result<()> {
+        let is_void =
+            |_, row: &[u8]| decode::<(Undated, Offset)>(row).is_ok_and(|it| offset < it.1);
+        for row in self.ended_undated.0.extract_if(.., is_void).map_err(broken)? {
+            let (key, ended) = row.map_err(broken)?;
+            self.undated.put(key.value(), &decode::<(Undated, Offset)>(ended.value())?.0)?;
+        }
+        let stays = |_, row: &[u8]| decode::<Undated>(row).is_ok_and(|it| it.alleged_at <= offset);
+        self.undated.0.retain(stays).map_err(broken)
     }
 
     /// Whether an allegement without a date was reported with these terms and this date. Each is found only once.
-    pub fn take_undated(&mut self, terms: &OfferTerms, date: Date) -> Result<bool> {
+    pub fn take_undated(&mut self, terms: &OfferTerms, date: Date, now: Offset) -> Result<bool> {
         let (terms, mut found) = (digest_of_terms(terms), None);
         for row in self.undated.0.range((terms, 0)..=(terms, u64::MAX)).map_err(broken)? {
             let (key, reported) = row.map_err(broken)?;
-            if decode::<String>(reported.value())? == date.to_string() {
+            if decode::<Undated>(reported.value())?.reported_date == date.to_string() {
                 found = Some(key.value());
                 break;
             }
         }
-        found.map_or(Ok(false), |key| self.undated.remove(key).map(|()| true))
+        found.map_or(Ok(false), |key| self.end_undated(key, now).map(|()| true))
     }
 
     pub fn notes_changed_after(&self, offset: Offset) -> Result<Vec<(Party, Reference, Note)>> {
@@ -372,6 +405,7 @@ fn commit(database: &Database, changes: Vec<Change>) -> Result<(Place, Replies)>
             owners: Table::open(&transaction, OWNERS)?,
             parties: Table::open(&transaction, PARTIES)?,
             undated: Table::open(&transaction, UNDATED)?,
+            ended_undated: Table::open(&transaction, ENDED_UNDATED)?,
         };
         let replies = changes.into_iter().map(|it| it(&mut tables)).collect::<Result<_>>()?;
         place.put((), &tables.place)?;

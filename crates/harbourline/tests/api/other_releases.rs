@@ -148,3 +148,21 @@ async fn a_node_of_format_5_is_sent_no_tie_that_the_caller_relies_on() {
     assert_eq!(failed(client.cancel_offer(&own, &reference).await), Code::Unavailable);
     assert_ne!(calls.load(SeqCst), 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_netted_trades_receipt_is_exported_in_the_version_that_the_node_gave() {
+    let test = market().await;
+    commit(test.cluster(), purchase("t1", 1)).await;
+    let query = client::TradeQuery::new(&party("bank-a"), &key("bank-a", "t1"));
+    let plain = v1::Receipt::from(test.client("bank-a").await.receipt(&query).await.unwrap());
+    let path = v1::BatchPath { trade_count: 1, secret: plain.secret.clone(), ..Default::default() };
+    let netted = v1::Receipt { batch: Some(path), version: 4, ..plain };
+    let node = stand_in(&test, move |method, _| match method {
+        "GetReceipt" => netted.encode_to_vec(),
+        _ => Vec::new(),
+    });
+    crate::stand_in::save_endpoint(&test, &node);
+    let mut command = crate::support::harbourline();
+    command.args(["receipt", "t1", "--as", "bank-a", "--dir"]).arg(test.dir());
+    assert_eq!(crate::support::success(&mut command)["version"], 4);
+}

@@ -191,3 +191,46 @@ async fn history_that_one_twin_has_pruned_is_fetched_from_the_other() {
         "early"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_doubled_balance_that_a_later_gap_has_set_right_stays_right() {
+    let office = BackOffice::open(&consortium(3)).await;
+    fund(office.test.cluster(), "pension-fund", "EUR", 2).await;
+    office.feed_up_to_now(false).await;
+    office.feed_up_to_now(true).await;
+    office.database.query(
+        "INSERT INTO gaps SELECT * FROM gaps
+             UNION ALL SELECT gaps.party, gaps.ledger_offset, progress.ledger_offset FROM gaps, progress;
+         INSERT INTO movements SELECT 'pension-fund', ledger_offset, 'pension-fund', 'EUR', -2, 0 FROM progress",
+    );
+    office.feed_up_to_now(true).await;
+    assert_eq!(office.balance_and_gaps_of_the_fund(), "2|2");
+    assert_eq!(office.database.query("SELECT sum(amount) FROM movements"), "2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_starts_although_a_restore_has_repeated_the_version() {
+    let office = BackOffice::open(&consortium(3)).await;
+    office.feed_up_to_now(false).await;
+    office.database.query("INSERT INTO version SELECT * FROM version");
+    office.feed_up_to_now(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_whose_tables_go_while_it_is_connected_waits_for_their_restore() {
+    let office = BackOffice::open(&consortium(3)).await;
+    let (log, mut command) = (office.test.dir().join("feed.log"), office.command("bank-c"));
+    command.env("HARBOURLINE_LOG", "warn").stderr(fs::File::create(&log).unwrap());
+    let mut feed = Feed(command.spawn().unwrap());
+    office.has_reached("bank-c", office.pay("first", 1).await).await;
+    office.database.query("ALTER SCHEMA harbourline RENAME TO backup");
+    let paid = office.pay("second", 1).await;
+    eventually("it waits", async || {
+        assert_eq!(feed.0.try_wait().unwrap(), None);
+        fs::read_to_string(&log).unwrap().contains("waits for a restore").then_some(())
+    })
+    .await;
+    office.database.query("ALTER SCHEMA backup RENAME TO harbourline");
+    office.has_reached("bank-c", paid).await;
+    office.assert_balances_are_the_nodes("bank-c").await;
+}

@@ -47,3 +47,15 @@ async fn an_outbox_is_private_until_it_is_opened_to_a_group() {
     let message = eventually("an answer", first).await;
     assert_eq!(message.metadata().unwrap().mode() & 0o077, allowed & 0o060);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outbox_that_is_open_to_all_is_shut() {
+    let test = market().await;
+    let outbox = test.dir().join("gateway-bank-a/outbox");
+    fs::create_dir_all(&outbox).unwrap();
+    fs::set_permissions(&outbox, fs::Permissions::from_mode(0o755)).unwrap();
+    let mut bank = Bank::start(&test, "bank-a", "");
+    bank.send(BUY);
+    bank.expect("sese.024", &[]).await;
+    assert_eq!(outbox.metadata().unwrap().mode() & 0o077, 0);
+}

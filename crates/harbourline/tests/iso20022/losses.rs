@@ -236,3 +236,66 @@ async fn a_fail_is_reported_although_the_node_was_away_before_the_cut_off() {
     test.bring_up("bank-a").await;
     bank.expect("sese.024", &["<Flng>"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_void_release_does_not_lift_a_later_hold_from_the_api() {
+    let test = market().await;
+    let mut seller = Bank::start(&test, "bank-b", "--accept-gaps");
+    seller.send(&named(SELL, "1"));
+    seller.send(&modification("hold", "1", HOLD));
+    seller.expect("sese.024", &["PREA"]).await;
+    begin_to_lose(&test).await;
+    let release = modification("release", "1", RELEASE);
+    seller.send(&release);
+    seller.expect("sese.031", &[">release<"]).await;
+    run(&test, "offers amend 1 --hold --as bank-b");
+    seller.expect("sese.024", &["PREA"]).await;
+    resume_from_the_last_replica(&test).await;
+
+    seller.expect("admi.007", &["VOID"]).await;
+    seller.send(&release);
+    seller.expect("sese.031", &[">release<"]).await;
+    assert_eq!(run(&test, "offers show 1 --as bank-b")["hold"], true);
+}
+
+/// Returns the instruction that answers the offer's allegement.
+async fn allege_without_a_date(test: &TestCluster, buyer: &mut Bank) -> String {
+    run(
+        test,
+        "offer deliver 100000 XS0001 --to bank-a --settle-within 1h --as bank-b --reference S",
+    );
+    let alleged = buyer.expect("sese.028", &[]).await;
+    with(BUY, &[("SttlmDt/Dt/Dt", field(&alleged, "SttlmDt/Dt/Dt")), ("Pmt", "FREE"), ("Amt", "0")])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_void_instruction_matches_an_offer_without_a_date_again() {
+    let test = market().await;
+    let mut buyer = Bank::start(&test, "bank-a", "--accept-gaps");
+    let instruction = allege_without_a_date(&test, &mut buyer).await;
+    begin_to_lose(&test).await;
+    buyer.send(&instruction);
+    buyer.expect("sese.024", &["<Mtchd>"]).await;
+    resume_from_the_last_replica(&test).await;
+
+    buyer.expect("sese.024", &["VOID"]).await;
+    buyer.send(&instruction);
+    fund(test.cluster(), "bank-b", "XS0001", 100_000).await;
+    buyer.expect("sese.025", &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_state_knows_the_repeat_of_an_instruction_that_became_an_offer_without_a_date() {
+    let test = market().await;
+    let mut buyer = Bank::start(&test, "bank-a", "");
+    let instruction = allege_without_a_date(&test, &mut buyer).await;
+    buyer.send(&instruction);
+    buyer.expect("sese.024", &["<Mtchd>"]).await;
+    buyer.lose_state();
+    buyer.restart();
+    buyer.send(&instruction);
+    buyer.send(&modification("after", "P-77", HOLD));
+    buyer.expect("sese.031", &[">after<"]).await;
+    buyer.collect();
+    assert!(!buyer.received.iter().any(|it| it.contains("<Rjctd>")));
+}

@@ -23,6 +23,10 @@ pub fn branch_at(keys: &ConsortiumKeys, at: Offset) -> usize {
 impl Note {
     /// Takes back what followed `shared`. By `now`, the node has made the offer's cancellation again.
     fn wind_back(&mut self, shared: Offset, now: Offset) {
+        // The hold may have come by another way than the gateway.
+        if self.consent.is_withheld {
+            self.consent.overruled_releases.append(&mut self.consent.releases);
+        }
         self.confirmed.retain(|it| it.0 <= shared);
         self.cancellations.extend(self.decided.extract_if(.., |it| shared < it.1));
         self.cancellations.iter_mut().filter(|it| shared < it.1).for_each(|it| it.1 = now);
@@ -45,6 +49,7 @@ impl Tables<'_> {
             self.send(&message)?;
         }
         self.forget_answers_after(shared, &overruled)?;
+        self.wind_back_undated(shared)?;
         for (party, _) in self.all_parties()?.into_iter().filter(|it| Some(shared) < it.1) {
             self.parties.put(party.as_str(), &Some(shared))?;
         }

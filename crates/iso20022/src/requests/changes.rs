@@ -5,7 +5,7 @@ use ledger::{Amendment, Code, InstructionState, OfferStatus, Problem};
 use super::{Case, Stop};
 use crate::GatewayError;
 use crate::directory::{Directory, Holder};
-use crate::read::{Cancellation, Reason, Request};
+use crate::read::{Action, Cancellation, Reason, Request};
 use crate::session::Session;
 use crate::state::{Tables, Task};
 use crate::write::Outgoing;
@@ -50,7 +50,7 @@ impl Session {
         meant: &Cancellation,
     ) -> Result<(), Stop> {
         let key = repeat_key(case, request, owner, "cancel");
-        if self.answer_again(case, key).await? {
+        if self.answer_again(case, owner, key).await? {
             return Ok(());
         }
         let (party, reference, name) = (&owner.party, &request.reference, case.name());
@@ -104,7 +104,7 @@ impl Session {
     ) -> Result<(), Stop> {
         let asked = serde_json::json!([amendment.hold, amendment.priority]).to_string();
         let (key, reference) = (repeat_key(case, request, owner, &asked), &request.reference);
-        if self.answer_again(case, key).await? {
+        if self.answer_again(case, owner, key).await? {
             return Ok(());
         }
         let noted = Amendment { if_revision: case.task.revision, ..amendment };
@@ -139,17 +139,32 @@ impl Session {
         Ok(self.state.change(move |tables| tables.tasks.put(number, &task)).await?)
     }
 
-    /// If the request has been carried out before, this ends the task with the same answer.
-    async fn answer_again(&self, case: &Case, key: Option<[u8; 32]>) -> Result<bool, Stop> {
+    /// If the request has been carried out before, and that is not void, this ends the task with the same answer.
+    async fn answer_again(
+        &self,
+        case: &Case,
+        owner: &Holder,
+        key: Option<[u8; 32]>,
+    ) -> Result<bool, Stop> {
         let (Some(key), number) = (key, case.number) else { return Ok(false) };
+        let note = self.state.note(&owner.party, &case.request.reference)?.unwrap_or_default();
+        let is_overruled = note.consent.overruled_releases.contains(&key);
+        let is_release =
+            matches!(case.request.action, Action::Modify(Ok(Amendment { hold: Some(false), .. })));
+        let abandoned = self.keys.abandoned.clone();
         let is_repeat = self.state.change(move |tables| {
             let Some(mut answer): Option<Outgoing> = tables.answers.get(key)? else {
-                return Ok(false);
+                return Ok(Ok(false));
             };
+            // A gateway of format 5 kept its void answers, and did not note which releases a hold had followed.
+            if !is_overruled && abandoned.iter().any(|it| it.contains(answer.dated())) {
+                let why = "The release under this BizMsgIdr is void. If it is still meant, give it a new one";
+                return Ok(if is_release { Err(Reason::new("OTHR", why)) } else { Ok(false) });
+            }
             answer.is_possible_duplicate = true;
-            tables.send(&answer).and(tables.tasks.remove(number)).map(|()| true)
+            tables.send(&answer).and(tables.tasks.remove(number)).map(|()| Ok(true))
         });
-        Ok(is_repeat.await?)
+        Ok(is_repeat.await??)
     }
 
     /// A replica that lags may not know the offer yet.

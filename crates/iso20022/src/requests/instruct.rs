@@ -81,7 +81,7 @@ impl Session {
                     // ISO's messages always have a date, and an offer without one matches only another such.
                     if let When::On(date) = settles
                         && offer.controls.settle_from <= Some(now)
-                        && tables.take_undated(&offer.terms, date)?
+                        && tables.take_undated(&offer.terms, date, now)?
                     {
                         offer.controls.settle_from = None;
                     }
@@ -163,7 +163,15 @@ impl Session {
         let (number, party, reference) =
             (case.number, offer.terms.party.clone(), offer.reference.clone());
         let owner = self.holder(&party).await?;
-        let (is_made, answer) = match self.make(offer.clone(), was_sent).await.map_err(Stop::from) {
+        let mut made = self.make(offer.clone(), was_sent).await;
+        if made.as_ref().is_err_and(|it| it.code == Code::IdConflict)
+            && self.may_stand_undated(case, &offer).await?
+        {
+            let mut undated = offer.clone();
+            undated.controls.settle_from = None;
+            made = self.make(undated, was_sent).await;
+        }
+        let (is_made, answer) = match made.map_err(Stop::from) {
             Ok(status) => (true, self.status_answer(case, &owner, status).await?),
             Err(Stop::Rejected(reason)) => (
                 false,
@@ -206,6 +214,15 @@ impl Session {
             true => Ok(()),
             false => Box::pin(self.make_and_answer(case, offer, true)).await,
         }
+    }
+
+    /// Whether a gateway whose state is lost may have made this instruction's offer without its date.
+    async fn may_stand_undated(&self, case: &Case, offer: &Offer) -> Result<bool, GatewayError> {
+        let Action::Instruct(Ok(given)) = &case.request.action else { return Ok(false) };
+        let note = self.state.note(&offer.terms.party, &offer.reference)?;
+        Ok(note.and_then(|it| it.instruction).is_none_or(|it| it == digest_of(given))
+            && matches!(given.settles, When::On(_))
+            && offer.controls.settle_from <= Some(self.now().await?))
     }
 
     /// It fails only if no send of the offer has taken effect, or ever will.

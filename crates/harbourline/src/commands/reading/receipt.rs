@@ -2,7 +2,6 @@
 
 use std::process::ExitCode;
 
-use api::v1;
 use client::TradeQuery;
 use ledger::{Offset, Party, TradeId, TradeKey};
 
@@ -38,6 +37,6 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let key = TradeKey { submitter: submitter.unwrap_or_else(|| party.clone()), id };
         let query =
             TradeQuery { min_offset: min_offset.map(Offset), ..TradeQuery::new(party, &key) };
-        output.print_message(&v1::Receipt::from(connection.client.receipt(&query).await?))
+        output.print_message(&connection.client.receipt_to_keep(&query).await?)
     })
 }
