@@ -914,3 +914,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3431: [a release sent again after void lifts a later hold](bugs/3431-a-release-sent-again-after-void-lifts-a-later-hold.md)
 - 3433: [an outbox from before the upgrade stays open to all](bugs/3433-an-outbox-from-before-the-upgrade-stays-open-to-all.md)
 - 3436: [a new feed stores receipts that format 5 refuses](bugs/3436-a-new-feed-stores-receipts-that-format-5-refuses.md)
+- 3461: [a retried release lifted a hold after `resume-log`](bugs/3461-a-retried-release-lifted-a-hold-after-resume-log.md)
+- 3463: [two kinds of hold took no revision](bugs/3463-two-kinds-of-hold-took-no-revision.md)
+- 3464: [the upgrade forgot the ids of changes](bugs/3464-the-upgrade-forgot-the-ids-of-changes.md)
+- 3465: [an old revocation stopped a grant before the upgrade](bugs/3465-an-old-revocation-stopped-a-grant-before-the-upgrade.md)
+- 3466: [a grant conflicted with a revocation that had been answered](bugs/3466-a-grant-conflicted-with-a-revocation-that-had-been-answered.md)

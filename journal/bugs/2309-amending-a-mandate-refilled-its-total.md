@@ -10,4 +10,4 @@
 
 **Which tests show it.** `a_grant_without_a_total_ends_the_count_only_if_it_has_another_expiry` in `simulator/tests/late_changes.rs`. The simulator's model of mandates had the old rule too, and so failed four seeds after the fix, each with a total that was left out and put back. It now demands the rule of the format in force at each grant.
 
-**What it cost.** It changes votes, so it waits for format 6. A mandate without a total that was granted before then can still inherit an older one's count when it is given a total.
+**What it cost.** It changes votes, so it waits for format 6. The upgrade goes through the counts once, and clears those of mandates without a total, which would otherwise come back (`the_upgrade_keeps_a_running_count_and_brings_back_none_that_had_ended`).

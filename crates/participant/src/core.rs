@@ -218,6 +218,7 @@ impl Participant {
                 backlog: Duration::ZERO,
                 earmarks: scheduler.waitlists.earmarks.clone(),
                 may_have_high_needs,
+                revocation_times: Arc::default(),
             },
             position,
             new_epochs: None,

@@ -20,6 +20,7 @@ pub(crate) mod high_needs;
 pub(crate) mod legacy;
 pub(crate) mod openings;
 pub(crate) mod pool;
+pub(crate) mod revocation_times;
 pub mod schema;
 pub(crate) mod small_map;
 pub(crate) mod table;

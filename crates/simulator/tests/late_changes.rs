@@ -256,3 +256,123 @@ fn a_grant_without_a_total_ends_the_count_only_if_it_has_another_expiry() {
         assert_eq!(stage.outcome("b", "b/second"), Some(outcome));
     }
 }
+
+fn under_format_5() -> Stage {
+    Stage::founded_under(Protocol::of(Version(5)))
+}
+
+fn upgrade(stage: &mut Stage) {
+    stage.govern(&seal::Change::Upgrade(Protocol::default())).unwrap();
+}
+
+#[test]
+fn the_upgrade_keeps_a_running_count_and_brings_back_none_that_had_ended() {
+    for (total, outcome) in [(100, Outcome::Aborted(Code::NoMandate)), (0, Outcome::Committed)] {
+        let mut stage = under_format_5();
+        stage.fund("a", "1000 EUR");
+        stage.grant("a", "b", terms(100, Offset::MAX));
+        stage.submit(&trade("b/first", "a pays b 100 EUR")).unwrap();
+        stage.grant("a", "b", terms(total, Offset::MAX));
+        upgrade(&mut stage);
+        stage.grant("a", "b", terms(100, Offset::MAX));
+        stage.submit(&trade("b/second", "a pays b 100 EUR")).unwrap();
+        assert_eq!(stage.outcome("b", "b/second"), Some(outcome));
+    }
+}
+
+#[test]
+fn a_revocation_that_its_caller_has_seen_stops_no_grant_whatever_else_has_changed() {
+    for mut stage in before_and_after_the_upgrade() {
+        for restarts in [false, true] {
+            stage.grant("a", "b", terms(1000, Offset::MAX));
+            stage.revoke("a", "b");
+            let listed_at = Some(stage.now());
+            if restarts {
+                stage.restart("a", stage.disk("a"));
+            }
+            stage.grant("a", "c", terms(1000, Offset::MAX));
+            let afresh = grant(&mut stage, "b", 800).as_of(listed_at);
+            assert_eq!((run(&mut stage, afresh), has_mandate(&stage)), (Ok(()), true));
+        }
+    }
+}
+
+#[test]
+fn a_restart_lets_no_grant_pass_over_a_revocation_that_its_caller_had_not_seen() {
+    for mut stage in before_and_after_the_upgrade() {
+        stage.grant("a", "b", terms(1000, Offset::MAX));
+        let listed_at = Some(stage.now());
+        stage.revoke("a", "b");
+        stage.restart("a", stage.disk("a"));
+        for _ in 0..2 {
+            let lowered = grant(&mut stage, "b", 800).as_of(listed_at);
+            assert_eq!(run(&mut stage, lowered), Err(Code::IdConflict));
+            stage.grant("a", "c", terms(1000, Offset::MAX));
+        }
+    }
+}
+
+#[test]
+fn a_new_hold_that_names_the_revision_before_still_ends_a_release_that_was_given_up() {
+    for mut stage in before_and_after_the_upgrade() {
+        for id in ["first", "second"] {
+            let hold = Amendment { if_revision: Some(0), ..HOLD };
+            assert_eq!(amend_both(&mut stage, id, hold), [Ok(()); 2]);
+        }
+        let late = Amendment { if_revision: Some(1), ..RELEASE };
+        assert_eq!(amend_both(&mut stage, "late", late), [Err(Code::IdConflict); 2]);
+        assert_eq!(standing(&stage), [(true, 2); 2]);
+    }
+}
+
+#[test]
+fn a_coordinator_that_instructs_on_hold_ends_a_release_that_was_given_up() {
+    let mut stage = Stage::default();
+    stage.coordinate_within(Some(Duration::from_secs(3600)), "a/t", &["a", "b"]).unwrap();
+    assert!(stage.amend("a", "a/t", HOLD).unwrap());
+    let late = [RELEASE, Amendment { if_revision: Some(1), ..RELEASE }]
+        .map(|to| Call::begin(&stage, Amend::new(party("a"), key("a/t"), to)));
+    let legs = legs("a pays b 1 EUR");
+    let side = Instruction { party: party("a"), key: key("a/t"), legs, sides: None };
+    let term = stage.instruction("a", "a/t").unwrap().term.unwrap();
+    stage.instruct_with(side, term, Controls { is_held: true, ..Controls::default() }).unwrap();
+    assert_eq!(late.map(|it| it.finish(&mut stage).err()), [Some(Code::IdConflict); 2]);
+    assert!(stage.instruction("a", "a/t").unwrap().controls.is_held);
+}
+
+#[test]
+fn a_lost_hold_is_made_again_even_if_the_release_before_it_was_lost_too() {
+    let mut stage = held(Protocol::default());
+    let mut abandoned = stage.fork();
+    for (id, to) in [("1", FIRST_RELEASE), ("2", HOLD)] {
+        assert_eq!(amend_both(&mut abandoned, id, to), [Ok(()); 2]);
+    }
+    stage.pass_to(abandoned.now().plus(MOMENT));
+    stage.come_back_from(&abandoned, "a");
+    (0..200).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
+    assert_eq!(amend_both(&mut stage, "1", FIRST_RELEASE), [Err(Code::IdConflict); 2]);
+    assert_eq!(standing(&stage), [(true, 1); 2]);
+}
+
+#[test]
+fn an_id_outlasts_the_upgrade() {
+    let mut stage = held(Protocol::of(Version(5)));
+    for (id, to) in [("1", HOLD), ("2", RELEASE)] {
+        assert_eq!(amend_both(&mut stage, id, to), [Ok(()); 2]);
+    }
+    upgrade(&mut stage);
+    assert_eq!(amend_both(&mut stage, "1", HOLD), [Ok(()); 2]);
+    assert_eq!(standing(&stage), [(false, 2); 2]);
+}
+
+#[test]
+fn a_bare_grant_has_seen_all_that_its_replica_had_read_when_it_arrived() {
+    for mut stage in before_and_after_the_upgrade() {
+        stage.grant("a", "b", terms(1000, Offset::MAX));
+        stage.revoke("a", "b");
+        // The call ages while the log seems to stand still, as it does behind a link that has slowed.
+        let call = ChangeCall { seen: stage.now(), waited: 3 * MOMENT, ..ChangeCall::default() };
+        let afresh = grant(&mut stage, "b", 100).for_call(&call);
+        assert_eq!((run(&mut stage, afresh), has_mandate(&stage)), (Ok(()), true));
+    }
+}

@@ -6,6 +6,7 @@ use api::{ReadAt, convert_all, optional, try_convert_all, v1};
 use ledger::{Mandate, Offset, Problem};
 use participant::{ChangeMandates, LedgerSnapshot, MandateChange};
 
+use crate::service::changes::Arrival;
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
 
@@ -15,6 +16,7 @@ pub async fn set_mandates(
     body: v1::SetMandatesRequest,
 ) -> Result<v1::SetMandatesResponse, Problem> {
     let grantor = caller.acting_for(&body.grantor)?;
+    let arrival = Arrival::now(shared)?;
     let (revoke, grant) = (try_convert_all(body.revoke)?, try_convert_all(body.grant)?);
     let timeline = shared.timeline()?;
     let expires_at = timeline.deadline("`expires_at`", Offset(body.expires_at))?;
@@ -26,6 +28,7 @@ pub async fn set_mandates(
     let change = MandateChange { grantor, revoke, grant, id, expires_at };
     let as_of = timeline.lower_bound("`as_of`", Offset(body.as_of))?;
     let command = ChangeMandates::new(change).as_of(Some(as_of).filter(|it| *it != Offset::ZERO));
+    let command = command.for_call(&arrival.into_call(shared, String::new(), 0));
     let offset = shared.run(&caller.account, command).await?;
     shared.keep_retractions().await?;
     Ok(v1::SetMandatesResponse { offset: offset.0 })

@@ -40,7 +40,7 @@ fn look(
     let (life, now) = (&match_state.life, snapshot.offset());
     let (controls, settle_by, fate) = (life.controls(), life.term.end(), life.fate(now));
     let is_ending = snapshot.is_ending(&match_state);
-    let has_taken_effect = change.has_taken_effect(snapshot, controls.revision, is_ending);
+    let has_taken_effect = change.has_taken_effect(controls.revision, is_ending);
     let is_met = has_taken_effect || amendment.is_met_by(controls, settle_by);
     let stops = match has_taken_effect {
         true => change.still_stops(controls.is_held, settle_by, now),

@@ -7,7 +7,7 @@ use ledger::{Code, Offset, Problem};
 use rand::CryptoRng;
 
 use super::change_call::CallStart;
-use super::{Command, Node, Step};
+use super::{ChangeCall, Command, Node, Step};
 use crate::snapshot::Withdrawal;
 use crate::{MandateChange, Topic};
 
@@ -32,6 +32,11 @@ impl ChangeMandates {
     /// How far the caller had seen the log. Without an offset, it has seen all that came before the call.
     pub fn as_of(self, as_of: Option<Offset>) -> Self {
         Self { as_of, ..self }
+    }
+
+    /// The change has its own id, so only the call's arrival counts.
+    pub fn for_call(self, call: &ChangeCall) -> Self {
+        Self { start: CallStart::of(call), ..self }
     }
 
     fn conflict(&self, node: &mut impl Node) -> Result<Step<Offset>, Problem> {

@@ -172,7 +172,7 @@ fn look(
     let status = snapshot.describe_offer(&key, record.clone(), &|_| false)?;
     let (controls, now) = (status.controls, snapshot.offset());
     let is_ending = status.state.is_final() || status.settle_by <= now;
-    let has_taken_effect = call.has_taken_effect(snapshot, controls.revision, is_ending);
+    let has_taken_effect = call.has_taken_effect(controls.revision, is_ending);
     let (change, stops) = match has_taken_effect {
         true => (None, call.still_stops(controls.is_held, status.settle_by, now)),
         false => (change_of(call, snapshot, &record)?, call.stops()),

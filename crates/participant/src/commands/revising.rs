@@ -50,6 +50,8 @@ pub(super) struct Revising {
     pub keeps_own_hold: bool,
     /// The log has the change, from this call or from another copy.
     is_logged: bool,
+    /// The core has recorded that it took a revision.
+    is_recorded: bool,
     pub nonce: Option<u64>,
     subject: Changeable,
     id: String,
@@ -70,6 +72,7 @@ impl Revising {
             cancels: false,
             keeps_own_hold: false,
             is_logged: false,
+            is_recorded: false,
             nonce: None,
             subject,
             id: String::new(),
@@ -100,14 +103,9 @@ impl Revising {
 
     /// Until format 6, a notice that comes too late leaves its nonce all the same. So if what it changes
     /// `is_ending`, its `revision` must have moved on as well.
-    pub fn has_taken_effect(
-        &self,
-        snapshot: &LedgerSnapshot,
-        revision: u32,
-        is_ending: bool,
-    ) -> bool {
+    pub fn has_taken_effect(&self, revision: u32, is_ending: bool) -> bool {
         let made_for = self.sent.map(|it| it.0).or(self.amendment.if_revision);
-        let is_sure = change_log::is_kept(snapshot.context()) || !is_ending;
+        let is_sure = self.is_recorded || !is_ending;
         self.is_logged && (is_sure || made_for.is_some_and(|it| it < revision))
     }
 
@@ -144,10 +142,12 @@ impl Revising {
                 format!("{why}, so nothing was amended. Read the status again before you decide.");
             Err(Problem { message, ..Code::IdConflict.into() })
         };
+        // A retry may have no id, or a fresh one from a library. But a hold under a fresh id may also be a new one.
+        let may_be_retry = |named| is_met && revision.checked_sub(1) == Some(named);
+        let may_be_new_hold = self.stops() && !self.id.is_empty();
         match self.amendment.if_revision {
-            // This may be a retry that has no id.
-            Some(named) if is_met && revision.checked_sub(1) == Some(named) => Ok(Next::Answer),
-            Some(named) if named != revision => {
+            Some(named) if may_be_retry(named) && !may_be_new_hold => Ok(Next::Answer),
+            Some(named) if named != revision && !may_be_retry(named) => {
                 conflict(&format!("The revision is {revision} and not {named}"))
             }
             None if self.gives_way() && is_met => Ok(Next::Answer),
@@ -178,7 +178,8 @@ impl Revising {
             true => rng.next_u64(),
             false => snapshot.change_nonce(&(&self.id, self.subject, asked, self.cancels)),
         });
-        self.is_logged |= snapshot.was_amended_by(self.subject, nonce)?;
+        self.is_recorded |= snapshot.was_amended_by(self.subject, nonce)?;
+        self.is_logged |= self.is_recorded || snapshot.has_old_nonce(nonce)?;
         self.is_overtaken =
             self.start.reckon(snapshot.offset(), age) < snapshot.last_changed_at(self.subject)?;
         self.is_fresh |= self.is_logged

@@ -13,6 +13,7 @@ use store::StoreError;
 use stream::Delivery;
 
 use super::{Fault, Step};
+use crate::state::change_log;
 use crate::state::directory::StoredDirectory;
 use crate::state::legacy::v4;
 use crate::state::schema::{
@@ -37,11 +38,16 @@ impl Step<'_> {
         if roster.members.contains_key(&self.context.me()) {
             self.file_key_fate(&earlier, &roster)?;
             let had_agreeing_ends = self.has_agreeing_ends();
+            let had_change_log = change_log::is_kept(self.context);
             self.context.keyring = self.context.keyring.with_roster(roster)?.into();
             // An upgrade lets deferred amendments be made.
             self.reminders.wake();
             if self.has_agreeing_ends() && !had_agreeing_ends {
                 self.count_withdrawals()?;
+            }
+            if change_log::is_kept(self.context) && !had_change_log {
+                change_log::inherit_nonces(&mut self.db)?;
+                self.clear_ended_counts(delivery.timestamp)?;
             }
             // A release must be made again if its parcels are under keys that are now retired, and
             // one that a suspension held back may now be due.

@@ -6,13 +6,16 @@ use store::{Read, StoreError, Transaction};
 use stream::DedupKey;
 
 use crate::Context;
-use crate::state::schema::{AMENDMENTS, HELD_TO_CANCEL, LAST_CHANGES};
+use crate::state::schema::{AMENDMENTS, BARRIERS, HELD_TO_CANCEL, LAST_CHANGES};
 
 /// Something that its party can change. It is a hash of its names, so the rows are small.
 #[derive(Clone, Copy, serde::Serialize)]
 pub struct Changeable(DedupKey);
 
 impl Changeable {
+    /// Has the nonces from before the upgrade, of which the store does not say what they changed.
+    pub const INHERITED: Self = Self(DedupKey([0; 16]));
+
     pub fn instruction(party: &Party, key: &TradeKey) -> Self {
         Self::named(format!("instruction\0{party}\0{}\0{}", key.submitter, key.id))
     }
@@ -78,6 +81,14 @@ impl Changeable {
             AMENDMENTS.put(db, &(self.0, nonce), &());
         }
     }
+}
+
+/// For the offset of the upgrade, so that no nonce which is remembered until then is forgotten.
+pub fn inherit_nonces(db: &mut Transaction) -> Result<(), StoreError> {
+    for nonce in BARRIERS.get(db, &())?.unwrap_or_default() {
+        AMENDMENTS.put(db, &(Changeable::INHERITED.0, nonce), &());
+    }
+    Ok(())
 }
 
 /// Until format 6, the store has none of these rows.

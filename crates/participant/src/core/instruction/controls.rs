@@ -22,20 +22,27 @@ use crate::state::schema::{
 
 impl Step<'_> {
     /// A hold that the party has put on its coordination stays. So does a priority, unless it gives another.
+    /// A second hold takes a revision, which ends any release of the first that is on its way.
     pub(crate) fn file_controls(
-        &self,
+        &mut self,
         life: &mut InstructionRecord,
         side: &Instruction,
         given: Controls,
+        now: Offset,
     ) -> Result<(), StoreError> {
         if !given.is_default() {
             let control = life.control.get_or_insert_default();
             let Controls { is_held, priority, revision, .. } = control.controls;
             control.controls = Controls { is_held: is_held || given.is_held, revision, ..given };
-            if given.priority == Priority::Unspecified
-                && self.context.protocol().allows(Feature::OrderedChanges)
-            {
-                control.controls.priority = priority;
+            if self.context.protocol().allows(Feature::OrderedChanges) {
+                if given.priority == Priority::Unspecified {
+                    control.controls.priority = priority;
+                }
+                if is_held && given.is_held {
+                    control.controls.revision = revision.saturating_add(1);
+                    let subject = Changeable::instruction(&side.party, &side.key);
+                    subject.note_change(&mut self.db, self.context, None, now);
+                }
             }
             control.first_controls = given;
             control.controls.settle_from = self.present_date(given.settle_from)?;

@@ -126,7 +126,7 @@ impl Step<'_> {
     }
 
     fn add_side(
-        &self,
+        &mut self,
         life: &mut InstructionRecord,
         instruction: &Instruction,
         (controls, release): (Controls, Option<Release>),
@@ -134,7 +134,7 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         life.side = Some(Side::of(&instruction.legs, SidesDigest::of(instruction)));
         life.filed_at = now;
-        self.file_controls(life, instruction, controls)?;
+        self.file_controls(life, instruction, controls, now)?;
         note_release(life, release);
         Ok(())
     }

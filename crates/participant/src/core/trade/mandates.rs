@@ -14,6 +14,8 @@
 //! request that only they leave no room for does not wait, as it would for funds: while it waited it
 //! would reserve the grantor's funds, and a grantee could freeze far more than its total.
 
+use std::sync::Arc;
+
 use base::version::Feature;
 use commit::Reason;
 use ledger::{
@@ -49,6 +51,7 @@ impl Step<'_> {
                 {
                     self.file_mandates(recipient, grantor, revoke, grant, delivery.timestamp)?;
                     if self.context.hosts(grantor) {
+                        self.note_revocation_times(grantor, revoke, tag, delivery.timestamp)?;
                         self.note_each(grantor, revoke, grant, tag, delivery.timestamp);
                         let tag = if is_whole { *tag } else { tag_of_share(*tag, recipient) };
                         self.note_change(grantor, &tag, delivery.timestamp);
@@ -80,8 +83,33 @@ impl Step<'_> {
                 }
             }
         }
+        self.note_revocation_times(grantor, revoke, tag, now)?;
         self.note_each(grantor, revoke, &[], tag, now);
         self.note_change(grantor, tag, now);
+        Ok(())
+    }
+
+    /// It stands in for [`Self::note_each`] until format 6, for the mandates that have had a total.
+    fn note_revocation_times(
+        &mut self,
+        grantor: &Party,
+        revoke: &[Revocation],
+        tag: &DedupKey,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if change_log::is_kept(self.context) {
+            return Ok(());
+        }
+        let times = Arc::make_mut(&mut self.context.revocation_times);
+        times.note_change(grantor, LAST_MANDATE_CHANGE.get(&self.db, grantor)?.unwrap_or_default());
+        for Revocation { grantee, instruments } in revoke {
+            for instrument in instruments {
+                let key = (grantor.clone(), grantee.clone(), instrument.clone());
+                if BUDGETS.get(&self.db, &key)?.is_some() {
+                    times.note_revocation(key, now, change_log::nonce_of(*tag));
+                }
+            }
+        }
         Ok(())
     }
 
@@ -128,6 +156,17 @@ impl Step<'_> {
             Some(_) => old.is_none(),
             None => new.total_limit.is_some(),
         })
+    }
+
+    /// For the offset of the upgrade. A mandate that has no total by then has had its count ended.
+    pub(crate) fn clear_ended_counts(&mut self, now: Offset) -> Result<(), StoreError> {
+        let budgets: Vec<_> = BUDGETS.with_prefix(&self.db, &()).collect::<Result<_, _>>()?;
+        for (key, _) in budgets {
+            if self.cache.mandates.get(&self.db, &key)?.is_some_and(|it| it.total_limit.is_none()) {
+                BUDGETS.put(&mut self.db, &key, &Budget { since: now, ..Budget::default() });
+            }
+        }
+        Ok(())
     }
 
     fn note_change(&mut self, grantor: &Party, tag: &DedupKey, now: Offset) {

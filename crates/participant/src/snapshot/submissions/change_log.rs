@@ -1,6 +1,6 @@
 //! What a call asks of [the record of changes](crate::state::change_log).
 
-use ledger::{Mandate, Offer, Offset};
+use ledger::{Amendment, Mandate, Offer, Offset};
 use serde::Serialize;
 
 use crate::MandateChange;
@@ -15,14 +15,30 @@ impl LedgerSnapshot<'_> {
     }
 
     pub(crate) fn was_amended_by(&self, subject: Changeable, nonce: u64) -> Answer<bool> {
+        Ok(subject.was_amended_by(self.db, nonce)?)
+    }
+
+    /// Whether a notice with this nonce was read before format 6, with or without effect.
+    pub(crate) fn has_old_nonce(&self, nonce: u64) -> Answer<bool> {
         match is_kept(self.context) {
-            true => Ok(subject.was_amended_by(self.db, nonce)?),
+            true => self.was_amended_by(Changeable::INHERITED, nonce),
             false => self.has_passed_barrier(nonce),
         }
     }
 
     pub(crate) fn last_changed_at(&self, subject: Changeable) -> Answer<Offset> {
         Ok(subject.last_change(self.db)?.map_or(Offset::ZERO, |(at, _)| at))
+    }
+
+    /// Whether a hold that was lost `at` this offset has yet to take a revision, even of what is held already.
+    /// The release before it may have been lost too, and a copy of that names the revision that has come back.
+    pub(crate) fn owes_revision(
+        &self,
+        subject: Changeable,
+        lost: &Amendment,
+        at: Offset,
+    ) -> Answer<bool> {
+        Ok(lost.hold == Some(true) && is_kept(self.context) && self.last_changed_at(subject)? < at)
     }
 
     /// Any change after the request may have been meant as a hold.
@@ -53,7 +69,11 @@ impl LedgerSnapshot<'_> {
                             || is_unseen(Changeable::mandate(grantor, grantee, instrument))?
                     }
                     // Only a mandate with a total leaves a trace of its revocation.
-                    false => on_file.is_none() && BUDGETS.get(self.db, &key)?.is_some(),
+                    false => {
+                        on_file.is_none()
+                            && BUDGETS.get(self.db, &key)?.is_some()
+                            && self.context.revocation_times.may_have_one_after(&key, seen, &own)
+                    }
                 };
                 if has_changed && (on_file != Some(*terms) || !change.revoke.is_empty()) {
                     return Ok(true);

@@ -9,6 +9,7 @@ use crate::Notice;
 use crate::matching::{MatchState, deliverable, may_release_at_once};
 use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
+use crate::state::change_log::Changeable;
 use crate::state::schema::{OFFERS, OfferId, OfferKey, OfferName, OfferRecord, Timing};
 
 impl LedgerSnapshot<'_> {
@@ -121,14 +122,16 @@ impl LedgerSnapshot<'_> {
         party: &Party,
         reference: &Reference,
         (lost, cancels): (Amendment, bool),
+        at: Offset,
     ) -> Answer<Option<Withdrawal>> {
         let is_open = |it: &OfferRecord| !it.state.is_final() && self.offset < it.offer.settle_by;
         let found = self.find_offer(party, reference)?.filter(|(_, record)| is_open(record));
         let Some((key, record)) = found else { return Ok(None) };
         let owed =
             lost.restriction(record.offer.controls, record.offer.settle_by).unwrap_or_default();
-        let change = OfferChange::new(&record, &owed, cancels);
-        change
+        let owes_revision = self.owes_revision(Changeable::offer(party, reference), &lost, at)?;
+        OfferChange::new(&record, &owed, cancels)
+            .or_else(|| owes_revision.then(|| OfferChange::standing(&record)))
             .map(|it| self.offer_change(&key, &record, it, owed.settle_by.is_some(), true, None))
             .transpose()
     }

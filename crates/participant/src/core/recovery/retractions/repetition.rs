@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{Amendment, Code, Instrument, Offset, Party, Reference, Revocation, TradeKey};
+use ledger::{
+    Amendment, Code, Controls, Instrument, Offset, Party, Reference, Revocation, TradeKey,
+};
 use store::{Read, StoreError};
 
 use super::{Consent, MAX_AT_ONCE, MAX_INSTRUMENTS, OFFER_ENDED, Retraction};
 use crate::matching::MatchState;
 use crate::snapshot::{Cancelling, Withdrawal};
+use crate::state::change_log::Changeable;
 use crate::state::schema::MANDATES;
 use crate::{CallError, Context, LedgerSnapshot, MandateChange};
 
@@ -30,7 +33,7 @@ impl Retraction {
         if !context.hosts(&self.party) {
             return Ok(context.check_directory().map(|()| None)?);
         }
-        let owed = Owed { db, snapshot, party: &self.party };
+        let owed = Owed { db, snapshot, party: &self.party, at: self.at };
         Ok(match &self.of {
             Consent::Mandates { grantee, instruments } => {
                 owed.revocation(grantee, instruments)?.map(Repetition::Revoke)
@@ -40,9 +43,10 @@ impl Retraction {
             Consent::Offer(reference, lost) if *lost == OFFER_ENDED => {
                 owed.end_of_offer(reference)?.map(Repetition::Send)
             }
-            Consent::Offer(reference, lost) => {
-                owed.snapshot.offer_retraction(&self.party, reference, *lost)?.map(Repetition::Send)
-            }
+            Consent::Offer(reference, lost) => owed
+                .snapshot
+                .offer_retraction(&self.party, reference, *lost, self.at)?
+                .map(Repetition::Send),
         })
     }
 }
@@ -51,6 +55,7 @@ struct Owed<'a> {
     db: &'a dyn Read,
     snapshot: LedgerSnapshot<'a>,
     party: &'a Party,
+    at: Offset,
 }
 
 impl Owed<'_> {
@@ -94,7 +99,12 @@ impl Owed<'_> {
     ) -> Result<Option<Withdrawal>, CallError> {
         let life = self.own_instruction(key)?.map(|it| it.life);
         let waits = life.as_ref().is_some_and(|it| it.term.retries() && !it.state.is_final());
-        let Some(owed) = life.and_then(|it| lost.restriction(it.controls(), it.term.end())) else {
+        let subject = Changeable::instruction(self.party, key);
+        let owes_revision = waits && self.snapshot.owes_revision(subject, lost, self.at)?;
+        let counted = |it: Controls| Controls { is_held: it.is_held && !owes_revision, ..it };
+        let Some(owed) =
+            life.and_then(|it| lost.restriction(counted(it.controls()), it.term.end()))
+        else {
             return Ok(None);
         };
         if waits && self.snapshot.check_allows_controls().is_err() {
@@ -109,8 +119,9 @@ impl Owed<'_> {
     /// A request to cancel ends an offer that is unmatched. If the resumed log has matched it, its instruction
     /// is cancelled too, which frees the counterparty's offer.
     fn end_of_offer(&self, reference: &Reference) -> Result<Option<Withdrawal>, CallError> {
-        let Self { db, snapshot, party } = self;
-        let request = snapshot.offer_retraction(party, reference, (Amendment::default(), true))?;
+        let Self { db, snapshot, party, at } = self;
+        let request =
+            snapshot.offer_retraction(party, reference, (Amendment::default(), true), *at)?;
         if request.is_some() {
             return Ok(request);
         }
