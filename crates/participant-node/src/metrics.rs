@@ -92,18 +92,18 @@ pub struct Vitals {
 }
 
 impl Vitals {
-    /// Logs each disputed offer once, and returns the alarm for those that are open.
+    /// Logs each disputed offer once, and returns the alarm for those that still call for it.
     fn name_disputes(&mut self, core: &Participant) -> Result<Option<String>, StoreError> {
-        let mut open = 0;
-        for (key, is_open) in core.disputed_offers()? {
-            open += usize::from(is_open);
+        let mut count = 0;
+        for (key, is_current) in core.disputed_offers()? {
+            count += usize::from(is_current);
             if self.logged_disputes.insert(key.clone()) {
                 let (code, party, number) = (Alarm::OffersDiffer.code(), key.0, key.1.0);
-                tracing::error!(code, %party, number, is_open, "a twin has dealt with an offer otherwise");
+                tracing::error!(code, %party, number, is_current, "a twin has dealt with an offer otherwise");
             }
         }
-        Ok((open > 0)
-            .then(|| format!("open offers that differ at a twin: {open}; the log names them")))
+        Ok((count > 0)
+            .then(|| format!("offers that differ at a twin: {count}; the log names them")))
     }
 
     pub fn take_if_due(

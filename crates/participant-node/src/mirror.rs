@@ -51,6 +51,8 @@ pub struct Mirror {
     must_compare: Notify,
     /// The twins that have renewed their holds since the core was last told.
     pub busy_twins: Mutex<BTreeSet<u8>>,
+    /// How often it has read their holds since then.
+    pub looks_at_twins: Mutex<u64>,
     /// The head of the log when the node first connected. It reads all that comes later.
     first_head: OnceLock<Offset>,
     /// What the object store had when the node's store was opened, once that is known.
@@ -130,6 +132,7 @@ impl Mirror {
             has_queued: Notify::new(),
             must_compare: Notify::new(),
             busy_twins: Mutex::default(),
+            looks_at_twins: Mutex::default(),
             first_head: OnceLock::new(),
             found: OnceLock::new(),
         }
@@ -274,6 +277,7 @@ impl Mirror {
                 && let Some(before) = seen.replace(renewals.clone())
             {
                 self.busy_twins.lock().extend(renewals.difference(&before).map(|(twin, _)| twin));
+                *self.looks_at_twins.lock() += 1;
             }
         }
     }

@@ -5,13 +5,14 @@
 // Helpers may panic as freely as the tests that call them.
 #![allow(clippy::unwrap_used)]
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use base::version::{Protocol, Version};
-use harbourline_simulator::stage::{Stage, keys, member, offer, party};
+use harbourline_simulator::stage::{Stage, keys, member, offer, party, trade};
 use ledger::InstructionState::{Cancelled, Expired, Settled};
-use ledger::{Amendment, Offer, OfferFilter, OfferStatus, Offset};
+use ledger::{Amendment, Amount, Offer, OfferFilter, OfferStatus, Offset};
 use participant::Participant;
 use participant::state::schema::{
     EXPIRIES, OFFER_ALLOWANCES, OFFER_COUNTS, OfferAllowance, OfferCounts, POSITION,
@@ -179,6 +180,8 @@ fn twins_that_have_drifted_come_to_agree_and_keep_what_either_has_confirmed() {
     twins.assert_agree();
     let [one, other] = twins.both(|stage| stage.offer_changes("a", repaired_at).unwrap());
     assert_eq!(one, other);
+    assert_eq!(twins.both(|stage| disputed(stage).len()), [references.len(); 2]);
+    twins.stage.pass_to(twins.stage.now().plus(Duration::from_secs(24 * 3600)));
     assert!(twins.both(disputed).iter().all(Vec::is_empty));
 }
 
@@ -195,4 +198,57 @@ fn an_offer_that_has_matched_at_one_twin_alone_is_held_and_named_until_it_ends()
     twins.stage.cancel_offer("b", "short").unwrap();
     assert_eq!(twins.both(|stage| stage.offer("a", "p").state), [Cancelled; 2]);
     assert!(twins.both(disputed).iter().all(Vec::is_empty));
+}
+
+#[test]
+fn a_restatement_that_an_amendment_overtakes_does_not_undo_it() {
+    let mut twins = Twins::of_which_one_is_full();
+    twins.make("early", "b delivers a 50 BOND");
+    let mut held = offer("p", "a receives b 1 BOND for 9 EUR");
+    held.controls.is_held = true;
+    twins.stage.make_offer(held).unwrap();
+    let upgraded_after = twins.stage.log.len();
+    twins.upgrade();
+    let repair = twins.stage.log[upgraded_after..].iter().filter(|it| it.sender == member("a"));
+    let repair = Vec::from_iter(repair.map(|it| it.submission.clone()));
+    twins.stage.amend_offer("a", "p", hold(false)).unwrap().unwrap();
+    for (tag, mut late) in (1..).zip(repair) {
+        late.once.iter_mut().for_each(|it| it.0.fill(tag));
+        twins.stage.send(member("a"), late);
+    }
+    twins.take_turns();
+    assert_eq!(twins.both(|stage| stage.offer("a", "p").controls.is_held), [false; 2]);
+    assert!(twins.both(disputed).iter().all(Vec::is_empty));
+}
+
+#[test]
+fn a_cancellation_that_hit_another_offer_at_a_twin_has_both_named() {
+    let mut twins = Twins::of_which_one_is_full();
+    twins.make("early", "b delivers a 50 BOND");
+    for (quantity, reference) in (1..).zip(["meant", "hit", "spared"]) {
+        twins.make(reference, &format!("a receives b {quantity} BOND for 9 EUR"));
+    }
+    twins.stage.cancel_offer("a", "meant").unwrap();
+    twins.upgrade();
+    let numbers = ["hit", "meant"].map(|it| twins.stage.offer("a", it).number);
+    for named in twins.both(disputed) {
+        assert_eq!(BTreeSet::from_iter(named), numbers.into());
+    }
+}
+
+#[test]
+fn a_release_from_before_the_upgrade_is_made_again_for_what_is_left() {
+    let mut stage = market(Protocol::of(Version(5)));
+    let wait = |stage: &mut Stage| {
+        (0..80).for_each(|_| stage.pass_to(stage.now().plus(Duration::from_millis(100))));
+    };
+    stage.trust("c", "b", Amount::MAX);
+    for text in ["b delivers a 1000 BOND for 2500 EUR", "a receives b 1000 BOND for 2500 EUR"] {
+        stage.make_offer(Offer { min_partial: Amount::new(10).ok(), ..offer("r", text) }).unwrap();
+    }
+    wait(&mut stage);
+    stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
+    stage.submit(&trade("b/away", "b pays c 600 BOND")).unwrap();
+    wait(&mut stage);
+    assert_eq!(stage.offer("a", "r").settled_quantity, 400);
 }

@@ -214,6 +214,7 @@ fn apply(
 ) -> Result<bool, Fault> {
     let had_caught_up = core.has_caught_up();
     if !had_caught_up {
+        core.on_looks_at_twins(std::mem::take(&mut *serving.mirror.looks_at_twins.lock()));
         let busy = std::mem::take(&mut *serving.mirror.busy_twins.lock());
         busy.into_iter().for_each(|twin| core.on_busy_twin(twin));
     }

@@ -39,7 +39,7 @@ pub use self::controls::{ControlRecord, HighNeeds, Lane, Rank, SumsByHours, Timi
 pub use self::directory::{
     INSTRUMENT_TABLES, PARTY_TABLES, SectionTables, all_parties, hosted_parties, write_details,
 };
-pub use self::drift::{Census, OfferFate, OfferName};
+pub use self::drift::{Census, OfferDispute, OfferFate, OfferName};
 pub use self::instructions::{
     Alleged, Expiry, InstructionKey, InstructionRecord, Kept, Role, Shortfall, Side, TimeLimit,
     Timer,
@@ -268,8 +268,8 @@ pub const LOGGED_CENSUSES: Table<(), Vec<Census>> = Table::new(0x02);
 pub const OFFER_FATES: Table<OfferName, OfferFate> = Table::new(0x03);
 /// Those that this replica has yet to restate.
 pub const UNSTATED_OFFERS: Table<OfferName, ()> = Table::new(0x04);
-/// Those that a twin has matched, settled or ended otherwise.
-pub const DISPUTED_OFFERS: Table<OfferName, ()> = Table::new(0x05);
+/// Those that a twin has amended, matched, settled or ended otherwise.
+pub const DISPUTED_OFFERS: Table<OfferName, OfferDispute> = Table::new(0x05);
 /// The offers that are open or alleged.
 pub const OPEN_OFFERS: Table<OfferKey, ()> = Table::new(b'6');
 /// Those that owe their counterparties an advice.

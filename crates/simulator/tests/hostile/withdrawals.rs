@@ -349,3 +349,17 @@ fn a_twin_that_is_restoring_is_waited_for_but_one_that_only_waits_as_well_is_not
         assert_eq!(has_withdrawn_all(&scene), is_given_up);
     }
 }
+
+#[test]
+fn time_in_which_a_replica_could_not_look_for_its_twin_does_not_count() {
+    let (mut scene, range) = after_a_loss(2);
+    let (mut core, patience) = (come_back(&scene, range, 0, range.after), TWINS_PATIENCE.as_secs());
+    for _ in 0..2 {
+        core.on_busy_twin(1);
+        run_for(3, &mut core, &mut scene);
+        core.on_looks_at_twins(patience - 1);
+        assert!(!run_for(2 * patience, &mut core, &mut scene) && !has_withdrawn_all(&scene));
+    }
+    core.on_looks_at_twins(1);
+    assert!(run_for(10, &mut core, &mut scene) && has_withdrawn_all(&scene));
+}

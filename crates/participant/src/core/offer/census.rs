@@ -16,7 +16,6 @@ use store::{Read, StoreError};
 
 use crate::core::Step;
 use crate::core::offer::life_cycle::{next_timer, timer};
-use crate::offer_notice::OfferChange;
 use crate::state::book::{Book, BookEntry};
 use crate::state::schema::{
     ALLEGED_OFFERS, Census, LOGGED_CENSUSES, OFFER_ALLOWANCES, OFFER_COUNTS, OFFER_LINKS, OFFERS,
@@ -32,6 +31,7 @@ impl Step<'_> {
             return Ok(());
         }
         self.end_overdue_timers(now)?;
+        self.watch_earlier_releases(now)?;
         let (mut hasher, mut last_number) = (blake3::Hasher::new(), 0);
         for (party, counts) in rows(&self.db, OFFER_COUNTS, &())? {
             hasher.update(&encode(&(party, counts.offers)));
@@ -39,7 +39,7 @@ impl Step<'_> {
         }
         for (key, ()) in rows(&self.db, OPEN_OFFERS, &())? {
             let own = OFFERS.get(&self.db, &key)?;
-            let own = own.map(|it| (it.id, OfferChange::standing(&it), OfferFate::of(&it)));
+            let own = own.map(|it| (it.id, OfferFate::of(&it)));
             hasher.update(&encode(&(&key, own, ALLEGED_OFFERS.get(&self.db, &key)?)));
         }
         for (member, allowance) in rows(&self.db, OFFER_ALLOWANCES, &())? {

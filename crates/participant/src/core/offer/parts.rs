@@ -14,7 +14,7 @@ use store::StoreError;
 use crate::core::Step;
 use crate::matching::deliverable;
 use crate::state::schema::{
-    INSTRUCTION_RECORDS, InstructionKey, OFFER_LINKS, OFFERS, OfferKey, OfferRecord,
+    INSTRUCTION_RECORDS, InstructionKey, OFFER_LINKS, OFFERS, OPEN_OFFERS, OfferKey, OfferRecord,
     RELEASED_PARTS, Side,
 };
 
@@ -54,6 +54,18 @@ impl Step<'_> {
         if is_watched {
             *split_at = Some(check_at);
             self.void_unfunded_release(case, record, now)?;
+        }
+        Ok(())
+    }
+
+    /// For the offset of the upgrade, since format 5 keeps no timer for a release.
+    pub(super) fn watch_earlier_releases(&mut self, now: Offset) -> Result<(), StoreError> {
+        let open = OPEN_OFFERS.with_prefix(&self.db, &()).collect::<Result<Vec<_>, _>>()?;
+        let may_split = |it: OfferRecord| it.offer.terms.delivers() && it.least_part().is_some();
+        for (key, ()) in open {
+            if OFFERS.get(&self.db, &key)?.is_some_and(may_split) {
+                self.update_offer(&key, now, |_, _| Ok(()))?;
+            }
         }
         Ok(())
     }

@@ -5,6 +5,10 @@
 //! has one with all that it has. Merging only goes one way, so this ends, and in any order with the same controls.
 //!
 //! A match or a settlement cannot be merged. An offer that differs in those is *disputed*, and is put on hold.
+//! One that differs only in its amendments is named too, since no replica can tell which of those were meant for
+//! another offer. One that does not differ is left alone: its party may have amended it since it was restated.
+
+use std::time::Duration;
 
 use ledger::{Controls, Offset};
 use store::{Read, StoreError};
@@ -13,9 +17,12 @@ use crate::core::Step;
 use crate::core::offer::life_cycle::{case_of, offer_key};
 use crate::offer_notice::{OfferChange, Restatement, restatement};
 use crate::state::schema::{
-    DISPUTED_OFFERS, OFFER_FATES, OFFERS, OPEN_OFFERS, OfferFate, OfferKey, OfferRecord,
+    DISPUTED_OFFERS, OFFER_FATES, OFFERS, OPEN_OFFERS, OfferFate, OfferKey, OfferRecord, POSITION,
     UNSTATED_OFFERS,
 };
+
+/// How long the alarm stands for a merge, which may itself have ended the offer.
+const MERGE_IS_NAMED_FOR: Duration = Duration::from_secs(24 * 3600);
 
 impl Step<'_> {
     /// For the offset at which the replicas are found to differ. Their fates are compared as of there.
@@ -35,25 +42,39 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let name = &stated.name;
         let Some(key) = offer_key(&self.db, name)? else { return Ok(()) };
+        let Some(record) = OFFERS.get(&self.db, &key)? else { return Ok(()) };
+        let Restatement { fate, standing, .. } = restatement(&self.db, &record)?;
+        if fate == stated.fate {
+            if merged(stated.standing, standing) == stated.standing {
+                UNSTATED_OFFERS.delete(&mut self.db, name);
+            }
+            self.reminders.wake();
+            return Ok(());
+        }
+        // An offer that had ended has no row yet, and the merge would hide how it stood.
+        OFFER_FATES.put(&mut self.db, name, &fate);
         self.update_offer(&key, now, |step, record| step.merge(record, stated.standing, now))?;
         let Some(record) = OFFERS.get(&self.db, &key)? else { return Ok(()) };
         let own = restatement(&self.db, &record)?;
         let has_ended_alike =
             record.state.is_final() && record.delivered() == stated.fate.delivered;
-        let is_new_dispute = own.fate != stated.fate
-            && !has_ended_alike
-            && DISPUTED_OFFERS.get(&self.db, name)?.is_none();
-        if is_new_dispute {
-            DISPUTED_OFFERS.put(&mut self.db, name, &());
-            if !record.state.is_final() {
-                let mut held = own.standing;
-                held.controls.is_held = true;
-                self.update_offer(&key, now, |step, record| step.merge(record, held, now))?;
-            }
+        let known = DISPUTED_OFFERS.get(&self.db, name)?.unwrap_or_default();
+        let mut dispute = known;
+        dispute.is_about_outcome |= !fate.has_outcome_of(stated.fate) && !has_ended_alike;
+        if fate.standing != stated.fate.standing {
+            dispute.merged_at.get_or_insert(now);
         }
-        if is_new_dispute || merged(stated.standing, own.standing) != stated.standing {
+        if dispute != known {
+            DISPUTED_OFFERS.put(&mut self.db, name, &dispute);
+        }
+        if dispute.is_about_outcome && !known.is_about_outcome && !record.state.is_final() {
+            let mut held = own.standing;
+            held.controls.is_held = true;
+            self.update_offer(&key, now, |step, record| step.merge(record, held, now))?;
+        }
+        if dispute != known || merged(stated.standing, own.standing) != stated.standing {
             UNSTATED_OFFERS.put(&mut self.db, name, &());
-        } else if own.fate == stated.fate {
+        } else if fate.has_outcome_of(stated.fate) {
             UNSTATED_OFFERS.delete(&mut self.db, name);
         }
         self.reminders.wake();
@@ -93,13 +114,16 @@ fn merged(own: OfferChange, other: OfferChange) -> OfferChange {
     }
 }
 
-/// The disputed offers, and whether each is open.
+/// The disputed offers, and whether each still calls for the alarm.
 pub(crate) fn disputes(db: &dyn Read) -> Result<Vec<(OfferKey, bool)>, StoreError> {
     let mut found = Vec::new();
+    let now = POSITION.get(db, &())?.map_or(Offset::ZERO, |(_, position)| position.offset);
     for row in DISPUTED_OFFERS.with_prefix(db, &()) {
-        if let Some(key) = offer_key(db, &row?.0)? {
-            let is_open = OPEN_OFFERS.get(db, &key)?.is_some();
-            found.push((key, is_open));
+        let (name, dispute) = row?;
+        if let Some(key) = offer_key(db, &name)? {
+            let is_current = dispute.is_about_outcome && OPEN_OFFERS.get(db, &key)?.is_some()
+                || dispute.merged_at.is_some_and(|at| now < at.plus(MERGE_IS_NAMED_FOR));
+            found.push((key, is_current));
         }
     }
     Ok(found)

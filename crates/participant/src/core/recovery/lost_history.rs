@@ -17,7 +17,7 @@ use stream::{Abandoned, Submission};
 
 use crate::core::Step;
 use crate::state::schema::LOST_HISTORIES;
-use crate::{CallError, Context, LedgerSnapshot};
+use crate::{CallError, Context, LedgerSnapshot, Participant};
 
 /// How long a replica that has read to the head waits for its twins' accounts, or for their next sign of work.
 pub const TWINS_PATIENCE: Duration = Duration::from_secs(20);
@@ -50,6 +50,15 @@ impl Step<'_> {
     }
 }
 
+impl Participant {
+    /// The node has read its twins' holds so many more times, a second or more apart. From the first call on, it
+    /// gives up on a twin only after a look for each second of [`TWINS_PATIENCE`]: the log's time also passes
+    /// while the node or the object store is paused.
+    pub fn on_looks_at_twins(&mut self, count: u64) {
+        self.repetitions.note_looks(count);
+    }
+}
+
 /// One replica's part in closing the histories that the sequencer has listed.
 pub struct Accounting {
     replica: u8,
@@ -59,6 +68,8 @@ pub struct Accounting {
     patience_ends_at: Option<Offset>,
     /// Those that have shown since the last review that they are on their way.
     pub busy_twins: BTreeSet<u8>,
+    /// How often the node has looked for those since its patience began, if it does look.
+    pub looks: Option<u64>,
     is_withdrawing_all: bool,
     send_at: Offset,
 }
@@ -72,6 +83,7 @@ impl Accounting {
             owed,
             patience_ends_at,
             busy_twins,
+            looks: None,
             is_withdrawing_all: false,
             send_at,
         }
@@ -118,8 +130,12 @@ impl Accounting {
     /// True once, when it turns out that everything must be withdrawn. Its records are whole after `whole_after`.
     pub fn gives_up(&mut self, whole_after: Offset, now: Offset) -> bool {
         let has_gap = self.owed.iter().any(|range| range.after < whole_after);
+        if self.patience_ends_at.is_none() {
+            self.looks = self.looks.and(Some(0));
+        }
         let is_twin_late = self.owed.is_empty()
-            && *self.patience_ends_at.get_or_insert(now.plus(TWINS_PATIENCE)) <= now;
+            && *self.patience_ends_at.get_or_insert(now.plus(TWINS_PATIENCE)) <= now
+            && self.looks.is_none_or(|it| it >= TWINS_PATIENCE.as_secs());
         (has_gap || is_twin_late) && !std::mem::replace(&mut self.is_withdrawing_all, true)
     }
 

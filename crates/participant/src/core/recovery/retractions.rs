@@ -163,6 +163,10 @@ impl Repetitions {
         self.accounting.iter_mut().for_each(|it| _ = it.busy_twins.insert(replica));
     }
 
+    pub fn note_looks(&mut self, count: u64) {
+        self.accounting.iter_mut().for_each(|it| *it.looks.get_or_insert(0) += count);
+    }
+
     pub fn are_pending(&self) -> bool {
         !self.pending.is_empty() || self.accounting.is_some()
     }

@@ -1,8 +1,9 @@
 //! The rows with which replicas compare their offers at the upgrade from format 5, and come to agree.
 
-use ledger::{Party, Reference};
+use ledger::{Offset, Party, Reference};
 use serde::{Deserialize, Serialize};
 
+use crate::offer_notice::OfferChange;
 use crate::state::schema::{OfferId, OfferRecord};
 
 /// Unlike an offer's number, this is the same at every replica whatever else they have stored.
@@ -16,17 +17,33 @@ pub struct Census {
     pub last_number: u64,
 }
 
-/// What has become of an offer, as far as no amendment can change that.
+/// What has become of an offer.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OfferFate {
     pub pairing: Option<OfferId>,
     pub delivered: u64,
     pub is_final: bool,
+    pub standing: OfferChange,
 }
 
 impl OfferFate {
     pub fn of(record: &OfferRecord) -> Self {
         let pairing = record.pairing.as_ref().map(|it| it.id);
-        Self { pairing, delivered: record.delivered(), is_final: record.state.is_final() }
+        let (is_final, standing) = (record.state.is_final(), OfferChange::standing(record));
+        Self { pairing, delivered: record.delivered(), is_final, standing }
     }
+
+    /// Whether they agree in all that no amendment can change.
+    pub fn has_outcome_of(self, other: Self) -> bool {
+        Self { standing: other.standing, ..self } == other
+    }
+}
+
+/// How an offer has differed at a twin.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfferDispute {
+    /// The twin has matched, settled or ended it otherwise.
+    pub is_about_outcome: bool,
+    /// When it turned out that the twin had other amendments.
+    pub merged_at: Option<Offset>,
 }

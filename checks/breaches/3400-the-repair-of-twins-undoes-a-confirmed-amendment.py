@@ -1,0 +1,96 @@
+#!/usr/bin/env python3
+"""U3: a release and an extension that were confirmed after `govern upgrade`, with both twins up, are undone in silence.
+
+Trigger: twins have drifted under format 5, as in bug 2607. In the seconds after the upgrade, the party releases and extends its
+held offers. Some that were answered so are on hold again at both twins, under the same revision and with their old deadline.
+Cause: `on_restatement` in participant/src/core/offer/restatements.rs merges towards the stricter whatever the revisions are. A
+restatement that was made before an amendment, and is sequenced after it, undoes that amendment.
+Needs a build of format 5 in $FORMAT_5_HARBOURLINE. CONTROL=1 amends only once the repair is over.
+"""
+import asyncio
+
+import harness
+from harness import *
+
+
+def many(c, party, path, bodies, links=200):
+    """Makes the calls side by side, repeats those that may be retried, and returns the answers in order."""
+    token, (host, port) = c.setting(f"clients/{party}.toml", "token"), c.api_at[party][0].split(":")
+    head = f"POST /v1/{path} HTTP/1.1\r\nhost: {host}\r\nauthorization: Bearer {token}\r\n"
+    work, answers = enumerate(bodies), {}
+
+    async def one_link():
+        reader, writer = await asyncio.open_connection(host, int(port), ssl=c.tls)
+        for place, body in work:
+            data = json.dumps(body)
+            for _ in range(300):
+                writer.write((f"{head}content-length: {len(data)}\r\n\r\n{data}").encode())
+                length = re.search(rb"content-length: (\d+)", await reader.readuntil(b"\r\n\r\n"), re.I)
+                answers[place] = json.loads(await reader.readexactly(int(length.group(1))))
+                if not answers[place].get("error", {}).get("retryable"):
+                    break
+                await asyncio.sleep(0.2)
+            assert "error" not in answers[place], answers[place]
+        writer.close()
+
+    async def all_links():
+        await asyncio.gather(*[one_link() for _ in range(min(links, len(bodies)))])
+
+    asyncio.run(all_links())
+    return [answers[place] for place in sorted(answers)]
+
+
+def offer(party, reference, quantity, settle_by=FAR, **more):
+    direction, other = ("DIRECTION_DELIVER", "bank-a") if party == "bank-b" else ("DIRECTION_RECEIVE", "bank-b")
+    terms = {"instrument": "XS1", "quantity": quantity, "currency": "EUR", "cash_amount": 9000, "settle_by": settle_by}
+    return dict(terms, party=party, reference=reference, direction=direction, counterparty=other, **more)
+
+
+def start_format_5():
+    harness.BINARY = os.environ["FORMAT_5_HARBOURLINE"]
+    c = Cluster({"central-bank": 1, "registrar": 1, "bank-a": 2, "bank-b": 1}, sequencers=4)
+    c.up()
+    return c
+
+
+def make_twins_drift(c):
+    """As in bug 2607."""
+    now = lambda: int(c.call("bank-b", "offset")["now"])
+    close = now() + 45 * 10**6
+    many(c, "bank-b", "make-offer", [offer("bank-b", f"monday-{number}", 1000 + number, close) for number in range(16384)])
+    c.kill("bank-a-1", number=signal.SIGTERM)
+    c.up("bank-a-1")
+    assert now() < close, "the machine is too slow"
+    assert until(lambda: now() > close + 4 * 10**6, 60)
+    many(c, "bank-b", "make-offer", [offer("bank-b", f"tuesday-{number}", 1000 + number) for number in range(600)])
+
+
+def upgrade(c):
+    harness.BINARY = BINARY
+    for node in c.nodes:
+        c.kill(node, number=signal.SIGTERM)
+        c.up(node)
+    c.cli("govern", "upgrade")
+
+
+def scenario():
+    c = start_format_5()
+    references = [f"held-{number}" for number in range(6000)]
+    many(c, "bank-a", "make-offer", [offer("bank-a", it, 100, hold=True) for it in references])
+    make_twins_drift(c)
+    upgrade(c)
+    if os.environ.get("CONTROL"):
+        time.sleep(30)
+    random.shuffle(references)
+    names = [{"party": "bank-a", "reference": it} for it in references]
+    answers = many(c, "bank-a", "amend-offer", [dict(it, hold="HOLD_OFF", settle_by=FAR + 10**9) for it in names], links=50)
+    time.sleep(10)
+    shown = many(c, "bank-a", "offer", names)
+    undone = [now for then, now in zip(answers, shown, strict=True) if now["hold"] and not then["hold"]]
+    if undone:
+        early = sum(int(it["settle_by"]) == FAR for it in undone)
+        raise Broken(f"{len(undone)} offers that were answered as released and extended are on hold again, and {early} have the old deadline")
+    return "every confirmed amendment stands"
+
+
+run(scenario)
