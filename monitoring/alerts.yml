@@ -71,7 +71,7 @@ groups:
         expr: harbourline_alarm{code="OFFERS_DIFFER"} == 1
         labels: { severity: critical }
         annotations:
-          summary: "A twin of {{ $labels.instance }} has matched or settled an offer otherwise."
+          summary: "A twin of {{ $labels.instance }} has amended, matched or settled an offer otherwise."
           runbook: docs/operate/runbook.md#offers_differ
 
       - alert: BOOKS_DIFFER
