@@ -919,3 +919,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3464: [the upgrade forgot the ids of changes](bugs/3464-the-upgrade-forgot-the-ids-of-changes.md)
 - 3465: [an old revocation stopped a grant before the upgrade](bugs/3465-an-old-revocation-stopped-a-grant-before-the-upgrade.md)
 - 3466: [a grant conflicted with a revocation that had been answered](bugs/3466-a-grant-conflicted-with-a-revocation-that-had-been-answered.md)
+- 3400: [the repair of twins undid a confirmed amendment](bugs/3400-the-repair-of-twins-undoes-a-confirmed-amendment.md)
+- 3401: [the repair of twins cancelled an offer that nobody had cancelled](bugs/3401-the-repair-of-twins-cancels-an-offer-that-nobody-cancelled.md)
+- 3402: [a funded part from before the upgrade was never made](bugs/3402-a-funded-part-from-before-the-upgrade-is-never-made.md)
+- 3404: [a pause of the store had a restoring twin taken for absent](bugs/3404-a-pause-of-the-store-has-a-restoring-twin-taken-for-absent.md)
+- 3405: [a paused replica took its restoring twin for absent](bugs/3405-a-paused-replica-takes-its-restoring-twin-for-absent.md)

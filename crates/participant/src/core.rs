@@ -382,7 +382,7 @@ impl Participant {
         Ok((!is_over).then_some(requested_at))
     }
 
-    /// The offers that a twin has matched, settled or ended otherwise, and whether each is still open here.
+    /// The offers that a twin has dealt with otherwise, and whether each still calls for the alarm.
     pub fn disputed_offers(&self) -> Result<Vec<(OfferKey, bool)>, StoreError> {
         offer::restatements::disputes(&*self.state.snapshot())
     }
