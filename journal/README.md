@@ -924,3 +924,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3402: [a funded part from before the upgrade was never made](bugs/3402-a-funded-part-from-before-the-upgrade-is-never-made.md)
 - 3404: [a pause of the store had a restoring twin taken for absent](bugs/3404-a-pause-of-the-store-has-a-restoring-twin-taken-for-absent.md)
 - 3405: [a paused replica took its restoring twin for absent](bugs/3405-a-paused-replica-takes-its-restoring-twin-for-absent.md)
+- 3342: [a restart waits for a node that has lost its disk](bugs/3342-a-restart-waits-for-a-wiped-node.md)
+- 3441: [others spoke for a wiped node whose backup knew more](bugs/3441-others-spoke-for-a-wiped-nodes-backup.md)
+- 3442: [`resume-log` dropped changes at a sequencer of format 5](bugs/3442-resume-log-dropped-changes-at-format-5.md)

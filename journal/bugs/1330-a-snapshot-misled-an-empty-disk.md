@@ -50,7 +50,7 @@ A first attempt went by a second of heartbeats. It halted runs of the simulator 
 
 **Which tests show it.** `a_snapshot_that_no_clock_shows_misleads_no_empty_disk` and `a_replaced_process_misleads_no_empty_disk_and_no_old_one_once_its_successor_is_known` take the place of the two that asserted the loss. The model was not extended.
 
-**What it cost.** If half of the replicas go away with no commits in between, and one comes back on an empty disk, it waits until another is back, replaced or retired. A test had demanded that it go on.
+**What it cost.** If half of the replicas are away, and one comes back on an empty disk, it waits until another is back, replaced or retired. An independent test showed that this holds even if they went one after the other (3440), since nothing can commit without the last to go. A test had demanded that it go on.
 That test now has a whole disk, and `on_an_empty_disk_it_waits_until_the_site_is_back_or_replaced` shows the cost. An answer has a new form, so the fix waits for format 6.
 
 **What is left.** A copy of the starter's disk that is newer than all that the vouchers know passes for whole. The same rule would catch it, but a restart on a whole disk would then need an operator whenever two of four had died together.

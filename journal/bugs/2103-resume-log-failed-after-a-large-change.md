@@ -10,4 +10,4 @@
 
 **Which test shows it.** `lost_changes_come_back_that_are_too_large_for_one_request`.
 
-**What it cost.** No format changes. By reading, a replica of an earlier build keeps only the last request, so the command sends the changes after the log has been resumed, and members may trade before them.
+**What it cost.** No format changes. A replica of an earlier build keeps only the last request, which was [3442](3442-resume-log-dropped-changes-at-format-5.md).

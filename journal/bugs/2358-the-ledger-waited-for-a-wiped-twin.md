@@ -1,5 +1,7 @@
 # Bug 2358: the ledger waited for ever for a wiped twin's word
 
+**Both fixes below were taken back,** as they let cash be paid twice ([3441](3441-others-spoke-for-a-wiped-nodes-backup.md)). The halt is open again, as [3342](3342-a-restart-waits-for-a-wiped-node.md).
+
 **Found by** an independent, model-run test of clients' records against the promises, at `85bf3a9d`. The object store was away for 6 s, all nodes died, and one twin lost its disk. With every node up again, the ledger stayed halted.
 
 **Cause.** The participants vouched only once each node had shown a position, and a node with an empty disk has none.

@@ -99,7 +99,7 @@ impl Tls {
         Self::load_as(files, Version::on_links())
     }
 
-    /// Speaks as a build of these versions would, which only a test has reason to do.
+    /// Speaks as a build of these versions would.
     pub fn load_as(files: &TlsFiles, versions: RangeInclusive<Version>) -> Result<Self, NodeError> {
         let TlsFiles { authority, certificate, key } = files;
         let mut roots = RootCertStore::empty();

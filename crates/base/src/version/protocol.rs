@@ -45,6 +45,10 @@ pub enum Feature {
     SyncedThrough,
     /// Replicas tell their leader of the members that cannot reach it, and it gives way.
     UnreachedLeader,
+    /// A replica adds up lost changes that come in several requests. The link's version decides, as the log is halted.
+    SeveralReplays,
+    /// The receipt of a netted trade names its own version.
+    NettedReceiptVersion,
     /// Signatures on a retirement, or on one name's reference data, go stale as those on other changes do.
     StaleSignatures,
     /// An update brings a node the settings that governance has changed in a file apart from its operator's.
@@ -66,7 +70,7 @@ pub enum Feature {
 }
 
 impl Feature {
-    fn since(self) -> Version {
+    pub fn since(self) -> Version {
         match self {
             Self::Controls => Version(5),
             Self::UniquePartNames => Version(5),
@@ -84,6 +88,8 @@ impl Feature {
             Self::WitnessedAbsence => Version(6),
             Self::SyncedThrough => Version(6),
             Self::UnreachedLeader => Version(6),
+            Self::SeveralReplays => Version(6),
+            Self::NettedReceiptVersion => Version(6),
             Self::StaleSignatures => Version(6),
             Self::GovernedSettings => Version(6),
             Self::StableOffers => Version(6),

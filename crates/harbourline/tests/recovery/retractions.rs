@@ -5,6 +5,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use base::version::Version;
 use client::{Client, Order, Show, TradeQuery, Wait};
 use cluster::{Consortium, LocalParticipant, NodeFile, RoleConfig};
 use commit::Keyring;
@@ -16,7 +17,8 @@ use ledger::{
     OfferDirection, OfferTerms, Offset, Revocation, Rights, Term, Trade, TradeState,
 };
 use seal::{Draft, Registry};
-use shell::Health;
+use shell::tls::Tls;
+use shell::{Health, TlsFiles};
 use stream::{Class, Event, Start, Submission};
 
 use crate::business::time_in_name;
@@ -684,26 +686,55 @@ fn lay_over(from: &Path, to: &Path) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lost_changes_come_back_that_are_too_large_for_one_request() {
+    let (test, sent_bytes) = with_a_large_change_to_lose().await;
+    resume_from_the_third(&test).await;
+    assert_eq!(add_securities(&test), sent_bytes, "some had to be made again");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_log_is_not_resumed_with_more_lost_changes_than_a_sequencer_of_format_5_keeps() {
+    let (test, _) = with_a_large_change_to_lose().await;
+    let (cluster, node) = (test.cluster(), "sequencer-2");
+    let RoleConfig::Sequencer(config) = NodeFile::load(&cluster.node_file(node)).unwrap().role
+    else {
+        panic!("it is a sequencer")
+    };
+    let [authority, certificate, key] =
+        [config.tls.authority, config.tls.certificate, config.tls.key]
+            .map(|path| cluster.node_dir(node).join(path));
+    let old =
+        Tls::load_as(&TlsFiles { authority, certificate, key }, Version(5)..=Version(5)).unwrap();
+    let address = cluster.node(node).unwrap().address.as_ref().unwrap();
+    let listener = tokio::net::TcpListener::bind(address).await.unwrap();
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            let old = old.clone();
+            tokio::spawn(async move { drop(old.accept(socket).await) });
+        }
+    });
+    let resume = ["govern", "resume-log", "--lost-after", "1", "--dir"];
+    let (code, message) = failure(harbourline().args(resume).arg(test.dir()));
+    assert!(code == "VERSION_MISMATCH" && message.contains(node), "{code}: {message}");
+}
+
+async fn with_a_large_change_to_lose() -> (TestCluster, usize) {
     let test = market(support::consortium(3)).await;
     begin_the_loss(&test).await;
     take_the_archive_away(&test);
     ["bank-a", "bank-c", "central-bank"].iter().for_each(|it| test.nodes.kill(it).unwrap());
+    let sent_bytes = add_securities(&test);
+    assert!(sent_bytes > stream::wire::MAX_REQUEST_BYTES);
+    (test, sent_bytes)
+}
+
+/// Returns how many bytes of changes the governor has sent so far.
+fn add_securities(test: &TestCluster) -> usize {
     let rows = (0..200_000).map(|number| format!("BOND-SERIES-{number:07},bond,central-bank\n"));
     let file = test.dir().join("securities.csv");
     std::fs::write(&file, format!("name,kind,issuer\n{}", String::from_iter(rows))).unwrap();
-    let add = || {
-        success(
-            harbourline()
-                .args(["govern", "add-instruments"])
-                .arg(&file)
-                .arg("--dir")
-                .arg(test.dir()),
-        );
-        let copies = files(&test.dir().join("governance/changes"));
-        copies.iter().map(|it| it.metadata().unwrap().len() as usize / 2).sum::<usize>()
-    };
-    let sent_bytes = add();
-    assert!(sent_bytes > stream::wire::MAX_REQUEST_BYTES);
-    resume_from_the_third(&test).await;
-    assert_eq!(add(), sent_bytes, "some had to be made again");
+    success(
+        harbourline().args(["govern", "add-instruments"]).arg(&file).arg("--dir").arg(test.dir()),
+    );
+    let copies = files(&test.dir().join("governance/changes"));
+    copies.iter().map(|it| it.metadata().unwrap().len() as usize / 2).sum()
 }

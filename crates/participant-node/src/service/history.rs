@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, optional, v1};
-use base::version::Version;
+use base::version::{Feature, Version};
 use ledger::{InFlight, Offset, Party, Problem, TradeKey, TradeStatus};
 use participant::LedgerSnapshot;
 
@@ -40,7 +40,10 @@ pub async fn get_receipt(
     reach(shared, &caller, body.min_offset).await?;
     let mut receipt = v1::Receipt::from(shared.ask(|snapshot| snapshot.receipt(&party, &key))?);
     // Builds of format 5 take no other version, and may be in use for as long as that format is in force.
-    if shared.ask(|snapshot| Ok(snapshot.context().protocol().version()))? <= Version(5) {
+    if !shared
+        .ask(|snapshot| Ok(snapshot.context().protocol()))?
+        .allows(Feature::NettedReceiptVersion)
+    {
         receipt.version = Version::OF_RECEIPTS.0;
     }
     Ok(receipt)

@@ -21,7 +21,8 @@ fn six_with_an_absent_participant() -> (World, usize) {
 #[track_caller]
 fn waits_and_names(world: &mut World, command: &str) {
     assert!(!commits_within(world, Duration::from_secs(15)));
-    let reasons = Vec::from_iter((0..6).filter_map(|it| world.health(it).waiting_for));
+    let reasons =
+        Vec::from_iter((0..world.machines.len()).filter_map(|it| world.health(it).waiting_for));
     assert!(reasons.iter().any(|it| it.contains(command)), "{reasons:?}");
 }
 
@@ -134,8 +135,8 @@ fn a_store_that_hangs_once_it_has_vouched_holds_a_start_up_for_seconds_only() {
     assert!(world.now - began < Duration::from_secs(6));
 }
 
-#[test]
-fn a_twin_speaks_for_one_that_has_lost_its_disk_once_the_store_answers() {
+/// The store has just come back, with stale notes.
+fn restarted_beside_a_wiped_twin() -> World {
     let (mut world, member) = running(4, Retention::default());
     let pins = [Fingerprint::default(), Fingerprint([1; 32])];
     let certificates = [(MemberId(2), pins.into()), (MemberId(3), pins[..1].into())].into();
@@ -149,28 +150,51 @@ fn a_twin_speaks_for_one_that_has_lost_its_disk_once_the_store_answers() {
     world.run_ms(10_000);
     assert!((0..4).all(|replica| !world.health(replica).ready));
     world.store_is_away = false;
-    world.say(member, "with no operator");
+    world
 }
 
 #[test]
-fn a_member_that_has_read_to_the_end_speaks_for_one_that_has_lost_every_disk() {
+#[should_panic(expected = "known issue 3342")]
+fn a_twin_that_has_lost_its_disk_holds_no_restart_up() {
+    let mut world = restarted_beside_a_wiped_twin();
+    assert!(commits_within(&mut world, Duration::from_secs(15)), "known issue 3342");
+}
+
+#[test]
+fn no_twin_speaks_for_one_that_has_lost_its_disk() {
+    let mut world = restarted_beside_a_wiped_twin();
+    waits_and_names(&mut world, "`govern resume-log`");
+}
+
+#[test]
+#[should_panic(expected = "known issue 3342")]
+fn a_member_that_has_lost_every_disk_holds_no_restart_up() {
+    let (mut world, _) = six_with_an_absent_participant();
+    restart_beside_a_wiped_member(&mut world);
+    assert!(commits_within(&mut world, Duration::from_secs(15)), "known issue 3342");
+}
+
+/// The reader may be as old as the sequencers' disks, and the wiped member's backup newer.
+#[test]
+fn no_other_member_speaks_for_one_that_has_lost_every_disk() {
     for has_read_to_the_end in [true, false] {
         let (mut world, member) = six_with_an_absent_participant();
-        world.store_is_away = true;
         world.members[member].is_frozen = !has_read_to_the_end;
-        let stale = world.members[member].position;
-        world.run_ms(5000);
-        (0..6).for_each(|replica| world.restart(replica, |_, _| {}));
-        world.join_from_the_beginning(3, 0);
-        world.store_is_away = false;
-        if has_read_to_the_end {
-            world.say(member, "with no operator");
-        } else {
-            let returned = world.join(2, Start::After(stale), 0);
-            world.members[returned].position = stale;
-            waits_and_names(&mut world, "`govern resume-log`");
-        }
+        restart_beside_a_wiped_member(&mut world);
+        let position = world.members[member].position;
+        let returned = world.join(2, Start::After(position), 0);
+        world.members[returned].position = position;
+        waits_and_names(&mut world, "`govern resume-log`");
     }
+}
+
+/// The store answers, but its notes are stale.
+fn restart_beside_a_wiped_member(world: &mut World) {
+    world.store_is_away = true;
+    world.run_ms(5000);
+    (0..6).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.join_from_the_beginning(3, 0);
+    world.store_is_away = false;
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use stream::{Class, Policy};
 
 use super::disk::FakeDisk;
-use super::lost_disks::running;
+use super::lost_disks::{running, stays_halted};
 use super::old_disks::admit;
 use super::reverted::Wakes;
 use super::submission;
@@ -357,20 +357,16 @@ impl Survivors {
         lost.iter().for_each(|it| world.lose_power(*it));
     }
 
-    /// Whether the log has "repaid" once it goes on, for which the site comes back and the log is resumed if need be.
-    fn is_repaid_kept(&mut self) -> bool {
+    /// Nothing may be ordered while the site is away. Whether the log has "repaid" once that is back, and `then` is done.
+    fn is_repaid_kept(&mut self, then: fn(&mut World)) -> bool {
         let Self { world, lost, .. } = self;
         let latecomer = world.join_from_the_beginning(2, 0);
         world.send(latecomer, submission(Class::NewWork, "later", &[2]));
         world.run_ms(5000);
-        if !world.members[latecomer].has_read("later") {
-            lost.iter().for_each(|it| world.start(*it));
-            world.store_is_away = false;
-            world.run_ms(5000);
-            if !world.members[latecomer].has_read("later") {
-                world.resume_log();
-            }
-        }
+        assert!(!world.members[latecomer].has_read("later"), "it went on without the site");
+        lost.iter().for_each(|it| world.start(*it));
+        world.store_is_away = false;
+        then(world);
         world.whole_log().contains(&"repaid".to_owned())
     }
 }
@@ -393,7 +389,11 @@ fn a_replaced_survivor_that_still_runs_loses_no_commit_with_an_old_disk_of_the_o
     world.swap_machine(moved, &mut old);
     world.tell_of_running(moved);
     world.restart(kept, |disk, _| *disk = copy);
-    assert!(survivors.is_repaid_kept());
+    // Two of the three disks are then known to be old.
+    assert!(survivors.is_repaid_kept(|world| {
+        stays_halted(world);
+        world.resume_log();
+    }));
 }
 
 #[test]
@@ -408,7 +408,8 @@ fn two_survivors_that_run_on_from_snapshots_lose_no_commit_if_the_clocks_of_one_
         world.until("a whole second", |world| (world.now - taken_at).subsec_millis() == 0);
         seats.iter().for_each(|it| world.revert(*it, &mut earlier.world));
         Wakes::WithClocksBehind.after(&mut world.machines[seats[unaware]], world.now - taken_at);
-        assert!(survivors.is_repaid_kept(), "{unaware}");
+        // The replica that is back has the longest log, and is elected with no operator.
+        assert!(survivors.is_repaid_kept(World::all_ready), "{unaware}");
     }
 }
 

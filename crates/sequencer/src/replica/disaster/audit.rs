@@ -10,8 +10,7 @@
 //! - The object store, if all its notes are read and sound, and reach to within [`NOTE_LAG`] of the log's end.
 //!   It was then taking notes when the disks were last written, and would know of much that followed.
 //! - All the nodes of the participants that have not left. Fewer cannot, since those may have been rolled back too.
-//!   One that has lost its disk has nothing to show. Once the store has answered, its twins speak for it, and so
-//!   does any member that has read to within [`NOTE_LAG`] of the log's end, and so knows as much as a note would.
+//!   One that has lost its disk has nothing to show, and nobody speaks for it, since its backup may know more.
 //! - Governance, by resuming the log. That counts as a note, so the store must still answer: the disks
 //!   may be copies from just after an order that was given long ago.
 //!
@@ -60,8 +59,6 @@ struct Hearing {
     /// Otherwise it is enough that none has objected when its bounded waits are over.
     needs_witness: bool,
     shown: Shown,
-    /// Some member has shown a position as recent as a note must be.
-    has_recent_reader: bool,
     /// When the last of the participants' nodes showed its position.
     all_shown_at: Option<Duration>,
     /// Its bounded waits are over, and nobody has vouched for the log.
@@ -75,10 +72,6 @@ pub struct Shown(BTreeMap<MemberId, BTreeSet<Fingerprint>>);
 impl Shown {
     pub fn note(&mut self, (member, certificate): (MemberId, Fingerprint), has_position: bool) {
         self.0.entry(member).or_default().extend(has_position.then_some(certificate));
-    }
-
-    fn has_any_of(&self, member: MemberId) -> bool {
-        self.0.get(&member).is_some_and(|shown| !shown.is_empty())
     }
 
     /// The participants of which some node has not shown its position.
@@ -158,7 +151,6 @@ impl Audit {
             began: now,
             needs_witness,
             shown: Shown::default(),
-            has_recent_reader: false,
             all_shown_at: None,
             lacks_witness: false,
         });
@@ -420,14 +412,8 @@ impl Replica {
             let position = self.connections.basis(connection);
             // A node with an empty disk knows nothing of the log, unless that has never had a leader.
             let knows = position != Position::default() || self.history.head.epoch_count <= 1;
-            let unread =
-                lineage::time_run_since(self.history.epochs(), &self.history.head, position.offset);
-            hearing.has_recent_reader |=
-                knows && unread <= NOTE_LAG && self.history.place(position) == Placement::OnLog;
             if let Some(node) = self.connections.node(connection) {
-                let is_spoken_for = hearing.has_recent_reader || hearing.shown.has_any_of(node.0);
-                let has_store = matches!(audit.found, Some(Ok(_)));
-                hearing.shown.note(node, knows || (has_store && is_spoken_for));
+                hearing.shown.note(node, knows);
             }
             if audit.claim.is_none()
                 && let Placement::Missing { .. } = self.history.place(position)
