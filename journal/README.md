@@ -927,3 +927,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3342: [a restart waits for a node that has lost its disk](bugs/3342-a-restart-waits-for-a-wiped-node.md)
 - 3441: [others spoke for a wiped node whose backup knew more](bugs/3441-others-spoke-for-a-wiped-nodes-backup.md)
 - 3442: [`resume-log` dropped changes at a sequencer of format 5](bugs/3442-resume-log-dropped-changes-at-format-5.md)
+- 3480: [stray quotes gave a holder the next row's amount](bugs/3480-stray-quotes-gave-a-holder-the-next-rows-amount.md)
+- 3481: [a row of two lines above the header was dropped](bugs/3481-a-row-of-two-lines-above-the-header-was-dropped.md)

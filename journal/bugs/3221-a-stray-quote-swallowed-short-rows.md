@@ -11,4 +11,5 @@
 **Test.** `a_stray_quote_swallows_no_row_that_leaves_out_its_last_cells` in `crates/input/src/csv.rs` failed before, and passes. The
 tester's script holds.
 
-**Cost.** None.
+**Cost.** `govern add-parties` takes any two single words for a name and a host. So it refuses a sound file in which an address has a
+middle line such as `Boston, MA`. That is 3482, which is not fixed.

@@ -12,4 +12,4 @@ column, and the row does not need the cells after it.
 **Test.** `an_address_of_several_lines_is_read_wherever_it_stands` in `crates/input/src/csv.rs` failed before, and passes. The tester's
 script holds.
 
-**Cost.** None.
+**Cost.** It caused [3480](3480-stray-quotes-gave-a-holder-the-next-rows-amount.md).

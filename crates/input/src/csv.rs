@@ -128,13 +128,18 @@ impl CsvFile {
         let (path, reader) = (path.to_owned(), Rows::new(rest, delimiter));
         let mut this =
             Self { shape, path, reader, header, header_line, delimiter, row: Row::default() };
-        for (line, title) in (1..).zip(head.split(|it| *it == b'\n')) {
-            let mut row = Row::default();
-            Rows::new(title, delimiter).read(&mut row).map_err(|it| this.error(it))?;
-            if this.may_be_row(row.cells()) {
-                let why = "it reads as a row, and stands above the header. Put the header first, or delete this line if it is a title";
-                return Err(CsvError::at(&this.path, line, why));
+        let mut onwards = &head[..];
+        for (line, title) in (1..).zip(head.split_inclusive(|it| *it == b'\n')) {
+            // A quote that the line leaves open may be a stray one, or be closed on a later line.
+            for text in [title, onwards] {
+                let mut row = Row::default();
+                Rows::new(text, delimiter).read(&mut row).map_err(|it| this.error(it))?;
+                if title != b"\n" && this.may_be_row(row.cells()) {
+                    let why = "it reads as a row, and stands above the header. Put the header first, or delete this line if it is a title";
+                    return Err(CsvError::at(&this.path, line, why));
+                }
             }
+            onwards = &onwards[title.len()..];
         }
         // The header's quotes are checked like those of any row.
         this.advance()?;
@@ -164,7 +169,7 @@ impl CsvFile {
     }
 
     fn may_be_row<'a>(&self, cells: impl Iterator<Item = &'a [u8]>) -> bool {
-        let cells = Vec::from_iter(cells);
+        let cells = Vec::from_iter(cells.take(self.header.len()));
         let text = |column| {
             self.place_of(column)
                 .and_then(|it| cells.get(it))
@@ -182,12 +187,15 @@ impl CsvFile {
         let pieces = |line: &'a [u8]| line.split(|it| *it == self.delimiter);
         let mut lines = cell.split(|it| *it == b'\n');
         let (Some(first), Some(last)) = (lines.next(), lines.next_back()) else { return false };
-        let cells = || self.row.cells();
-        let needs_last_line =
-            self.may_be_row(cells()) && !self.may_be_row(cells().take(place).chain(pieces(first)));
+        let (first, cells) = (Vec::from_iter(pieces(first)), || self.row.cells());
+        // The cell that a stray quote belongs to may have separators, so each length of it is tried.
+        let may_begin_in_a_row = (0..first.len())
+            .any(|at| self.may_be_row(cells().take(place).chain(first[at..].iter().copied())));
+        let needs_last_line = self.may_be_row(cells()) && !may_begin_in_a_row;
         // A stray quote that ends the cell would stand in a column that is not read.
-        let may_end_in_a_row = self.is_passed_over(pieces(last).count() - 1)
-            && self.may_be_row(pieces(last).chain(cells().skip(place + 1)));
+        let may_end_in_a_row = (0..pieces(last).count())
+            .filter(|at| self.is_passed_over(*at))
+            .any(|at| self.may_be_row(pieces(last).take(at + 1).chain(cells().skip(place + 1))));
         (may_end_in_a_row && !needs_last_line) || lines.any(|it| self.may_be_row(pieces(it)))
     }
 
@@ -399,11 +407,36 @@ mod tests {
     }
 
     #[test]
+    fn stray_quotes_join_no_rows_whose_cells_have_the_separator_in_them() {
+        for first in ["Northern Fu", "Northern, Fu", "North, East, and West"] {
+            for second in ["Smith, Jones", "Smith", "Smith, Jones, and Co"] {
+                let read = read(&format!("name,note,count\na,\"{first},1\nb,{second}\",2\n"));
+                assert!(
+                    read.as_ref().is_err_and(|it| it.starts_with(", line 2: a quote")),
+                    "{first} and {second}: {read:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_row_of_several_lines_above_the_header_is_not_taken_for_titles() {
+        for title in ["Our list", "\"Our list"] {
+            let read = read(&format!("{title}\na,\"Fund House\nLeeds\",1\nname,address,count\n"));
+            assert!(
+                read.as_ref().is_err_and(|it| it.starts_with(", line 2: it reads as a row")),
+                "{read:?}"
+            );
+        }
+    }
+
+    #[test]
     fn an_address_of_several_lines_is_read_wherever_it_stands() {
         for text in [
             "name,count,address,city,code,land\na,1,\"Fund House\nHeadrow\",Leeds,LS1,UK",
             "name,count,address\na,1,\"Fund\nFloor 2, 1 High Street, Leeds\nUK\"",
             "address,name,count\n\"Fund\nHeadrow\",a,1",
+            "name,address,count\na,\"Floor 2, Fund House\nHeadrow, Leeds\",1",
         ] {
             assert_eq!(read(text), Ok(vec![(2, "a".into(), 1)]), "{text:?}");
         }
