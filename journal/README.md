@@ -929,3 +929,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3442: [`resume-log` dropped changes at a sequencer of format 5](bugs/3442-resume-log-dropped-changes-at-format-5.md)
 - 3480: [stray quotes gave a holder the next row's amount](bugs/3480-stray-quotes-gave-a-holder-the-next-rows-amount.md)
 - 3481: [a row of two lines above the header was dropped](bugs/3481-a-row-of-two-lines-above-the-header-was-dropped.md)
+- 3500: [a low payment overtook when its coordinator was back](bugs/3500-a-low-payment-overtook-when-its-coordinator-was-back.md)

@@ -44,7 +44,7 @@ use stream::{AdmissionError, Congestion, Submission, TIME_TO_SPARE, Work};
 use self::deferred::{Deferred, Wait};
 use self::line::{Line, Ticket};
 pub use self::look::FollowUps;
-use self::look::{Blocked, Cause, Finding, Look, Report, Reports, Scene, TRY_AGAIN_AFTER};
+use self::look::{Blocked, Cause, Finding, Look, Queued, Report, Reports, Scene, TRY_AGAIN_AFTER};
 use self::parking::Parking;
 use self::waitlists::Waitlists;
 use crate::matching::MatchState;
@@ -309,6 +309,7 @@ impl Scheduler {
                 }
             }
         }
+        self.rejoin(db, context, now)?;
         if self.netting.is_due(now) {
             let (congestion, promised) =
                 (&self.reporter.congestion, &|it: &_| self.waitlists.promised(it));
@@ -330,6 +331,19 @@ impl Scheduler {
             sends += self.conclude(db, &snapshot, report, &mut send)?;
             if sends >= SENDS_PER_BATCH {
                 break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives back the places whose turns were forgone for a member that has now returned. Until all are back,
+    /// no turn is given and nothing deferred is looked at, or the first to rejoin would take the funds.
+    fn rejoin(&mut self, db: &dyn Read, context: &Context, now: Offset) -> Result<(), StoreError> {
+        for _ in 0..LOOKS_PER_BATCH {
+            let Some(case) = self.deferred.next_returned(&self.reporter.congestion) else { break };
+            let open = MatchState::read(db, &case)?.filter(|it| it.life.fate(now).is_none());
+            if let Some(it) = open.and_then(|it| Queued::of(&it, context)) {
+                self.waitlists.join(it.resource, it.place, it.first_half);
             }
         }
         Ok(())
@@ -460,6 +474,9 @@ impl Scheduler {
         context: &Context,
         now: Offset,
     ) -> Result<Option<InstructionKey>, StoreError> {
+        if self.deferred.has_returned(&self.reporter.congestion) {
+            return Ok(None);
+        }
         let next = self.waitlists.next_turn(db, context, &mut self.netting.book, now)?;
         let Some(case) = next else { return Ok(None) };
         let is_silent = |member| self.reporter.congestion.is_silent(member);
@@ -501,6 +518,9 @@ impl Scheduler {
         }
         if let Some(repeat) = self.due(REPEATS, now) {
             return Ok(Some(repeat));
+        }
+        if self.deferred.has_returned(&self.reporter.congestion) {
+            return Ok(None);
         }
         // One that has had an appointment since it was deferred is looked at then.
         let deferred = std::iter::from_fn(|| self.deferred.next(now, &self.reporter.congestion))

@@ -8,7 +8,7 @@ use std::time::Duration;
 use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, legs, member, party, trade};
 use ledger::InstructionState::{self, Alleged, Expired, Pending, Settled};
-use ledger::{Amount, Controls, Instruction, Offset, Outcome, Term};
+use ledger::{Amount, Controls, Instruction, Offset, Outcome, Priority, Term};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -71,6 +71,36 @@ fn the_turns_of_trades_that_need_a_silent_member_hold_up_no_other() {
         stage.wake("b");
         pass(&mut stage, 5 * SECOND);
         assert_eq!(stage.balance("b", "EUR", "mint"), BOOK, "{coordinator} coordinates");
+    }
+}
+
+#[test]
+fn payments_keep_their_order_when_their_coordinator_is_back() {
+    for newer in [Priority::Low, Priority::Normal] {
+        let mut stage = Stage::default();
+        for (name, priority, time) in
+            [("b/old", Priority::Normal, 2 * HOUR), ("b/new", newer, HOUR)]
+        {
+            for side in ["a", "b"] {
+                let legs = legs("a pays b 10 EUR");
+                let side = Instruction { party: party(side), key: key(name), legs, sides: None };
+                let controls = Controls { priority, ..Controls::default() };
+                stage
+                    .instruct_with(side, Term::SettleBy(stage.now().plus(time)), controls)
+                    .unwrap();
+            }
+            stage.coordinate_within(Some(time), name, &["a", "b"]).unwrap();
+            pass(&mut stage, 5 * SECOND);
+        }
+        stage.silence("b", true);
+        stage.pause("b");
+        stage.fund("a", "10 EUR");
+        pass(&mut stage, SECOND);
+        stage.silence("b", false);
+        stage.wake("b");
+        pass(&mut stage, SECOND);
+        let states = ["b/old", "b/new"].map(|it| state(&stage, "a", it));
+        assert_eq!(states, [Settled, Pending], "{newer:?}");
     }
 }
 

@@ -35,6 +35,8 @@ enum Awaited {
     Return(MemberId),
     /// The member's return, or a place in the trickle.
     Trickle(MemberId),
+    /// The member is back, and the case has its place in the waitlist again.
+    Look,
 }
 
 impl Awaited {
@@ -44,11 +46,12 @@ impl Awaited {
             Self::Window => congestion.room == Some(0),
             Self::Calm => congestion.is_deferring,
             Self::Return(member) | Self::Trickle(member) => congestion.is_silent(member),
+            Self::Look => false,
         }
     }
 
     fn is_silence(self) -> bool {
-        matches!(self, Self::Return(_) | Self::Trickle(_))
+        matches!(self, Self::Return(_) | Self::Trickle(_) | Self::Look)
     }
 }
 
@@ -105,6 +108,26 @@ impl Deferred {
         let has_room = alike.map(|(_, queue)| queue.len()).sum::<usize>() < MAX_DEFERRED;
         self.queues.entry(awaited).or_default().extend(has_room.then_some((until, case)));
         has_room
+    }
+
+    fn returned_queue(&self, congestion: &Congestion) -> Option<Awaited> {
+        let returned = self.queues.iter().find(|(awaited, queue)| {
+            matches!(awaited, Awaited::Return(_)) && !queue.is_empty() && !awaited.holds(congestion)
+        });
+        returned.map(|(awaited, _)| *awaited)
+    }
+
+    /// Whether a member is back, and some that waited for it have yet to rejoin their waitlists.
+    pub fn has_returned(&self, congestion: &Congestion) -> bool {
+        self.returned_queue(congestion).is_some()
+    }
+
+    /// Returns the next of those, which from now on waits only for its look.
+    pub fn next_returned(&mut self, congestion: &Congestion) -> Option<InstructionKey> {
+        let awaited = self.returned_queue(congestion)?;
+        let (until, case) = self.queues.get_mut(&awaited)?.pop_first()?;
+        self.queues.entry(Awaited::Look).or_default().insert((until, case.clone()));
+        Some(case)
     }
 
     fn due_queue(&self, now: Offset, congestion: &Congestion) -> Option<Awaited> {

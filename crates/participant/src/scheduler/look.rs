@@ -90,6 +90,18 @@ pub struct Queued {
     pub first_half: Range<Offset>,
 }
 
+impl Queued {
+    /// Returns the place that the core has given an open instruction, if any.
+    pub fn of(open: &MatchState, context: &Context) -> Option<Self> {
+        if open.life.lack.is_none() || open.needs_expired_party(context) {
+            return None;
+        }
+        let (resource, place) = open.life.place(&open.case.1)?;
+        let first_half = open.life.filed_at..open.halfway(place.hours, context);
+        Some(Self { resource, place, first_half })
+    }
+}
+
 /// All that a look reads.
 pub struct Scene<'a> {
     pub db: &'a dyn Read,
@@ -168,17 +180,9 @@ impl Look {
         let may_net = open.as_ref().is_some_and(|it| it.life.allows_netting());
         // The message's coming back renews its place. A turn before that would have it trickle out twice.
         let has_trickled = self.cause == Cause::Trickle && matches!(finding, Finding::RepeatAt(_));
-        let waitlisted = open.filter(|it| {
-            it.life.lack.is_some()
-                && !has_trickled
-                && !self.has_turn()
-                && !it.needs_expired_party(scene.snapshot.context())
-        });
-        let waitlisted = waitlisted.and_then(|it| {
-            let (resource, place) = it.life.place(&self.case.1)?;
-            let first_half = it.life.filed_at..it.halfway(place.hours, scene.snapshot.context());
-            Some(Queued { resource, place, first_half }.into())
-        });
+        let waitlisted = open.filter(|_| !has_trickled && !self.has_turn());
+        let waitlisted =
+            waitlisted.and_then(|it| Queued::of(&it, scene.snapshot.context())).map(Box::new);
         Ok(Report { look: self, finding, blocked, may_net, has_sent_attempt, waitlisted })
     }
 
