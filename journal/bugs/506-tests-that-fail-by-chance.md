@@ -78,3 +78,5 @@ The flood that calls itself `Finishes` had failed in two full runs, each time fo
 All passed, and no call was held. Half of the trades took under 134 ms in both, and 99 in 100 under 453 ms before and 450 ms after.
 
 **A line of the log after a node's error** once failed a test on a starved machine. That is [bug 840](840-a-line-of-the-log-followed-the-error.md).
+
+**At `8c4b2755`** the flood that calls itself `Finishes` failed once in the whole suite, at a load average of about 200. Its watcher had seen a node starved, and the call was refused with `NODE_SILENT`. That is the case that is left above. The test is unchanged.

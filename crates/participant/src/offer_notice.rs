@@ -5,6 +5,7 @@ use seal::Release;
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
+pub use crate::state::schema::OfferChange;
 use crate::state::schema::{
     Advice, Census, Disclosure, OFFER_ALLOWANCES, OFFER_FATES, OfferFate, OfferId, OfferKey,
     OfferName, OfferRecord,
@@ -61,23 +62,9 @@ impl From<OfferNotice> for Notice {
     }
 }
 
-/// All of an offer that its party can change, as it is to be from the revision in `controls` on.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OfferChange {
-    pub controls: Controls,
-    /// From format 6, a notice may have [`Self::SAME_DEADLINE`].
-    pub settle_by: Offset,
-    pub is_cancel_requested: bool,
-}
-
 impl OfferChange {
     /// It leaves the deadline as it is when the change is sequenced, since a new calendar may have moved it.
     pub(crate) const SAME_DEADLINE: Offset = Offset::ZERO;
-
-    pub(crate) fn standing(record: &OfferRecord) -> Self {
-        let Offer { controls, settle_by, .. } = record.offer;
-        Self { controls, settle_by, is_cancel_requested: record.is_cancel_requested }
-    }
 
     /// `None` if the offer is like that already. Lifting the hold withdraws a request to cancel.
     pub(crate) fn new(record: &OfferRecord, amendment: &Amendment, cancels: bool) -> Option<Self> {

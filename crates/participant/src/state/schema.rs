@@ -47,8 +47,8 @@ pub use self::instructions::{
 pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::names::{Dictionary, Names, Number};
 pub use self::offers::{
-    Advice, AllegedOffer, Bond, Disclosure, OfferAllowance, OfferCounts, OfferId, OfferKey,
-    OfferLink, OfferRecord, Pairing, Serial, Stance,
+    Advice, AllegedOffer, Bond, Disclosure, OfferAllowance, OfferChange, OfferCounts, OfferId,
+    OfferKey, OfferLink, OfferRecord, Pairing, Serial, Stance,
 };
 pub use self::overloads::{Bottleneck, Episode};
 pub use self::recovery::{Accounts, Deferral, KeyFate};

@@ -3,8 +3,7 @@
 use ledger::{Offset, Party, Reference};
 use serde::{Deserialize, Serialize};
 
-use crate::offer_notice::OfferChange;
-use crate::state::schema::{OfferId, OfferRecord};
+use crate::state::schema::{OfferChange, OfferId, OfferRecord};
 
 /// Unlike an offer's number, this is the same at every replica whatever else they have stored.
 pub type OfferName = (Party, Reference);

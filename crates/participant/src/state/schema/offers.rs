@@ -428,3 +428,19 @@ impl Advice {
         }
     }
 }
+
+/// All of an offer that its party can change, as it is to be from the revision in `controls` on.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfferChange {
+    pub controls: Controls,
+    /// From format 6, a notice may have [`Self::SAME_DEADLINE`].
+    pub settle_by: Offset,
+    pub is_cancel_requested: bool,
+}
+
+impl OfferChange {
+    pub(crate) fn standing(record: &OfferRecord) -> Self {
+        let Offer { controls, settle_by, .. } = record.offer;
+        Self { controls, settle_by, is_cancel_requested: record.is_cancel_requested }
+    }
+}
