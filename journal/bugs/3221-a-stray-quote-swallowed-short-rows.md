@@ -12,4 +12,4 @@
 tester's script holds.
 
 **Cost.** `govern add-parties` takes any two single words for a name and a host. So it refuses a sound file in which an address has a
-middle line such as `Boston, MA`. That is 3482, which is not fixed.
+middle line such as `Boston, MA`. That was [3482](3482-add-parties-refused-an-ordinary-address.md).

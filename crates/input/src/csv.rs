@@ -52,13 +52,23 @@ impl CsvError {
     }
 }
 
+/// A line's text in each column.
+pub type Line<'a> = &'a dyn Fn(Column) -> String;
+
 /// How a file's rows and its header are told from titles and notes.
-#[derive(Clone, Copy)]
 pub struct Shape {
     /// A line that names fewer of the columns is a title, if a later one names this many.
     pub least_headings: usize,
-    /// Whether a line may be a row, given its text in each column. Each required one has a single word.
-    pub may_be_row: fn(&dyn Fn(Column) -> String) -> bool,
+    /// Whether a line may be a row. Each required column has a single word.
+    pub may_be_row: fn(Line) -> bool,
+    /// Whether such a line names something that exists. Within quotes, that tells a row from a line of an address.
+    pub names_something: Box<dyn Fn(Line) -> bool + Send>,
+}
+
+impl Shape {
+    pub fn new(names_something: impl Fn(Line) -> bool + Send + 'static) -> Self {
+        Self { least_headings: 1, may_be_row: |_| true, names_something: Box::new(names_something) }
+    }
 }
 
 pub struct CsvFile {
@@ -86,11 +96,7 @@ fn is_date(text: &str) -> bool {
 }
 
 impl CsvFile {
-    pub fn open(path: &Path, columns: &[Column]) -> Result<Self, CsvError> {
-        Self::open_shaped(path, columns, Shape { least_headings: 1, may_be_row: |_| true })
-    }
-
-    pub fn open_shaped(path: &Path, columns: &[Column], shape: Shape) -> Result<Self, CsvError> {
+    pub fn open(path: &Path, columns: &[Column], shape: Shape) -> Result<Self, CsvError> {
         let unreadable = |error| CsvError::new(path, format!("it cannot be read: {error}"));
         let file = crate::decoding(File::open(path).map_err(unreadable)?);
         let (mut text, mut head) = (BufReader::new(LineFeeds(BufReader::new(file))), Vec::new());
@@ -169,6 +175,18 @@ impl CsvFile {
     }
 
     fn may_be_row<'a>(&self, cells: impl Iterator<Item = &'a [u8]>) -> bool {
+        self.may_be_row_that(cells, |_| true)
+    }
+
+    fn may_be_hidden_row<'a>(&self, cells: impl Iterator<Item = &'a [u8]>) -> bool {
+        self.may_be_row_that(cells, &self.shape.names_something)
+    }
+
+    fn may_be_row_that<'a>(
+        &self,
+        cells: impl Iterator<Item = &'a [u8]>,
+        fits: impl Fn(Line) -> bool,
+    ) -> bool {
         let cells = Vec::from_iter(cells.take(self.header.len()));
         let text = |column| {
             self.place_of(column)
@@ -180,6 +198,7 @@ impl CsvFile {
         let mut required = columns.filter(|it| matches!(it, Column::Required(_)));
         required.all(|it| text(it).split_whitespace().count() == 1)
             && (self.shape.may_be_row)(&text)
+            && fits(&text)
     }
 
     /// Whether the quoted `cell` at `place` would be several rows without its quotes.
@@ -192,11 +211,10 @@ impl CsvFile {
         let may_begin_in_a_row = (0..first.len())
             .any(|at| self.may_be_row(cells().take(place).chain(first[at..].iter().copied())));
         let needs_last_line = self.may_be_row(cells()) && !may_begin_in_a_row;
-        // A stray quote that ends the cell would stand in a column that is not read.
-        let may_end_in_a_row = (0..pieces(last).count())
-            .filter(|at| self.is_passed_over(*at))
-            .any(|at| self.may_be_row(pieces(last).take(at + 1).chain(cells().skip(place + 1))));
-        (may_end_in_a_row && !needs_last_line) || lines.any(|it| self.may_be_row(pieces(it)))
+        let may_end_in_a_row = (0..pieces(last).count()).any(|at| {
+            self.may_be_hidden_row(pieces(last).take(at + 1).chain(cells().skip(place + 1)))
+        });
+        (may_end_in_a_row && !needs_last_line) || lines.any(|it| self.may_be_hidden_row(pieces(it)))
     }
 
     /// Moves on to the next row that is not empty. Returns false at the end of the file.
@@ -316,7 +334,9 @@ mod tests {
         let saved = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&saved, text).unwrap();
         let rows = || {
-            let (mut file, mut rows) = (CsvFile::open(saved.path(), &[NAME, COUNT])?, Vec::new());
+            let shape = Shape::new(|text| text(NAME).len() == 1);
+            let (mut file, mut rows) =
+                (CsvFile::open(saved.path(), &[NAME, COUNT], shape)?, Vec::new());
             while file.advance()? {
                 rows.push((file.line(), file.required(NAME)?, file.required_number(COUNT)?));
             }
@@ -420,6 +440,17 @@ mod tests {
     }
 
     #[test]
+    fn a_stray_quote_swallows_no_row_whichever_column_closes_it() {
+        for second in ["b,2\"", "b\",2", "b,2,x\""] {
+            let read = read(&format!("name,count,note,desk\na,1,\"North\n{second}\n"));
+            assert!(
+                read.as_ref().is_err_and(|it| it.starts_with(", line 2: a quote")),
+                "{second}: {read:?}"
+            );
+        }
+    }
+
+    #[test]
     fn a_row_of_several_lines_above_the_header_is_not_taken_for_titles() {
         for title in ["Our list", "\"Our list"] {
             let read = read(&format!("{title}\na,\"Fund House\nLeeds\",1\nname,address,count\n"));
@@ -435,6 +466,7 @@ mod tests {
         for text in [
             "name,count,address,city,code,land\na,1,\"Fund House\nHeadrow\",Leeds,LS1,UK",
             "name,count,address\na,1,\"Fund\nFloor 2, 1 High Street, Leeds\nUK\"",
+            "name,count,address\na,1,\"1 High Street\nBoston, MA\nUSA\"",
             "address,name,count\n\"Fund\nHeadrow\",a,1",
             "name,address,count\na,\"Floor 2, Fund House\nHeadrow, Leeds\",1",
         ] {

@@ -1,8 +1,10 @@
 //! Adding many parties or instruments with one change: their CSV files, and what governors are shown of them.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use input::csv::{Column, CsvError, CsvFile};
+use input::csv::{Column, CsvError, CsvFile, Shape};
+use ledger::InstrumentKind;
 use seal::{Additions, Change, NewInstrument, NewParty};
 
 use super::{Governance, Motion};
@@ -32,8 +34,12 @@ impl From<CsvError> for ClusterError {
 }
 
 impl NamesFile {
-    pub fn of_parties(path: &Path) -> Result<Self, ClusterError> {
-        Self::read(path, &[PARTY, HOST, BIC], |file, rows| {
+    pub fn of_parties(path: &Path, governance: &Governance) -> Result<Self, ClusterError> {
+        let hosts = BTreeSet::from_iter(
+            governance.governor.roster().members.values().map(|it| it.name.clone()),
+        );
+        let shape = Shape::new(move |text| hosts.contains(&text(HOST)));
+        Self::read(path, &[PARTY, HOST, BIC], shape, |file, rows| {
             let (name, host) = (file.required(PARTY)?, file.required(HOST)?);
             rows.parties.push(NewParty { name, host, bic: file.optional(BIC)? });
             Ok(())
@@ -41,7 +47,8 @@ impl NamesFile {
     }
 
     pub fn of_instruments(path: &Path) -> Result<Self, ClusterError> {
-        Self::read(path, &[INSTRUMENT, KIND, ISSUER, DECIMALS, ISIN], |file, rows| {
+        let shape = Shape::new(|text| text(KIND).parse::<InstrumentKind>().is_ok());
+        Self::read(path, &[INSTRUMENT, KIND, ISSUER, DECIMALS, ISIN], shape, |file, rows| {
             rows.instruments.push(NewInstrument {
                 name: file.required(INSTRUMENT)?,
                 kind: file.required(KIND)?,
@@ -56,10 +63,11 @@ impl NamesFile {
     fn read(
         path: &Path,
         columns: &[Column],
+        shape: Shape,
         add: impl Fn(&CsvFile, &mut Additions) -> Result<(), CsvError>,
     ) -> Result<Self, ClusterError> {
         let (mut file, mut rows, mut lines) =
-            (CsvFile::open(path, columns)?, Additions::default(), Vec::new());
+            (CsvFile::open(path, columns, shape)?, Additions::default(), Vec::new());
         while file.advance()? {
             if lines.len() == Additions::MAX_ROWS {
                 let why = format!("one change adds at most {} names. Split the file", lines.len());

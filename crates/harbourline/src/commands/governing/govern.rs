@@ -385,10 +385,10 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             governed.change(output, |_| Ok(Change::Add(rows).into()))
         }
         Action::AddParties { file, correction, governed } => {
-            governed.add_names(NamesFile::of_parties(&file)?, &correction, output)
+            governed.add_names(|it| NamesFile::of_parties(&file, it), &correction, output)
         }
         Action::AddInstruments { file, correction, governed } => {
-            governed.add_names(NamesFile::of_instruments(&file)?, &correction, output)
+            governed.add_names(|_| NamesFile::of_instruments(&file), &correction, output)
         }
         Action::VoidProposals { governed } => governed.change(output, |it| Ok(it.void_proposals())),
         Action::RotateKeys { member, to, overlap, trust_file, governed } => {
@@ -503,12 +503,15 @@ impl Governor {
 impl Governed {
     fn add_names(
         self,
-        file: NamesFile,
+        read: impl FnOnce(&Governance) -> Result<NamesFile, ClusterError>,
         correction: &Correction,
         output: Output,
     ) -> Result<ExitCode, Failure> {
-        output.note_unused_columns(&file.unused_headings);
-        self.change(output, |it| it.add_names(file, correction.correct))
+        self.change(output, |it| {
+            let file = read(it)?;
+            output.note_unused_columns(&file.unused_headings);
+            it.add_names(file, correction.correct)
+        })
     }
 
     fn change(

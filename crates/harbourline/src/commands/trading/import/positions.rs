@@ -1,6 +1,6 @@
 //! Reads a file of positions, and checks every row against the registry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use client::Client;
@@ -18,13 +18,23 @@ const ISIN: Column = Column::Optional(&["isin"]);
 const AMOUNT: Column = Column::Optional(&["amount", "quantity"]);
 const UNITS: Column = Column::Optional(&["units"]);
 
-const SHAPE: Shape = Shape {
-    least_headings: 2,
-    may_be_row: |text| {
-        !(text(INSTRUMENT) + &text(ISIN)).is_empty()
-            && (text(AMOUNT) + &text(UNITS)).contains(|it: char| it.is_ascii_digit())
-    },
-};
+fn shape(directory: &Directory) -> Shape {
+    let isins = directory.details.instruments.values().filter_map(|it| it.isin.as_ref());
+    let names = directory.instruments.iter().map(|(name, _)| name.to_string());
+    let instruments = HashSet::<String>::from_iter(names.chain(isins.map(Isin::to_string)));
+    let parties = directory.parties.clone();
+    Shape {
+        names_something: Box::new(move |text| {
+            text(OWNER).parse().is_ok_and(|it: Party| parties.get(&it).is_some())
+                || [INSTRUMENT, ISIN].into_iter().any(|it| instruments.contains(&text(it)))
+        }),
+        least_headings: 2,
+        may_be_row: |text| {
+            !(text(INSTRUMENT) + &text(ISIN)).is_empty()
+                && (text(AMOUNT) + &text(UNITS)).contains(|it: char| it.is_ascii_digit())
+        },
+    }
+}
 
 pub struct Position {
     pub issuer: Party,
@@ -62,16 +72,16 @@ impl Positions {
         client: &Client,
         output: Output,
     ) -> Result<Self, Failure> {
+        // A look-up by name would tell the node who holds what in the rows that are not its own.
+        let directory = &client.refresh_registry().await?.directory;
         let mut file =
-            CsvFile::open_shaped(path, &[OWNER, INSTRUMENT, ISIN, AMOUNT, UNITS], SHAPE)?;
+            CsvFile::open(path, &[OWNER, INSTRUMENT, ISIN, AMOUNT, UNITS], shape(directory))?;
         if file.has(AMOUNT) == file.has(UNITS) || !(file.has(INSTRUMENT) || file.has(ISIN)) {
             let why = "this is taken for the header, and not for a title. It needs a column `instrument` or `isin`, and either `amount` or `units`";
             return Err(CsvError::at(path, file.header_line(), why).into());
         }
         output.note_unused_columns(&file.unused_headings());
         let (amount, mut rows) = (if file.has(UNITS) { UNITS } else { AMOUNT }, Vec::new());
-        // A look-up by name would tell the node who holds what in the rows that are not its own.
-        let directory = &client.refresh_registry().await?.directory;
         let details = directory.details.instruments.iter();
         let by_isin = details.filter_map(|(name, it)| Some((it.isin.as_ref()?, name))).collect();
         let names = Names { directory, by_isin, mark, is_in_units: amount == UNITS };
