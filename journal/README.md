@@ -930,3 +930,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3480: [stray quotes gave a holder the next row's amount](bugs/3480-stray-quotes-gave-a-holder-the-next-rows-amount.md)
 - 3481: [a row of two lines above the header was dropped](bugs/3481-a-row-of-two-lines-above-the-header-was-dropped.md)
 - 3500: [a low payment overtook when its coordinator was back](bugs/3500-a-low-payment-overtook-when-its-coordinator-was-back.md)
+- 3482: [`add-parties` refused an ordinary address](bugs/3482-add-parties-refused-an-ordinary-address.md)
+- 3800: [a stray quote after an amount swallowed its row](bugs/3800-a-stray-quote-after-an-amount-swallowed-its-row.md)

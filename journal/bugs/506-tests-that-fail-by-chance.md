@@ -80,3 +80,6 @@ All passed, and no call was held. Half of the trades took under 134 ms in both, 
 **A line of the log after a node's error** once failed a test on a starved machine. That is [bug 840](840-a-line-of-the-log-followed-the-error.md).
 
 **At `8c4b2755`** the flood that calls itself `Finishes` failed once in the whole suite, at a load average of about 200. Its watcher had seen a node starved, and the call was refused with `NODE_SILENT`. That is the case that is left above. The test is unchanged.
+
+That load came from `scripts/test` itself, which ran the outside check and three others, each with its own clusters, beside these tests. Those now follow the tests in real time.
+No test's load, limit or seed has changed.
