@@ -932,3 +932,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3500: [a low payment overtook when its coordinator was back](bugs/3500-a-low-payment-overtook-when-its-coordinator-was-back.md)
 - 3482: [`add-parties` refused an ordinary address](bugs/3482-add-parties-refused-an-ordinary-address.md)
 - 3800: [a stray quote after an amount swallowed its row](bugs/3800-a-stray-quote-after-an-amount-swallowed-its-row.md)
+- 3488: [a first move's file overrode the second move](bugs/3488-a-first-moves-file-overrode-the-second-move.md)
+- 3640: [two sequencers that were moved during a halt never met](bugs/3640-two-sequencers-moved-during-a-halt-never-met.md)
+- 3641: [`resume-log` could not reach a moved sequencer](bugs/3641-resume-log-could-not-reach-a-moved-sequencer.md)

@@ -93,7 +93,9 @@ pub(crate) fn write_update_with(
     mut changed: Vec<PathBuf>,
     offset: Offset,
 ) -> Result<Option<PathBuf>, ClusterError> {
-    changed.extend((!protocol.allows(Feature::GovernedSettings)).then(|| NODE_FILE.into()));
+    let is_whole = !protocol.allows(Feature::GovernedSettings);
+    changed.extend(is_whole.then(|| NODE_FILE.into()));
+    let settings = if is_whole { settings.beside_a_whole_file() } else { settings };
     let Some(dir) = write_update(cluster, node, &changed, offset)? else { return Ok(None) };
     settings.save_in(&dir.join("nodes").join(&node.name))?;
     files::sync_trees(std::slice::from_ref(&dir)).map(|()| Some(dir))

@@ -18,14 +18,25 @@ const FOLDER: &str = "governed";
 pub(crate) enum Governed {
     /// Where a sequencer has been moved.
     Place { health: String, listen: String, moved_to: String, replicas: Vec<String> },
+    /// Takes back an earlier place, since a whole `node.toml` comes with it.
+    #[serde(rename = "as_in_node_file")]
+    NoPlace {},
     /// The replicas of a member that an object server lets in.
     Admission { member: String, tenant: Vec<objects::Tenant> },
 }
 
 impl Governed {
+    /// For an update that has the whole `node.toml`. A place beside it would override the next one too.
+    pub(crate) fn beside_a_whole_file(&self) -> &Self {
+        match self {
+            Self::Place { .. } => &Self::NoPlace {},
+            _ => self,
+        }
+    }
+
     pub(crate) fn save_in(&self, node_dir: &Path) -> Result<(), ClusterError> {
         let name = match self {
-            Self::Place { .. } => "place.toml".to_owned(),
+            Self::Place { .. } | Self::NoPlace {} => "place.toml".to_owned(),
             Self::Admission { member, .. } => format!("tenant-{member}.toml"),
         };
         files::create_folder(&node_dir.join(FOLDER))?;
@@ -60,6 +71,7 @@ impl Governed {
                 let added = config.replicas.iter().skip(replicas.len());
                 config.replicas = replicas.iter().chain(added).cloned().collect();
             }
+            (Self::NoPlace {}, RoleConfig::Sequencer(_)) => {}
             (Self::Admission { tenant: tenants, .. }, RoleConfig::Objects(config)) => {
                 for tenant in tenants {
                     if config.tenants.iter().all(|it| it.credentials != tenant.credentials) {

@@ -11,8 +11,9 @@ use shell::{Health, Identity};
 
 use super::rekeying::HANDSHAKE_PATIENCE;
 use super::{Approve, Credentials, Governance, Made, Motion, PATIENCE, Paperwork, records_of};
+use crate::files::Readers;
 use crate::governed::Governed;
-use crate::layout::{CONSORTIUM_FILE, NODE_FILE};
+use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, NODE_FILE};
 use crate::processes::POLL_INTERVAL;
 use crate::{
     Cluster, ClusterError, Consortium, Endpoint, Node, NodeFile, Role, ServerPlan, bundle, files,
@@ -46,8 +47,8 @@ pub async fn relocate_missing_sequencer(
         return Ok(None);
     }
     Credentials::load(cluster, folder)?;
-    let mut next: Consortium =
-        files::read_toml(&records_of(cluster, folder).join(CONSORTIUM_FILE))?;
+    let records = records_of(cluster, folder).join(CONSORTIUM_FILE);
+    let mut next: Consortium = files::read_toml(&records)?;
     next.sequencers[node.replica] = moved(&next, node, address, health)?;
     let next = next.checked()?;
     let path = cluster.node_dir_anywhere(node).join(NODE_FILE);
@@ -56,7 +57,7 @@ pub async fn relocate_missing_sequencer(
     place.apply_to(&mut file)?;
     file.save(&path)?;
 
-    let cluster = cluster.as_in(&next);
+    let cluster = note_place(cluster, name, &next, &records)?;
     let settings = (&place, protocol_as_reported(&cluster).await);
     if let Some(update) =
         bundle::write_update_with(&cluster, node, settings, Vec::new(), Offset::ZERO)?
@@ -69,6 +70,21 @@ pub async fn relocate_missing_sequencer(
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     Ok(Some(Relocated::Started(cluster)))
+}
+
+/// The next move and `resume-log` must find the replica, and either may come before it is announced.
+/// The records may be a spare copy that is out of date, so nothing else in the cluster's file follows them.
+fn note_place(
+    cluster: &Cluster,
+    name: &str,
+    next: &Consortium,
+    records: &Path,
+) -> Result<Cluster, ClusterError> {
+    let (moved, mut cluster) = (cluster.as_in(next).node(name)?.clone(), cluster.clone());
+    cluster.nodes.iter_mut().filter(|it| it.name == name).for_each(|it| it.clone_from(&moved));
+    files::replace(&cluster.dir().join(CLUSTER_FILE), &files::to_toml(&cluster)?, Readers::Anyone)?;
+    files::replace(records, &files::to_toml(next)?, Readers::Anyone)?;
+    Ok(cluster)
 }
 
 /// Of the sequencers with these names: whether each is ready, if it answers.

@@ -258,3 +258,55 @@ async fn an_admission_and_a_move_leave_an_operators_own_settings_alone() {
     assert!(newcomer.credentials.ends_with("tenant-newcomer-0.key"));
     assert_eq!([&moved.listen, &moved.replicas[2]], [&address; 2]);
 }
+
+impl Machines {
+    /// Only sequencer-2 runs, and it has not caught up since it started.
+    async fn halted() -> Self {
+        let mut this = Self::start().await;
+        (1..=3).for_each(|host| this.cut_power(host));
+        eventually("it has gone", async || this.health(3).await.is_none().then_some(())).await;
+        this.boot(3);
+        this.until(3, |it| !it.ready).await;
+        this
+    }
+
+    /// Returns the command that is to be given again.
+    fn move_in_a_halt(&self, host: u8, to: u8) -> String {
+        let words =
+            format!("govern move-sequencer sequencer-{} {}.{to}:9100", host - 1, self.network);
+        let printed = self.command(&words).arg("--json").output().unwrap().stdout;
+        let said: Value = serde_json::from_slice(&printed).unwrap();
+        self.copy(Path::new(said["bundle"].as_str().unwrap()), host);
+        words
+    }
+}
+
+/// Bugs 3640 and 3641.
+#[tokio::test(flavor = "multi_thread")]
+async fn sequencers_that_are_moved_during_one_halt_are_found_by_each_other_and_by_governors() {
+    let mut machines = Machines::halted().await;
+    let commands = [machines.move_in_a_halt(1, 9), machines.move_in_a_halt(2, 10)];
+    let recorded = Cluster::load(&machines.path("estate")).unwrap();
+    let address = format!("{}.9:9100", machines.network);
+    assert_eq!(recorded.node("sequencer-0").unwrap().address, Some(address));
+    (1..=2).for_each(|host| machines.boot(host));
+    for words in commands {
+        for host in [9, 10, 3] {
+            machines.until(host, |it| it.ready).await;
+        }
+        machines.run(&words);
+    }
+    machines.until(7, |it| it.ready).await;
+}
+
+/// Bug 3488. A build of format 5 moves a replica by its `node.toml` alone.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_that_brings_a_whole_file_does_not_override_the_next_such_file() {
+    let machines = Machines::halted().await;
+    machines.move_in_a_halt(1, 9);
+    let (path, at) = (machines.path("m1/nodes/sequencer-0/node.toml"), |host| {
+        format!("{}.{host}:", machines.network)
+    });
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&at(9), &at(10))).unwrap();
+    assert_eq!(NodeFile::load(&path).unwrap().health, at(10) + "9101");
+}
