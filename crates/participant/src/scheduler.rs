@@ -34,6 +34,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
+use base::Bound;
 use hashbrown::HashMap;
 use ledger::Offset;
 use rand::CryptoRng;
@@ -54,11 +55,11 @@ use crate::state::schema::{EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, Timer}
 use crate::{CallError, Context, CoordinatorSignal, LedgerSnapshot, State};
 
 /// Every open instruction has one for its allegement, and a counterparty may have tens of thousands open.
-const MAX_APPOINTMENTS: usize = 65_536;
+const MAX_APPOINTMENTS: Bound = Bound::window(65_536, 16);
 /// A quiet node takes its looks on the thread that votes, so one batch is followed by only so many of them, and
 /// by only so many sends. What is sent brings the next batch, so this is no limit on the rate.
 const LOOKS_PER_BATCH: usize = 1024;
-const SENDS_PER_BATCH: usize = 64;
+const SENDS_PER_BATCH: Bound = Bound::window(64, 1);
 /// Other threads are given looks in sets of this many, and so many sets at once.
 const LOOKS_PER_SET: usize = 16;
 const MAX_SETS_OUT: usize = 128;
@@ -329,7 +330,7 @@ impl Scheduler {
             let scene = Scene { db, snapshot: &snapshot, congestion, refusals };
             let report = look.take(&scene, rng, &mut send)?;
             sends += self.conclude(db, &snapshot, report, &mut send)?;
-            if sends >= SENDS_PER_BATCH {
+            if sends >= SENDS_PER_BATCH.get() {
                 break;
             }
         }
@@ -566,7 +567,7 @@ impl Scheduler {
     }
 
     fn put(&mut self, case: InstructionKey, due: Offset, kind: Kind) {
-        let room = if kind.queue() == NEWS { MAX_APPOINTMENTS / 2 } else { MAX_APPOINTMENTS / 4 };
+        let room = if kind.queue() == NEWS { MAX_APPOINTMENTS.get() / 2 } else { MAX_APPOINTMENTS.get() / 4 };
         if self.by_due[kind.queue()].len() < room {
             self.book(case, due, kind)
         } else {

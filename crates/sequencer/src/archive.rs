@@ -30,6 +30,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use base::Bound;
 use base::version::Mismatch;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
@@ -61,7 +62,7 @@ const SEGMENTS: &str = "segments";
 /// A reader's shares of this many segments are fetched side by side, while they stay within the bytes.
 const MAX_READ_AT_ONCE: usize = 24;
 const READ_AHEAD_BYTES: u64 = 4 << 20;
-const MAX_CACHED_DIRECTORIES: usize = 512;
+const MAX_CACHED_DIRECTORIES: Bound = Bound::cache(512, 1);
 /// So that one segment is regrouped and sent while the store syncs others.
 const UPLOADS_IN_FLIGHT: usize = 4;
 
@@ -78,7 +79,7 @@ impl Directories {
     fn insert(&self, after: Timestamp, opened: Arc<Opened>) {
         let mut all = self.lock();
         all.insert(after, opened);
-        if all.len() > MAX_CACHED_DIRECTORIES {
+        if all.len() > MAX_CACHED_DIRECTORIES.get() {
             all.pop_first();
         }
     }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use base::Bound;
 use bytes::Bytes;
 use stream::{Batch, Class, Delivery, MemberId, Position, Timestamp};
 
@@ -19,7 +20,7 @@ const BATCH_WEIGHT: usize = 512 << 10;
 /// A reader reports only between batches. So one that is keeping up gets smaller ones, or a flood could
 /// keep it busy with one for so long that it passed for silent.
 const LIVE_BATCH_WEIGHT: usize = 64 << 10;
-const LIVE_BATCH_DELIVERIES: usize = 128;
+const LIVE_BATCH_DELIVERIES: Bound = Bound::window(128, 2);
 
 pub struct Segment {
     after: Checkpoint,
@@ -212,7 +213,7 @@ impl Segment {
         for &Slot { submission, part, .. } in &slots[first..] {
             let submission = &self.submissions[submission as usize];
             let is_full = if is_live {
-                weight >= LIVE_BATCH_WEIGHT || deliveries.len() >= LIVE_BATCH_DELIVERIES
+                weight >= LIVE_BATCH_WEIGHT || deliveries.len() >= LIVE_BATCH_DELIVERIES.get()
             } else {
                 weight >= BATCH_WEIGHT
             };

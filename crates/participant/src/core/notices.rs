@@ -1,6 +1,7 @@
 //! Files the instructions that come through the log. A member speaks only for the parties that
 //! it hosts.
 
+use base::Bound;
 use base::version::Feature;
 use ledger::{Controls, Term, TradeKey};
 use store::StoreError;
@@ -15,7 +16,7 @@ use crate::{Context, CoordinatorSignal, Notice, overload};
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
 pub(super) const MAX_NOTICES: usize = 2;
 /// A call whose barrier is forgotten before it looks sends another.
-const REMEMBERED_BARRIERS: usize = 256;
+const REMEMBERED_BARRIERS: Bound = Bound::allowance(256, 4);
 
 /// The notices of one envelope that count. Each contribution among them has passed its [check](seal::Contribution::check).
 pub struct OpenedNotices(pub Vec<Notice>);
@@ -215,7 +216,7 @@ impl Step<'_> {
     pub(crate) fn pass_barrier(&mut self, nonce: u64) -> Result<(), StoreError> {
         let mut nonces = BARRIERS.get(&self.db, &())?.unwrap_or_default();
         nonces.push_back(nonce);
-        nonces.drain(..nonces.len().saturating_sub(REMEMBERED_BARRIERS));
+        nonces.drain(..nonces.len().saturating_sub(REMEMBERED_BARRIERS.get()));
         BARRIERS.put(&mut self.db, &(), &nonces);
         Ok(())
     }

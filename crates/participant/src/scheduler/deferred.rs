@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use base::Bound;
 use ledger::Offset;
 use stream::{Congestion, MemberId, TIME_TO_SPARE};
 
@@ -18,7 +19,7 @@ use crate::scheduler::look::Cause;
 use crate::state::schema::InstructionKey;
 
 /// For the queues of all silent members together, and as many again for the rest. Any beyond these are left to a rescan.
-const MAX_DEFERRED: usize = 1 << 19;
+const MAX_DEFERRED: Bound = Bound::window(1 << 19, 1);
 /// In a burst, most sides wait for others that are merely behind them in some line. Telling those would
 /// double the work, so allegements and recalls wait this long for the burst to end. Where time is short, they wait for half of it.
 const LONGEST_SILENCE: Duration = Duration::from_secs(20);
@@ -105,7 +106,7 @@ impl Deferred {
     /// Returns whether there was room.
     pub fn insert(&mut self, case: InstructionKey, Wait { awaited, until }: Wait) -> bool {
         let alike = self.queues.iter().filter(|(it, _)| it.is_silence() == awaited.is_silence());
-        let has_room = alike.map(|(_, queue)| queue.len()).sum::<usize>() < MAX_DEFERRED;
+        let has_room = alike.map(|(_, queue)| queue.len()).sum::<usize>() < MAX_DEFERRED.get();
         self.queues.entry(awaited).or_default().extend(has_room.then_some((until, case)));
         has_room
     }

@@ -13,7 +13,7 @@ use stream::MemberId;
 use crate::state::schema::InstructionKey;
 
 /// Any beyond these have only their appointments.
-const MAX_IN_LINE: usize = 4096;
+const MAX_IN_LINE: base::Bound = base::Bound::window(4096, 1);
 /// To make an attempt is dear, so a period ends after this many have been turned away.
 const REFUSALS_PER_PERIOD: usize = 16;
 
@@ -61,7 +61,7 @@ impl Line {
 
     pub fn join(&mut self, case: &InstructionKey, ticket: Ticket) {
         self.leave(case);
-        if self.filed_at.len() < MAX_IN_LINE {
+        if self.filed_at.len() < MAX_IN_LINE.get() {
             self.filed_at.insert(case.clone(), ticket.filed_at);
             self.oldest_first.insert((ticket.filed_at, case.clone()), ticket.needed_members);
         }

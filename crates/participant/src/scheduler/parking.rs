@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 
+use base::Bound;
 use stream::MemberId;
 
 use crate::scheduler::line::Ticket;
 use crate::state::schema::InstructionKey;
 
 /// For each member.
-const MAX_PARKED: usize = 1024;
+const MAX_PARKED: Bound = Bound::window(1024, 1);
 
 #[derive(Default)]
 pub struct Parking(BTreeMap<MemberId, Parked>);
@@ -26,7 +27,7 @@ pub struct Parked {
 impl Parking {
     pub fn park(&mut self, member: MemberId, case: &InstructionKey, ticket: Ticket) {
         let parked = self.0.entry(member).or_default();
-        if parked.cases.len() < MAX_PARKED {
+        if parked.cases.len() < MAX_PARKED.get() {
             parked.cases.insert(case.clone(), ticket);
         } else {
             parked.has_overflowed = true;

@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::Bound;
 use hashbrown::HashMap;
 use ledger::{Hours, Leg, Offset, Priority};
 use store::{Read, StoreError};
@@ -45,7 +46,7 @@ const STEP_IF_DECIDED: Step = Step { wider: 0.125, narrower: 0.5, widest: WINDOW
 const STEP_IF_OVERDUE: Step = Step { wider: 0.125, narrower: 0.25, widest: WINDOW.2 };
 const STEP_IF_AHEAD: Step = Step { wider: 0.5, narrower: 0.25, widest: WINDOW.3 };
 /// The search for one turn bypasses no more than this many, and goes on after the next batch.
-const MAX_BYPASSES: u32 = 256;
+const MAX_BYPASSES: Bound = Bound::window(256, 1);
 
 #[derive(Default)]
 struct List {
@@ -468,7 +469,7 @@ impl Waitlists {
     ) -> Result<Option<InstructionKey>, StoreError> {
         self.review(now);
         self.wake(context, now);
-        let mut bypasses = MAX_BYPASSES;
+        let mut bypasses = MAX_BYPASSES.get() as u32;
         while self.has_room()
             && let Some(resource) = self.stirred.pop_front()
         {

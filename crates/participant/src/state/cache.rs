@@ -6,6 +6,7 @@
 
 use std::hash::Hash;
 
+use base::Bound;
 use hashbrown::HashMap;
 use ledger::{MandateTerms, Party};
 use store::{Read, StoreError, Transaction};
@@ -17,7 +18,7 @@ use crate::state::schema::{
 use crate::state::table::{Key, Row, Table};
 
 /// A table remembers at least this many of the rows in recent use, and at most twice as many.
-const REMEMBERED: usize = 14_000;
+const REMEMBERED: Bound = Bound::cache(14_000, 1);
 
 pub struct Cache {
     pub holdings: Cached<Account, Holding>,
@@ -30,11 +31,11 @@ pub struct Cache {
 impl Default for Cache {
     fn default() -> Self {
         Self {
-            holdings: Cached::new(HOLDINGS, REMEMBERED),
+            holdings: Cached::new(HOLDINGS, REMEMBERED.get()),
             // A cash issuer has one for each pair of parties that trade.
-            mandates: Cached::new(MANDATES, 4 * REMEMBERED),
-            latest_updates: Cached::new(LATEST_UPDATES, REMEMBERED),
-            change_counts: Cached::new(CHANGE_COUNTS, REMEMBERED),
+            mandates: Cached::new(MANDATES, 4 * REMEMBERED.get()),
+            latest_updates: Cached::new(LATEST_UPDATES, REMEMBERED.get()),
+            change_counts: Cached::new(CHANGE_COUNTS, REMEMBERED.get()),
             contract_prefetch: ContractPrefetch::default(),
         }
     }

@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 
+use base::Bound;
 use hashbrown::HashMap;
 use ledger::{Amount, ContractId};
 use store::{Read, StoreError, Transaction};
@@ -15,13 +16,13 @@ use store::{Read, StoreError, Transaction};
 use crate::state::pool::{self, Taken};
 use crate::state::schema::{Account, Holding, Pooled};
 
-const WINDOW_CONTRACTS: usize = 64;
+const WINDOW_CONTRACTS: Bound = Bound::cache(64, 2);
 /// A scan costs as much as several point reads, so an account must first show that it will repay
 /// that: by this many payments in a row that each took few contracts.
 const SMALL_PAYMENTS_BEFORE_A_SCAN: u8 = 4;
 const SMALL_PAYMENT_CONTRACTS: u64 = 16;
 /// At least this many of the accounts that have paid lately are remembered, and at most twice as many.
-const REMEMBERED: usize = 1_750;
+const REMEMBERED: Bound = Bound::cache(1_750, 1);
 
 #[derive(Default)]
 pub struct ContractPrefetch {
@@ -54,7 +55,7 @@ impl Window {
         holding: &Holding,
     ) -> Result<(), StoreError> {
         self.first_place = holding.front;
-        let end = holding.end().min(holding.front + WINDOW_CONTRACTS as u64);
+        let end = holding.end().min(holding.front + WINDOW_CONTRACTS.get() as u64);
         for row in pool::rows(flushed, account, holding.front..end)? {
             let (place, contract) = row?;
             if place != self.end() {
@@ -109,7 +110,7 @@ impl ContractPrefetch {
         let mut window = self.recent.get_mut(account);
         pool::append_split(db, account, holding, front_found, contracts, |place, span| {
             if let Some(window) = window.as_mut().filter(|it| it.end() == place) {
-                let room = WINDOW_CONTRACTS - window.contracts.len();
+                let room = WINDOW_CONTRACTS.get() - window.contracts.len();
                 window.contracts.extend(span.contracts().take(room));
             }
         });
@@ -118,7 +119,7 @@ impl ContractPrefetch {
     fn window(&mut self, account: &Account) -> &mut Window {
         if !self.recent.contains_key(account) {
             let window = self.older.remove(account).unwrap_or_default();
-            if self.recent.len() >= REMEMBERED {
+            if self.recent.len() >= REMEMBERED.get() {
                 std::mem::swap(&mut self.recent, &mut self.older);
                 self.recent.clear();
             }

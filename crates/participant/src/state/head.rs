@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use base::Bound;
 use store::StoreError;
 
 pub struct Head<K, const CACHED: usize> {
@@ -15,6 +16,8 @@ pub struct Head<K, const CACHED: usize> {
 }
 
 impl<K: Ord, const CACHED: usize> Head<K, CACHED> {
+    const ROOM: Bound = Bound::cache(CACHED, 1);
+
     /// `least` is the table's least key, if it has any.
     pub fn new(least: Option<K>) -> Self {
         Self { keys: BTreeSet::new(), rest_from: least }
@@ -24,7 +27,7 @@ impl<K: Ord, const CACHED: usize> Head<K, CACHED> {
     pub fn insert(&mut self, key: K) {
         if self.rest_from.as_ref().is_none_or(|rest| key < *rest) {
             self.keys.insert(key);
-            if self.keys.len() > CACHED {
+            if self.keys.len() > Self::ROOM.get() {
                 self.rest_from = self.keys.pop_last();
             }
         }
@@ -42,7 +45,7 @@ impl<K: Ord, const CACHED: usize> Head<K, CACHED> {
         scan: impl FnOnce(K) -> I,
     ) -> Result<Option<&K>, StoreError> {
         if let Some(from) = self.rest_from.take_if(|_| self.keys.is_empty()) {
-            for key in scan(from).take(CACHED + 1) {
+            for key in scan(from).take(Self::ROOM.get() + 1) {
                 let key = key?;
                 assert!(self.keys.last() < Some(&key), "keys sort in memory as on the disk");
                 self.insert(key);

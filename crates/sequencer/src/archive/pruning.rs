@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::Bound;
 use futures::future::join_all;
 use futures::stream::iter;
 use futures::{StreamExt, TryStreamExt};
@@ -24,7 +25,7 @@ use crate::entry::Boundary;
 
 pub(super) const PRUNED: &str = "pruned";
 pub(super) const GAPS: &str = "gaps";
-const MAX_PRUNED_AT_ONCE: usize = 256;
+const MAX_PRUNED_AT_ONCE: Bound = Bound::window(256, 16);
 /// By weight. It is all in memory at once.
 const MAX_KEPT_AT_ONCE: u64 = 8 << 20;
 /// After a request. It is well beyond the longest decision timeout, and what a node reads ahead.
@@ -190,7 +191,7 @@ impl Archive<'_> {
     ) -> Result<(Vec<Arc<Opened>>, Findings), Error> {
         let (mut segments, mut findings) = (Vec::<Arc<Opened>>::new(), Findings::default());
         let (mut ahead, mut kept_weight) = (ReadAhead::default(), 0u64);
-        for _ in 0..MAX_PRUNED_AT_ONCE {
+        for _ in 0..MAX_PRUNED_AT_ONCE.get() {
             // While nothing can go, nothing but the oldest segment is looked at.
             let next = match segments.last() {
                 None => self.open_on_log(pruned.at).await?,
@@ -246,7 +247,7 @@ impl Archive<'_> {
         };
         let mut listed = self.list(SEGMENTS).await?;
         listed.retain(|after| (from..*older_than).contains(after));
-        for some in listed.chunks(MAX_PRUNED_AT_ONCE) {
+        for some in listed.chunks(MAX_PRUNED_AT_ONCE.get()) {
             let each = Vec::from_iter(some.iter().map(|after| self.open_on_log(*after)));
             let opened: Vec<_> = iter(each).buffered(REQUESTS_IN_FLIGHT).try_collect().await?;
             let needless = opened.into_iter().flatten().filter(is_needless);

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::Bound;
 use shell::Alarm;
 use stream::{MemberId, ONCE_WINDOW, Promise, Timestamp};
 
@@ -28,7 +29,7 @@ use crate::{Output, Retention, Write};
 const RETRY: Duration = Duration::from_millis(250);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// These share the round trips that check the object store's label.
-const MAX_STORED_AT_ONCE: usize = 32;
+const MAX_STORED_AT_ONCE: Bound = Bound::window(32, 4);
 /// How long a replica waits for another to upload a segment. If all three uploaded whenever the
 /// store fell behind, it would fall further behind.
 const FOLLOWERS_PATIENCE: Duration = Duration::from_secs(3);
@@ -324,7 +325,7 @@ impl Archiving {
             Ok(Stored { serial, through: Some(through), has_checkpoint }) => {
                 self.store_at = Some(now);
                 self.missing_since.take_if(|_| !self.is_cut_short);
-                self.stored_at_once = MAX_STORED_AT_ONCE.min(2 * self.stored_at_once);
+                self.stored_at_once = MAX_STORED_AT_ONCE.get().min(2 * self.stored_at_once);
                 if self.serial == Some(serial) {
                     self.set_archived(through, history);
                     if has_checkpoint {

@@ -4,6 +4,7 @@
 //! row is charged to its sender until it goes. It goes when its instruction is over or expires, by
 //! the log's time and never by a sweep, so that every replica has room for the same ones.
 
+use base::Bound;
 use ledger::{Leg, MAX_LEGS, Offset, Party, Term};
 use store::StoreError;
 use stream::{Delivery, MemberId};
@@ -19,7 +20,7 @@ use crate::state::table::{self, Table};
 
 /// For some 4,000 allegements that no party here has answered. Withdrawals may take as much again, and
 /// those that replace an allegement as much once more. They take no room from allegements.
-const ALLOWANCE_BYTES: u64 = 4 << 20;
+const ALLOWANCE_BYTES: Bound = Bound::allowance(4 << 20, 1 << 10);
 /// What a row and a leg count for, memos aside: more than either takes, on disk or in memory.
 const ROW_BYTES: u32 = 512;
 const LEG_BYTES: u32 = 256;
@@ -99,7 +100,7 @@ impl Step<'_> {
         let replaces = self.has_agreeing_ends()
             && ALLEGERS.get(&self.db, case)?.is_some_and(|it| it.contains(from));
         let allowances = if replaces { 3 } else { 2 };
-        let has_room = self.has_room(&CHARGES, charge, allowances * ALLOWANCE_BYTES)?;
+        let has_room = self.has_room(&CHARGES, charge, allowances * ALLOWANCE_BYTES.get() as u64)?;
         if !has_room && !replaces {
             return Ok(());
         }
@@ -171,11 +172,11 @@ impl Step<'_> {
     }
 
     fn has_room_for_allegement(&self, charge: (MemberId, u32)) -> Result<bool, StoreError> {
-        if self.has_room(&CHARGES, charge, ALLOWANCE_BYTES)? {
+        if self.has_room(&CHARGES, charge, ALLOWANCE_BYTES.get() as u64)? {
             return Ok(true);
         }
         let withdrawn = WITHDRAWAL_CHARGES.get(&self.db, &charge.0)?.unwrap_or_default();
-        self.has_room(&CHARGES, charge, ALLOWANCE_BYTES + withdrawn)
+        self.has_room(&CHARGES, charge, ALLOWANCE_BYTES.get() as u64 + withdrawn)
     }
 
     /// For the offset of the upgrade.

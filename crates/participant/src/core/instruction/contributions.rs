@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use base::Bound;
 use bytes::Bytes;
 use commit::codec::encode;
 use ledger::{Offset, Party, TradeKey};
@@ -26,7 +27,7 @@ use crate::state::schema::{
 };
 
 /// For some 15,000 contributions of one leg.
-const ALLOWANCE_BYTES: u64 = 16 << 20;
+const ALLOWANCE_BYTES: Bound = Bound::allowance(16 << 20, 1 << 10);
 /// What a contribution's keys, its timer and its index count for.
 const ROW_BYTES: u32 = 512;
 /// Twice the default expiry, so that a trade which is to fail at once costs no bookkeeping.
@@ -72,7 +73,7 @@ impl Step<'_> {
             None if sender == self.context.me() || kept.until <= now.plus(BRIEF) => {}
             None => kept.charge = ROW_BYTES + encode(side).len() as u32,
         }
-        if !self.has_room(&CONTRIBUTION_CHARGES, (sender, kept.charge), ALLOWANCE_BYTES)? {
+        if !self.has_room(&CONTRIBUTION_CHARGES, (sender, kept.charge), ALLOWANCE_BYTES.get() as u64)? {
             let until = DROPPED_UNTIL.get(&self.db, &sender)?.unwrap_or_default();
             DROPPED_UNTIL.put(&mut self.db, &sender, &until.max(kept.until));
             return Ok(());

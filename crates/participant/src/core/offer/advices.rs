@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use base::Bound;
 use ledger::{Offer, OfferTerms, Offset, Party};
 use store::StoreError;
 
@@ -22,8 +23,8 @@ use crate::state::schema::{
     OfferRecord, Pairing, TRADES, Timer,
 };
 
-const MAX_KEPT: u32 = 16_384;
-const MAX_UNANSWERED_A_DAY: u32 = 4 * MAX_KEPT;
+const MAX_KEPT: Bound = Bound::allowance(16_384, 1);
+const MAX_UNANSWERED_A_DAY: Bound = Bound::allowance(65_536, 4);
 /// More than one, so that the number under way grows for as long as they match.
 const TWINS_PER_MATCH: usize = 2;
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -221,7 +222,7 @@ impl Step<'_> {
         let is_own = self.context.hosts(&advice.terms.party);
         self.update_allowance(&advice.terms.party, |it| {
             let (day, filed) = unanswered_today(it, now);
-            has_room = is_own || it.kept < MAX_KEPT && filed < MAX_UNANSWERED_A_DAY;
+            has_room = is_own || it.kept < MAX_KEPT.get() as u32 && filed < MAX_UNANSWERED_A_DAY.get() as u32;
             match has_room {
                 true => (it.kept, it.unanswered) = (it.kept + 1, (day, filed.saturating_add(1))),
                 false => it.dropped_until = it.dropped_until.max(advice.settle_by()),
@@ -284,7 +285,7 @@ impl Step<'_> {
         self.update_allowance(&record.offer.terms.counterparty, |it| {
             let (day, filed) = unanswered_today(it, now);
             it.unanswered = (day, filed.saturating_add(cost));
-            is_covered = it.unanswered.1 <= MAX_UNANSWERED_A_DAY;
+            is_covered = it.unanswered.1 <= MAX_UNANSWERED_A_DAY.get() as u32;
         })?;
         Ok(is_covered)
     }

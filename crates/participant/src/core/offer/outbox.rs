@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use base::Bound;
 use ledger::{Offset, Party};
 use store::{Read, ScanLimits, StoreError};
 use stream::{AdmissionError, Submission, Work};
@@ -15,8 +16,8 @@ use stream::{AdmissionError, Submission, Work};
 use crate::state::schema::{OfferKey, Serial, UNTOLD_OFFERS};
 use crate::{CallError, Context, LedgerSnapshot};
 
-const MAX_QUEUED: usize = 4096;
-const SENDS_PER_BATCH: usize = 64;
+const MAX_QUEUED: Bound = Bound::window(4096, 2);
+const SENDS_PER_BATCH: Bound = Bound::window(64, 1);
 const RESCAN_AFTER: Duration = Duration::from_secs(1);
 const RESCAN_LIMITS: ScanLimits = ScanLimits { rows: 1024, tombstones: 32_768 };
 
@@ -37,7 +38,7 @@ impl Default for AdviceOutbox {
 
 impl AdviceOutbox {
     pub fn push(&mut self, key: &OfferKey, now: Offset) {
-        if self.queue.len() < MAX_QUEUED {
+        if self.queue.len() < MAX_QUEUED.get() {
             self.queue.insert((key.0.clone(), Reverse(key.1)));
         }
         self.rescan_at.get_or_insert(now.plus(RESCAN_AFTER));
@@ -56,11 +57,11 @@ impl AdviceOutbox {
         mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<(), StoreError> {
         let sent = LedgerSnapshot::new(db, context).and_then(|snapshot| {
-            if self.queue.len() < SENDS_PER_BATCH {
+            if self.queue.len() < SENDS_PER_BATCH.get() {
                 self.rescan(db, snapshot.offset())?;
             }
             for (party, Reverse(serial)) in
-                std::iter::from_fn(|| self.queue.pop_first()).take(SENDS_PER_BATCH)
+                std::iter::from_fn(|| self.queue.pop_first()).take(SENDS_PER_BATCH.get())
             {
                 let advice = snapshot.owed_advice(&(party, serial))?;
                 advice.into_iter().for_each(|it| _ = send(it, Work::Preparing));
@@ -83,7 +84,7 @@ impl AdviceOutbox {
         keys.end = self.rescan_from.clone().unwrap_or(keys.end);
         for row in UNTOLD_OFFERS.scan(db, keys) {
             let (key, ()) = row?;
-            if self.queue.len() == MAX_QUEUED {
+            if self.queue.len() == MAX_QUEUED.get() {
                 self.rescan_from = Some(UNTOLD_OFFERS.encode(&key));
                 break;
             }

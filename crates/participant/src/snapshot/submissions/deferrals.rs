@@ -1,5 +1,6 @@
 //! The messages that keep a hold or an earlier deadline while format 4 is in force again, and make it once that is over.
 
+use base::Bound;
 use ledger::{Amendment, Offset};
 use stream::Submission;
 
@@ -8,7 +9,7 @@ use crate::matching::MatchState;
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
 use crate::state::schema::{DEFERRALS, Deferral, InstructionKey};
 
-const MAX_AT_ONCE: usize = 256;
+const MAX_AT_ONCE: Bound = Bound::window(256, 1);
 
 impl LedgerSnapshot<'_> {
     /// The notice that defers the amendment. `None` once the log has that.
@@ -32,7 +33,7 @@ impl LedgerSnapshot<'_> {
     pub(crate) fn due_deferrals(&self) -> Answer<Vec<Submission>> {
         let mut due = Vec::new();
         for row in DEFERRALS.with_prefix(self.db, &()) {
-            if due.len() == MAX_AT_ONCE || self.check_allows_controls().is_err() {
+            if due.len() == MAX_AT_ONCE.get() || self.check_allows_controls().is_err() {
                 break;
             }
             let (case, deferral) = row?;

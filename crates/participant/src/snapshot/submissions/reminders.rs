@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use base::Bound;
 use ledger::{Instrument, Offset, Party, Revocation};
 use stream::{MemberId, Submission};
 
@@ -15,10 +16,10 @@ use crate::state::table::{Key, Row, Table};
 use crate::{Notice, OfferNotice};
 
 /// For each member, in one round.
-const MAX_CANCELLATIONS: usize = 16;
-const MAX_EXPIRIES: usize = 256;
-const MAX_REVOCATIONS: usize = 256;
-const MAX_RESTATEMENTS: usize = 64;
+const MAX_CANCELLATIONS: Bound = Bound::window(16, 1);
+const MAX_EXPIRIES: Bound = Bound::window(256, 1);
+const MAX_REVOCATIONS: Bound = Bound::window(256, 1);
+const MAX_RESTATEMENTS: Bound = Bound::window(64, 1);
 
 /// A member, and the first of its rows.
 type Owed<K, V> = (MemberId, Vec<(K, V)>);
@@ -27,7 +28,7 @@ impl LedgerSnapshot<'_> {
     /// It is empty only if every node has been told everything.
     pub(crate) fn reminders(&self) -> Answer<Vec<Submission>> {
         let (me, mut reminders) = (self.context.me(), self.due_deferrals()?);
-        for (member, rows) in self.first_rows(&UNTOLD_REVOCATIONS, MAX_REVOCATIONS)? {
+        for (member, rows) in self.first_rows(&UNTOLD_REVOCATIONS, MAX_REVOCATIONS.get())? {
             let mut by_grantor = BTreeMap::<Party, BTreeMap<Party, Vec<Instrument>>>::new();
             for ((grantor, grantee, instrument), ()) in rows {
                 by_grantor.entry(grantor).or_default().entry(grantee).or_default().push(instrument);
@@ -43,7 +44,7 @@ impl LedgerSnapshot<'_> {
                 reminders.push(reminder.with_copies_for(me).urgent());
             }
         }
-        for (member, rows) in self.first_rows(&UNTOLD_CANCELLATIONS, MAX_CANCELLATIONS)? {
+        for (member, rows) in self.first_rows(&UNTOLD_CANCELLATIONS, MAX_CANCELLATIONS.get())? {
             for (case, (term, to)) in rows {
                 let (from, key) = case.clone();
                 let told = Notice::Told { member, from: from.clone(), key: key.clone() };
@@ -56,7 +57,7 @@ impl LedgerSnapshot<'_> {
                 reminders.push(self.notices(notices, &subject, Offset::MAX)?.urgent());
             }
         }
-        for (member, rows) in self.first_rows(&UNTOLD_EXPIRIES, MAX_EXPIRIES)? {
+        for (member, rows) in self.first_rows(&UNTOLD_EXPIRIES, MAX_EXPIRIES.get())? {
             for (row, (since, until)) in rows {
                 let ((from, key), to) = row.clone();
                 let notice = Notice::Expiry { from, key, to };
@@ -74,7 +75,7 @@ impl LedgerSnapshot<'_> {
 
     fn owed_to_twins(&self) -> Answer<Vec<OfferNotice>> {
         let mut stated = Vec::new();
-        for row in UNSTATED_OFFERS.with_prefix(self.db, &()).take(MAX_RESTATEMENTS) {
+        for row in UNSTATED_OFFERS.with_prefix(self.db, &()).take(MAX_RESTATEMENTS.get()) {
             let ((party, reference), ()) = row?;
             if let Some((_, record)) = self.find_offer(&party, &reference)? {
                 stated.push(restatement(self.db, &record)?);

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::hash::Hash;
 use std::sync::{Arc, OnceLock};
 
+use base::Bound;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use seal::{Number, Source};
 use serde::Serialize;
@@ -16,9 +17,9 @@ use thread_local::ThreadLocal;
 use crate::state::table::{Key, Row, Table};
 
 /// A table's cache is emptied when it has this many rows, which take about 10 MiB.
-const CACHED_ROWS: usize = 1 << 17;
+const CACHED_ROWS: Bound = Bound::cache(1 << 17, 4);
 /// A thread's own cache is emptied at this many.
-const RECENT_ROWS: usize = 3 << 10;
+const RECENT_ROWS: Bound = Bound::cache(3 << 10, 2);
 
 /// The first error that a look-up has met. It stays until the store is opened again.
 #[derive(Clone, Default)]
@@ -73,7 +74,7 @@ impl<K: Key + Clone + Eq + Hash + Send, V: Row> CachedRows<K, V> {
         }
         let cached = self.cache.pin().get(key).cloned();
         let row = cached.or_else(|| self.read(key))?;
-        if recent.len() >= RECENT_ROWS {
+        if recent.len() >= RECENT_ROWS.get() {
             recent.clear();
         }
         recent.insert(key.clone(), row.clone());
@@ -85,7 +86,7 @@ impl<K: Key + Clone + Eq + Hash + Send, V: Row> CachedRows<K, V> {
         let row = (self.backing.latest)().and_then(|db| self.table.get(&*db, key));
         let row = row.map_err(|error| self.backing.failure.0.set(error)).ok()??;
         let cache = self.cache.pin();
-        if cache.len() >= CACHED_ROWS {
+        if cache.len() >= CACHED_ROWS.get() {
             cache.clear();
         }
         cache.insert(key.clone(), row.clone());
