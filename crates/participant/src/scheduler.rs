@@ -567,7 +567,11 @@ impl Scheduler {
     }
 
     fn put(&mut self, case: InstructionKey, due: Offset, kind: Kind) {
-        let room = if kind.queue() == NEWS { MAX_APPOINTMENTS.get() / 2 } else { MAX_APPOINTMENTS.get() / 4 };
+        let room = if kind.queue() == NEWS {
+            MAX_APPOINTMENTS.get() / 2
+        } else {
+            MAX_APPOINTMENTS.get() / 4
+        };
         if self.by_due[kind.queue()].len() < room {
             self.book(case, due, kind)
         } else {

@@ -3,6 +3,7 @@
 
 mod back_offices;
 mod intentions;
+mod late_copies;
 mod mandates;
 mod market;
 mod offers;
@@ -35,6 +36,7 @@ use crate::dice::millis;
 use crate::environment::{Checked, Environment, require};
 use crate::faults::WARM_UP;
 use crate::nodes::{Nodes, calls};
+use crate::scenario::Retractions;
 use crate::schedule::{self, ProcessId, State};
 use crate::tally::Group;
 use crate::witness::mandates::Decided;
@@ -60,6 +62,7 @@ pub enum Event {
     FundDesks,
     PlanOffers,
     DeskCall(usize),
+    LateCopy(Box<dyn late_copies::LateCopy>),
     ChangeMandate {
         grantor: PartyId,
         grantee: PartyId,
@@ -226,6 +229,7 @@ impl Clients {
             Event::PlanWithControls => self.plan_with_controls(env),
             Event::Script(script) => self.treasuries.step(env, nodes, script)?,
             Event::Chore(chore) => self.do_chore(env, nodes, chore)?,
+            Event::LateCopy(copy) => late_copies::step(env, nodes, copy)?,
             Event::FundDesks => self.desks.fund(env),
             Event::PlanOffers => self.desks.plan(env),
             Event::DeskCall(script) => self.desks.call(env, nodes, script)?,
@@ -307,10 +311,12 @@ impl Clients {
                 answer.said = Said::Lost;
             }
         }
-        if env.scenario.repeats_retractions() {
+        if env.scenario.retractions != Retractions::Ignored {
             self.mandates.expect_repetitions(&lost);
         }
+        self.mandates.expect_withdrawal(env, lost.start);
         self.mandates.forget(&lost);
+        self.desks.record.note_loss(&lost);
         self.back_offices.forget(&lost);
         self.reads.retain(|read| !read.call.offset.is_some_and(is_lost));
         self.streams.iter_mut().for_each(|it| it.batches.retain(|batch| !is_lost(batch.offset)));
@@ -406,6 +412,17 @@ impl Clients {
 /// Any process of the party's host, whatever state it is in.
 fn pick_node(env: &mut Environment, nodes: &Nodes, party: PartyId) -> ProcessId {
     env.dice.pick(&nodes.twins(env.consortium.host(party)))
+}
+
+/// Where calendars move, a settlement date is mostly the opening of a day that has not closed.
+fn some_opening(env: &mut Environment) -> Option<ledger::Offset> {
+    if env.scenario.calendar_moves == 0 || env.dice.chance(40) {
+        return None;
+    }
+    let now = env.witness.log.head().offset;
+    let mut days = env.witness.days_at(now).in_force;
+    days.retain(|it| now < it.closes_at && crate::nodes::EPOCH < it.opens_at);
+    (!days.is_empty()).then(|| env.dice.pick(&days).opens_at)
 }
 
 fn is_running(env: &Environment, process: ProcessId) -> bool {

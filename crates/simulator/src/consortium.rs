@@ -37,6 +37,10 @@ pub fn member_of(participant: ParticipantId) -> MemberId {
     MemberId(MemberId::FIRST_PARTICIPANT.0 + participant.0 as u16)
 }
 
+pub fn certificate(replica: u8) -> Fingerprint {
+    Fingerprint([replica; 32])
+}
+
 impl Consortium {
     pub fn draw(scenario: &Scenario, dice: &mut Dice) -> Self {
         let world = draw_world(scenario, dice);
@@ -62,6 +66,14 @@ impl Consortium {
             .iter()
             .map(|(id, keys)| (*id, Member { name: id.to_string(), keys: keys.public() }));
         let terms = MemberPolicy { quota: scenario.quota, ..MemberPolicy::default() };
+        let mut certificates = BTreeMap::new();
+        if scenario.lists_twins {
+            certificates.extend(keys.keys().map(|member| (*member, vec![certificate(0)])));
+            for id in world.participant_ids() {
+                certificates
+                    .insert(member_of(id), (0..world[id].replicas).map(certificate).collect());
+            }
+        }
         let roster = Roster {
             terms: keys
                 .keys()
@@ -70,6 +82,7 @@ impl Consortium {
                 .collect(),
             decision_timeout: scenario.decision_timeout,
             members: members.collect(),
+            certificates,
             netting_agent: scenario.netting_agent,
             ..Roster::default()
         };
@@ -79,7 +92,7 @@ impl Consortium {
         let mut additions =
             if scenario.grows { hold_back(&mut founders, dice) } else { Vec::new() };
         // Format 4 has no reference data.
-        if !scenario.is_upgraded && scenario.grows {
+        if scenario.founded_under > Protocol::OLDEST && scenario.grows {
             additions.extend(reference_data(&registry.directory));
         }
         if scenario.has_thieves {
@@ -98,9 +111,7 @@ impl Consortium {
                 Change::SetGovernors { add, remove, threshold: 2 },
             );
         }
-        if scenario.is_upgraded {
-            founders.roster.charter.protocol = Protocol::OLDEST;
-        }
+        founders.roster.charter.protocol = scenario.founded_under;
         let founding = founders.found(LEDGER, &governance, &governors, governors.len() / 2 + 1);
         let founding = founding.expect("the keys are sound");
         Self { world, names, registry, governance, signers, founding, additions, founders, keys }
@@ -182,7 +193,7 @@ fn hold_back(Registry { roster, directory }: &mut Registry, dice: &mut Dice) -> 
         changes.push(Change::Admit {
             name,
             keys,
-            certificates: Vec::new(),
+            certificates: roster.certificates.remove(&id).unwrap_or_default(),
             parties,
             quota: roster.terms_of(id).quota,
         });

@@ -9,6 +9,7 @@ use sequencer::{ConnectionId, PeerMessage};
 use stream::MemberId;
 use stream::wire::{Reply, Request};
 
+use crate::consortium::certificate;
 use crate::dice::millis;
 use crate::environment::Environment;
 use crate::schedule::{Event, Life, ProcessId, State, Step};
@@ -22,7 +23,7 @@ const BAD_WEATHER_PERCENT: u32 = 20;
 
 pub enum Packet {
     /// With the identity in the caller's certificate.
-    Open(MemberId),
+    Open(MemberId, base::Fingerprint),
     Request(Request),
     Reply(Reply, usize),
     /// Replies of this much weight have arrived.
@@ -35,7 +36,7 @@ impl Packet {
         let bytes = match self {
             Self::Request(request) => with_encoded(request, <[u8]>::len),
             Self::Reply(reply, _) => with_encoded(reply, <[u8]>::len),
-            Self::Open(_) | Self::Acknowledge(_) | Self::Close => 0,
+            Self::Open(..) | Self::Acknowledge(_) | Self::Close => 0,
         };
         bytes > SMALL_PACKET_BYTES
     }
@@ -218,7 +219,11 @@ impl Environment<'_> {
         let life = self.schedule.life(process);
         let sockets = [socket(process, Some(life)), socket(self.route(process, replica), None)];
         self.network.connections.push(sockets);
-        self.send(connection, End::Member, Packet::Open(member));
+        self.send(
+            connection,
+            End::Member,
+            Packet::Open(member, certificate(self.scenario.listed_replica(process))),
+        );
         connection
     }
 
@@ -266,7 +271,7 @@ impl Environment<'_> {
         }
         let socket = self.network.socket(connection, to);
         let (_, packet) = socket.inbound.pop_front()?;
-        if matches!(packet, Packet::Open(_)) {
+        if matches!(packet, Packet::Open(..)) {
             socket.life = Some(self.schedule.life(receiver));
         }
         let life = socket.life.filter(|life| self.schedule.is_alive(*life));

@@ -3,10 +3,14 @@
 //! Each seed enables only some kinds of fault (swarm testing). With all of them at once the ledger
 //! would mostly be down, and the bugs that need a long run of one kind would never be reached.
 
+mod combined;
+
 use std::ops::Range;
 use std::time::Duration;
 
 use backup::Limits;
+use base::Scale;
+use base::version::Protocol;
 use ledger::Right;
 use sequencer::Retention;
 use store::lsm;
@@ -122,8 +126,10 @@ pub const NETTING_SEEDS: Range<u64> = 74_000_000_000..75_000_000_000;
 pub const HOSTILE_AGENT_SEEDS: Range<u64> = 75_000_000_000..76_000_000_000;
 /// In these, desks trade by offers that allow netting, some of them in rings. Every fourth run has the hostile agent.
 pub const NETTED_OFFER_SEEDS: Range<u64> = 76_000_000_000..77_000_000_000;
+/// These take the faults of some other kind, and draw features and tiny bounds independently of them.
+pub const COMBINED_SEEDS: Range<u64> = 80_000_000_000..81_000_000_000;
 
-/// The first seed of every kind of run. Each kind has at least a hundred million.
+/// The first seed of every other kind of run. Each kind has at least a hundred million.
 const KINDS: [u64; 36] = [
     0,
     FIRST_GOVERNED_SEED,
@@ -164,10 +170,14 @@ const KINDS: [u64; 36] = [
 ];
 
 /// The seeds of all kinds of run in turn, beginning with this one of each kind, counted from zero.
-/// Each round of the kinds is followed by one with an even count of sequencers.
+/// Each round of the kinds is followed by one with an even count of sequencers. The first ends with two
+/// [combined](COMBINED_SEEDS) runs, and the second with eight.
 pub fn seeds_of_every_kind(first: u64) -> impl Iterator<Item = u64> {
-    let rounds = (first..).flat_map(|nth| [nth, FIRST_EVEN_SEED + nth]);
-    rounds.flat_map(|nth| KINDS.map(|kind| kind + nth))
+    let rounds = (first..).flat_map(|nth| [(nth, 0..2), (FIRST_EVEN_SEED + nth, 2..10)]);
+    rounds.flat_map(|(nth, tenths)| {
+        let combined = tenths.map(|tenth| COMBINED_SEEDS.start + tenth * 100_000_000);
+        KINDS.into_iter().chain(combined).map(move |kind| kind + nth)
+    })
 }
 
 /// Seeds take these in turn. The first is shorter than a trade may be in flight.
@@ -191,8 +201,16 @@ pub struct Scenario {
     pub has_a_council: bool,
     /// How often something is suspended for a while.
     pub suspensions: usize,
-    /// The ledger begins with the oldest protocol, and governance puts the newest in force.
-    pub is_upgraded: bool,
+    /// If this is not the newest, governance puts that in force.
+    pub founded_under: Protocol,
+    /// Whether the registry has a certificate for each twin, from which a node knows that it has one.
+    pub lists_twins: bool,
+    pub scale: Scale,
+    /// How often governance lists the same days again, with earlier and later hours.
+    pub calendar_moves: usize,
+    /// Whether changes arrive again later, go on after they are given up, and lose their answers.
+    pub has_late_copies: bool,
+    pub retractions: Retractions,
     /// Whether its plans are those with dates, holds and priorities.
     pub has_controls: bool,
     pub netting_agent: Option<MemberId>,
@@ -267,6 +285,16 @@ pub struct Scenario {
     pub calm_at: Duration,
 }
 
+/// What becomes of the copies from which participants repeat what a lost history took back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retractions {
+    /// The shells here leave that step of the recovery out.
+    Ignored,
+    Kept,
+    /// The last participant has lost its copies, and so must withdraw all consent.
+    LostByOne,
+}
+
 /// Who can tell that the log had gone further than old disks show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SoleWitness {
@@ -326,6 +354,14 @@ impl Scenario {
             + usize::from(self.moves_replicas())
     }
 
+    /// Which of its member's certificates a process has.
+    pub fn listed_replica(&self, process: ProcessId) -> u8 {
+        let mut replicas = self.twins.iter().flat_map(|count| 0..*count);
+        let nth =
+            process.checked_sub(self.sequencers + self.mediators).filter(|_| self.lists_twins);
+        nth.and_then(|it| replicas.nth(it)).unwrap_or_default()
+    }
+
     pub fn moves_replicas(&self) -> bool {
         self.faults.contains(&Fault::Move)
     }
@@ -348,11 +384,6 @@ impl Scenario {
         !self.attacks.is_empty()
     }
 
-    /// Whether participants keep the copies from which they repeat what a lost history took back.
-    pub fn repeats_retractions(&self) -> bool {
-        self.offer_count > 0
-    }
-
     /// Also returns the dice that the rest of the run throws.
     pub fn of(seed: u64) -> (Self, Dice) {
         let odd_seed = seed.checked_sub(FIRST_EVEN_SEED).unwrap_or(seed);
@@ -369,6 +400,9 @@ impl Scenario {
     }
 
     fn draw(seed: u64, dice: &mut Dice) -> Self {
+        if COMBINED_SEEDS.contains(&seed) {
+            return Self::combine(seed, dice);
+        }
         if (MOVING_SEEDS.start..SITE_SEEDS.end).contains(&seed) {
             return Self::draw_on_an_earlier_kind(seed, dice);
         }
@@ -403,7 +437,7 @@ impl Scenario {
                 false => &[0, FIRST_SETTLE_BY_SEED, FIRST_SETTLE_BY_SEED, DISASTER_SEEDS.start],
             };
             let storm = Self::draw(kinds[seed as usize % kinds.len()] + seed % 100_000_000, dice);
-            return Self { offer_count: dice.pick(&[6, 20]), grows: false, ..storm };
+            return Self { grows: false, ..storm.add_offers(dice) };
         }
         if QUOTA_SEEDS.contains(&seed) {
             return Self::draw(seed - QUOTA_SEEDS.start, dice).tighten_the_quotas(dice);
@@ -419,12 +453,12 @@ impl Scenario {
         if UPGRADE_SEEDS.contains(&seed) {
             let first = dice.pick(&[FIRST_MIXING_SEED, FIRST_STORAGE_SEED, RECYCLING_SEEDS.start]);
             let storm = Self::draw(first + seed % 100_000_000, dice);
-            return Self { is_upgraded: true, ..storm };
+            return Self { founded_under: Protocol::OLDEST, ..storm };
         }
         if NETTED_OFFER_SEEDS.contains(&seed) {
             let kind = if seed % 4 == 3 { HOSTILE_AGENT_SEEDS } else { NETTING_SEEDS };
             let storm = Self::draw(kind.start + seed % 100_000_000, dice);
-            return Self { offer_count: dice.pick(&[6, 20]), ..storm };
+            return storm.add_offers(dice);
         }
         if HOSTILE_AGENT_SEEDS.contains(&seed) {
             let storm = Self::draw(NETTING_SEEDS.start + seed % 100_000_000, dice);
@@ -478,7 +512,12 @@ impl Scenario {
             rotations: if seed >= FIRST_GOVERNED_SEED { dice.pick(&[1, 3, 8]) } else { 0 },
             has_a_council: false,
             suspensions: 0,
-            is_upgraded: false,
+            founded_under: Protocol::default(),
+            lists_twins: false,
+            scale: Scale::USUAL,
+            calendar_moves: 0,
+            has_late_copies: false,
+            retractions: Retractions::Ignored,
             has_controls: false,
             netting_agent: None,
             offer_count: 0,
@@ -588,6 +627,10 @@ impl Scenario {
                 Self { history: dice.pick(&HISTORIES[..2]), ..storm }
             }
         }
+    }
+
+    fn add_offers(self, dice: &mut Dice) -> Self {
+        Self { offer_count: dice.pick(&[6, 20]), retractions: Retractions::Kept, ..self }
     }
 
     /// Makes these about half of the run's faults.

@@ -11,7 +11,7 @@ use stream::{MemberId, Timestamp};
 
 use crate::clients::Clients;
 use crate::consortium::{Consortium, member_of};
-use crate::dice::millis;
+use crate::dice::{Dice, millis};
 use crate::environment::{Checked, Environment, narrate, require};
 use crate::faults;
 use crate::network::Network;
@@ -20,7 +20,7 @@ use crate::objects::Objects;
 use crate::scenario::Scenario;
 use crate::schedule::{Event, Life, ProcessId, Schedule, Step};
 use crate::tally::{Group, Tally};
-use crate::witness::{Ballots, TrueLog, Witness, check_quota, offers};
+use crate::witness::{Ballots, TrueLog, Witness, agreement, check_quota, offers};
 
 /// After the last fault. It covers the longest expiry of a trade, and the slowest election.
 const TIME_TO_END: Duration = millis(30_000);
@@ -47,7 +47,11 @@ struct Simulation<'a> {
 }
 
 pub fn simulate(seed: u64) -> Checked<Run> {
-    let (scenario, mut dice) = Scenario::of(seed);
+    let (scenario, dice) = Scenario::of(seed);
+    scenario.scale.during(|| run(scenario, dice))
+}
+
+fn run(scenario: Scenario, mut dice: Dice) -> Checked<Run> {
     let consortium = Consortium::draw(&scenario, &mut dice);
     let process_count = scenario.process_count();
     let mut env = Environment {
@@ -65,7 +69,10 @@ pub fn simulate(seed: u64) -> Checked<Run> {
             promises: Default::default(),
             suspensions: Default::default(),
             retractions: Default::default(),
-            closures: Vec::new(),
+            without_consent: Default::default(),
+            absent_twin: None,
+            calendars: Default::default(),
+            late_copies: 0,
         },
         tally: Tally::default(),
     };
@@ -155,10 +162,7 @@ impl Simulation<'_> {
         let unsettled = |it: &mut Self| {
             // A node finds a damaged part only when its turn comes to be read back.
             let is_damaged = it.env.scenario.damages_objects();
-            let unsettled = it.clients.unsettled(&it.env, &it.nodes).or_else(|| {
-                offers::unsettled(&it.env, &it.nodes).unwrap_or_else(|breach| Some(breach.0))
-            });
-            unsettled.or_else(|| is_damaged.then(|| it.lost_backup())?)
+            it.unsettled().or_else(|| is_damaged.then(|| it.lost_backup())?)
         };
         loop {
             self.wait_for(unsettled)?;
@@ -168,6 +172,15 @@ impl Simulation<'_> {
                 return Ok(());
             }
         }
+    }
+
+    /// Describes something that the nodes could take further, or on which they do not agree.
+    fn unsettled(&self) -> Option<String> {
+        let Self { env, nodes, clients, .. } = self;
+        let or_breach = |found: Checked<_>| found.unwrap_or_else(|breach| Some(breach.0));
+        (clients.unsettled(env, nodes))
+            .or_else(|| or_breach(offers::unsettled(env, nodes, &clients.desks.record)))
+            .or_else(|| or_breach(agreement::of_instructions(env, nodes)))
     }
 
     /// A node can get its legs only from another that still has them in its history. If it has waited

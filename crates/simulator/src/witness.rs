@@ -1,7 +1,9 @@
 //! What only a simulator can check, because it sees inside every process at once.
 
+pub mod agreement;
 mod ballots;
 pub mod batches;
+mod calendars;
 mod canaries;
 mod clocks;
 mod log;
@@ -11,6 +13,7 @@ mod quotas;
 mod reader;
 pub mod stores;
 mod suspensions;
+pub mod wake_ups;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,8 +32,26 @@ pub struct Witness {
     pub batches: batches::Batches,
     pub promises: stores::Promises,
     pub suspensions: suspensions::Suspensions,
-    /// Each member's retractions, in place of the journal that its shell keeps. Only runs with offers repeat them.
+    /// Each member's retractions, in place of the journal that its shell keeps.
     pub retractions: BTreeMap<MemberId, BTreeSet<Retraction>>,
-    /// When the calendar is known to have been closed for cash.
-    pub closures: Vec<std::ops::Range<ledger::Offset>>,
+    /// The members that have had cause to take back all consent after a loss of the log.
+    pub without_consent: BTreeSet<MemberId>,
+    /// A member of which a replica stays away after a disaster, and when the disaster struck.
+    pub absent_twin: Option<(MemberId, std::time::Duration)>,
+    pub calendars: calendars::Calendars,
+    /// How many changes are under way that no client waits for.
+    pub late_copies: usize,
+}
+
+impl Witness {
+    /// Whether the hours of that settlement date have come, or are near enough for a run to wait for them.
+    pub fn comes_within_the_run(&self, date: Option<ledger::Offset>, has_cash: bool) -> bool {
+        let now = self.log.head().offset;
+        date.is_none()
+            || self.days_at(now).allow(date, has_cash, now.plus(crate::dice::millis(10_000)))
+    }
+
+    pub fn days_at(&self, offset: ledger::Offset) -> calendars::Days {
+        self.calendars.at(offset, &self.log)
+    }
 }

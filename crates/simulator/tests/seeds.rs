@@ -4,14 +4,15 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use harbourline_simulator::{
-    CONTROL_SEEDS, COUNCIL_SEEDS, CRAMPED_SEEDS, DAMAGE_SEEDS, DISASTER_SEEDS, FIRST_BINDING_SEED,
-    FIRST_EVEN_SEED, FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED,
-    FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED,
-    FIRST_THIEVING_SEED, Fault, GOVERNED_OFFER_SEEDS, Group, HIDING_SEEDS, HOSTILE_AGENT_SEEDS,
-    LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS, MOVING_SEEDS, NETTED_OFFER_SEEDS, NETTING_SEEDS,
-    OFFER_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS,
-    QUOTA_SEEDS, RECYCLING_SEEDS, SECOND_DISASTER_SEEDS, SITE_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep,
-    TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS, UPGRADE_SEEDS, seeds_of_every_kind, sweep,
+    COMBINED_SEEDS, CONTROL_SEEDS, COUNCIL_SEEDS, CRAMPED_SEEDS, DAMAGE_SEEDS, DISASTER_SEEDS,
+    FIRST_BINDING_SEED, FIRST_EVEN_SEED, FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED,
+    FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED,
+    FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, GOVERNED_OFFER_SEEDS, Group, HIDING_SEEDS,
+    HOSTILE_AGENT_SEEDS, LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS, MOVING_SEEDS, NETTED_OFFER_SEEDS,
+    NETTING_SEEDS, OFFER_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS,
+    PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS, SECOND_DISASTER_SEEDS, SITE_SEEDS,
+    SLOW_RESUMPTION_SEEDS, Sweep, TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS, UPGRADE_SEEDS,
+    seeds_of_every_kind, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -27,6 +28,27 @@ fn exercising(seeds: Range<u64>, count: usize, named: &[(Group, &'static str)]) 
     for (group, name) in named {
         assert!(tally.get(*group, name) > 0, "no run exercised: {name}");
     }
+}
+
+#[test]
+fn every_guarantee_holds_with_any_features_under_any_faults_and_with_tiny_bounds() {
+    exercising(
+        FIRST_EVEN_SEED + COMBINED_SEEDS.start..u64::MAX,
+        48,
+        &[
+            (Group::Calls, "upgrades"),
+            (Group::Calls, "late copies of changes"),
+            (Group::Calls, "lost answers to changes"),
+            (Group::Calls, "releases given up for a hold"),
+            (Group::Instructions, "settled on a day that was brought forward"),
+            (Group::Instructions, "settled on a day that was put off"),
+            (Group::Offers, "settled in a batch"),
+            (Group::Attacks, "commits that a thief approved"),
+            (Group::Recovery, "disasters that lost commits"),
+            (Group::Recovery, "withdrawals of all consent"),
+        ],
+    );
+    exercising(COMBINED_SEEDS, 12, &[]);
 }
 
 #[test]
@@ -171,7 +193,9 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
 
 #[test]
 fn every_guarantee_holds_in_every_kind_of_run_with_four_or_six_sequencers() {
-    let seeds = seeds_of_every_kind(0).filter(|seed| *seed >= FIRST_EVEN_SEED);
+    let seeds = seeds_of_every_kind(0).filter(|seed| {
+        seed.checked_sub(FIRST_EVEN_SEED).is_some_and(|it| !COMBINED_SEEDS.contains(&it))
+    });
     let tally = passing(seeds.take(224), 4).tally;
     for (group, name) in [
         (Group::Runs, "with four sequencers"),

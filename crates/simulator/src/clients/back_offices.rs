@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use base::version::{Feature, Protocol};
 use ledger::{
     Code, Coordination, Instruction, InstructionState, InstructionStatus, MAX_ATTEMPTS, Obstacle,
     Offset, Party, Problem, Term, TradeKey, TradeState,
@@ -103,12 +104,17 @@ impl Plan {
         }
     }
 
+    fn may_be_cancelled(&self, env: &Environment) -> bool {
+        self.may_be_cancelled || self.parties.iter().any(|it| env.has_withdrawn_all(*it))
+    }
+
     /// Whether a node has a documented reason to show it as it does. Otherwise a
     /// node could get an instruction off its hands by ending it. Only format 4 lets the last attempt fail it.
-    fn explains(&self, status: &InstructionStatus, has_had_format_4: bool) -> bool {
+    fn explains(&self, status: &InstructionStatus, env: &Environment) -> bool {
+        let has_had_format_4 = env.scenario.founded_under == Protocol::OLDEST;
         let is_used_up = status.attempts.len() >= MAX_ATTEMPTS as usize;
         match status.state {
-            InstructionState::Cancelled => self.may_be_cancelled,
+            InstructionState::Cancelled => self.may_be_cancelled(env),
             _ if self.mixed_until.is_some() => true,
             InstructionState::Expired | InstructionState::OVERLOADED => {
                 self.settle_by <= status.offset || is_used_up
@@ -368,11 +374,9 @@ impl Clients {
                         )));
                     }
                 };
-                Ok(Some(ChoreCall::SubmitCommand(Call::new(
-                    env,
-                    process,
-                    SubmitCommand::new(trade_command, false),
-                ))))
+                let call = Call::new(env, process, SubmitCommand::new(trade_command, false));
+                let is_at_once = matches!(chore.task, Task::Coordinate(_, Term::Once(_)));
+                Ok(Some(ChoreCall::SubmitCommand(call.needing_a_request_if(is_at_once))))
             };
             let mut call = if waiting.is_some() { Ok(waiting) } else { node.ask(begin)? };
             let asked = match &mut call {
@@ -438,7 +442,7 @@ impl Clients {
                 }
                 Err(problem)
                     if problem.code == Code::TooLate && matches!(chore.task, Task::Cancel)
-                        || problem.code == Code::Cancelled && plan.may_be_cancelled
+                        || problem.code == Code::Cancelled && plan.may_be_cancelled(env)
                         || problem.code == Code::IdConflict
                             && (plan.mixed_until.is_some()
                                 || chore.is_outlasted(node, &party, &plan.key)?) =>
@@ -468,6 +472,9 @@ impl Clients {
         if let Some(chore) = chores.iter().find(|chore| !chore.is_done) {
             return Some(format!("a call about {}", plans[chore.plan].key.id));
         }
+        if env.witness.late_copies > 0 {
+            return Some("a late copy of a change".to_owned());
+        }
         if let Some(controlled) =
             self.treasuries.unsettled(env, nodes).unwrap_or_else(|it| Some(it.0))
         {
@@ -489,8 +496,11 @@ impl Clients {
         let shown = statuses(env, nodes, &plan.key, &plan.parties)?;
         let any = |state| shown.iter().any(|(_, it)| it.state == state);
         // Nobody is told of an expiry that came before the upgrade.
+        let upgraded_at = env.witness.log.start_of(Feature::SharedExpiry);
         let is_stranded = |open| {
-            !env.scenario.is_upgraded && shown.iter().any(|(_, ended)| waits_in_vain(open, ended))
+            shown.iter().any(|(_, ended)| {
+                ended.term.is_none_or(|it| upgraded_at < it.end()) && waits_in_vain(open, ended)
+            })
         };
         if any(InstructionState::InFlight) || shown.iter().any(|(_, it)| is_stranded(it)) {
             return Ok(false);
@@ -592,10 +602,7 @@ impl Clients {
                 "it was too late to cancel {id}, which has neither settled nor failed"
             );
             for (_, status) in &shown {
-                require!(
-                    plan.explains(status, env.scenario.is_upgraded),
-                    "{id} has ended for no reason: {status:?}"
-                );
+                require!(plan.explains(status, env), "{id} has ended for no reason: {status:?}");
                 let is_settled = status.state == InstructionState::Settled;
                 // Its own instruction came after the trade, and so was turned away.
                 let is_left_out =

@@ -230,6 +230,16 @@ impl Mandates {
         self.retracted = self.model(Vec::new(), Offset::ZERO).retracted_after(lost);
     }
 
+    /// A node that has lost its retractions must revoke every mandate of its parties.
+    pub fn expect_withdrawal(&mut self, env: &Environment, since: Offset) {
+        let changes = self.requests.iter().map(|it| &it.change);
+        for change in changes.filter(|it| env.has_withdrawn_all(it.grantor)) {
+            for (grantee, instrument, _) in &change.grant {
+                self.retracted.entry((change.grantor, *grantee, *instrument)).or_insert(since);
+            }
+        }
+    }
+
     /// The changes that were confirmed at these offsets have been lost, and no client makes them again.
     pub fn forget(&mut self, lost: &std::ops::Range<Offset>) {
         for request in &mut self.requests {

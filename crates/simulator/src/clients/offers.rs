@@ -12,13 +12,15 @@ use participant::{ChangeCall, ChangeOffer, MakeOffer, SubmitCommand};
 use seal::{Directory, Listing};
 use workload::trace::ParticipantId;
 
-use super::{Event, is_running};
+use super::{Event, is_running, late_copies, some_opening};
 use crate::consortium::member_of;
 use crate::dice::{micros, millis};
 use crate::environment::{Checked, Environment, narrate, require};
 use crate::nodes::calls::Call;
 use crate::nodes::{HostileNode, Nodes, ParticipantNode};
 use crate::scenario::Scenario;
+use crate::schedule::ProcessId;
+use crate::tally::Group;
 use crate::witness::offers::Record;
 
 const FOR_THE_DAY: Duration = Duration::from_secs(8 * 3600);
@@ -130,6 +132,8 @@ impl Desks {
         let now = env.witness.log.head().offset.max(crate::nodes::EPOCH);
         let settle_from =
             env.dice.chance(20).then(|| now.plus(env.dice.span(millis(5), millis(3_000))));
+        let settle_from = some_opening(env).or(settle_from);
+        self.record.note_date(quantity, settle_from);
         let price = env.dice.pick(&[0, 7, 9 * quantity + 5, 9 * quantity + 5]);
         let is_hostile = env.scenario.has_hostile_member() && env.dice.chance(40);
         let partial_percent = env.dice.pick(&[0, 50, 100]);
@@ -231,26 +235,49 @@ impl Desks {
     /// A desk waits for its call, or gives up and makes it again at either twin.
     pub fn call(&mut self, env: &mut Environment, nodes: &mut Nodes, index: usize) -> Checked {
         let script = &mut self.scripts[index];
-        let Some((task, pause)) = script.tasks.front() else { return Ok(()) };
-        let waiting = script.call.take().filter(|it| it.is_alive(env) && env.dice.chance(90));
+        let id = format!("{index}-{}", script.tasks.len());
+        let Some((task, pause)) = script.tasks.front_mut() else { return Ok(()) };
+        let mut is_given_up = false;
+        if let Task::Amend(offer, Amendment { hold: Some(false), .. }) = task
+            && env.scenario.has_late_copies
+            && script.call.is_some()
+            && env.dice.chance(15)
+        {
+            env.tally.count(Group::Calls, "releases given up for a hold");
+            self.record.forget(&offer.reference);
+            (*task, is_given_up) = (Task::Amend(offer.clone(), hold(true)), true);
+        }
+        let waiting =
+            script.call.take_if(|it| !is_given_up && it.is_alive(env) && env.dice.chance(90));
+        if let Some(DeskCall::Change(call)) = script.call.take() {
+            late_copies::leave(env, call);
+        }
         let twins = nodes.twins(script.desk.host(env.scenario));
         let process = waiting.as_ref().map_or_else(|| env.dice.pick(&twins), DeskCall::process);
         let mut patience = env.dice.span(millis(1), millis(100));
         if let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) {
-            let id = format!("{index}-{}", script.tasks.len());
-            let mut call = waiting.map_or_else(|| task.begin(env, node, id), |it| Ok(Ok(it)))?;
+            let mut call =
+                waiting.map_or_else(|| task.begin(env, node, &twins, id), |it| Ok(Ok(it)))?;
             match call.as_mut().map_or_else(|it| Ok(Err(it.clone())), |it| it.poll(env, node))? {
                 Ok(None) => script.call = call.ok(),
                 Err(problem) if problem.retryable() => {}
                 // The desk reads the status, and decides the same again.
-                Err(problem) if problem.code == Code::IdConflict && task.gives_way() => {}
+                Err(problem) if problem.code == Code::IdConflict && task.gives_way() => {
+                    task.name_revision(None)
+                }
+                Ok(Some(_)) if late_copies::loses_the_answer(env) => {}
                 answer => {
                     narrate!(env, "{task:?} is answered with {answer:?}");
                     match answer {
-                        Ok(status) => status
-                            .flatten()
-                            .into_iter()
-                            .for_each(|it| self.record.note(script.desk, it)),
+                        Ok(status) => {
+                            if let Some(status) = status.flatten() {
+                                require!(
+                                    task.is_met_by(&status) || env.witness.log.has_had_a_disaster(),
+                                    "{task:?} succeeded with {status:?}"
+                                );
+                                self.record.note(script.desk, status);
+                            }
+                        }
                         Err(problem) => {
                             let is_lost = problem.code == Code::UnknownOffer
                                 && env.witness.log.has_had_a_disaster();
@@ -258,6 +285,11 @@ impl Desks {
                                 is_lost || task.may_meet(problem.code),
                                 "{task:?} met {problem}"
                             );
+                            if let (Task::Amend(offer, _) | Task::Cancel(offer), Code::TooLate) =
+                                (&*task, problem.code)
+                            {
+                                self.record.too_late.insert(offer.reference.clone());
+                            }
                             if matches!(task, Task::Make(_)) {
                                 script.tasks.clear();
                                 return Ok(());
@@ -281,32 +313,70 @@ impl Desks {
 
 impl Task {
     fn begin(
-        &self,
-        env: &Environment,
+        &mut self,
+        env: &mut Environment,
         node: &ParticipantNode,
+        twins: &[ProcessId],
         id: String,
     ) -> Checked<Result<DeskCall, Problem>> {
-        let fund = |it| DeskCall::Fund(Call::new(env, node.process, SubmitCommand::new(it, false)));
-        let change = |it: ChangeOffer| {
-            let command = it.for_call(ChangeCall { id, ..ChangeCall::default() });
-            Ok(DeskCall::Change(Call::new(env, node.process, command)))
+        // As the libraries do, it reads the revision once, and names that in every try.
+        if let Self::Amend(offer, Amendment { if_revision: None, .. }) = &*self
+            && self.gives_way()
+            && env.scenario.has_late_copies
+        {
+            let shown =
+                node.ask(|it| it.offer(&offer.terms.party, &offer.reference, &|_| false))?;
+            self.name_revision(Some(shown.map_or(0, |it| it.controls.revision)));
+        }
+        let mut change = |make: &dyn Fn() -> ChangeOffer| {
+            let command =
+                || make().for_call(ChangeCall { id: id.clone(), ..ChangeCall::default() });
+            late_copies::duplicate(env, twins, command());
+            Ok(DeskCall::Change(Call::new(env, node.process, command())))
+        };
+        let fund = |env: &Environment, it| {
+            DeskCall::Fund(Call::new(env, node.process, SubmitCommand::new(it, false)))
         };
         let term = Term::SettleBy(Offset::MAX);
-        Ok(match self {
-            Self::Instruct(side) => node.ask(|it| it.instruct(side.clone(), term))?.map(fund),
-            Self::Coordinate(sides) => node.ask(|it| it.coordinate(sides.clone(), term))?.map(fund),
+        Ok(match &*self {
+            Self::Instruct(side) => {
+                node.ask(|it| it.instruct(side.clone(), term))?.map(|it| fund(env, it))
+            }
+            Self::Coordinate(sides) => {
+                node.ask(|it| it.coordinate(sides.clone(), term))?.map(|it| fund(env, it))
+            }
             Self::Make(offer) => Ok(DeskCall::Make(Call::new(
                 env,
                 node.process,
                 MakeOffer::new(offer.clone(), false),
             ))),
-            Self::Amend(it, amendment) => {
-                change(ChangeOffer::amend(it.terms.party.clone(), it.reference.clone(), *amendment))
-            }
+            Self::Amend(it, amendment) => change(&|| {
+                ChangeOffer::amend(it.terms.party.clone(), it.reference.clone(), *amendment)
+            }),
             Self::Cancel(it) => {
-                change(ChangeOffer::cancel(it.terms.party.clone(), it.reference.clone()))
+                change(&|| ChangeOffer::cancel(it.terms.party.clone(), it.reference.clone()))
             }
         })
+    }
+
+    fn name_revision(&mut self, revision: Option<u32>) {
+        if let Self::Amend(_, amendment) = self {
+            amendment.if_revision = revision;
+        }
+    }
+
+    /// A desk makes one change of an offer at a time, so the answer shows no later one.
+    fn is_met_by(&self, status: &OfferStatus) -> bool {
+        match self {
+            _ if status.state.is_final() => true,
+            Self::Amend(_, to) => {
+                to.hold.is_none_or(|it| it == status.controls.is_held)
+                    && to.priority.is_none_or(|it| it == status.controls.priority)
+                    && to.settle_by.is_none_or(|it| it == status.settle_by)
+            }
+            Self::Cancel(_) => status.is_cancel_requested,
+            _ => true,
+        }
     }
 
     fn gives_way(&self) -> bool {

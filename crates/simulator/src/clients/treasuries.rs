@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ledger::{
     Amendment, Amount, Code, Controls, Coordination, Instruction, InstructionState,
-    InstructionStatus, Instrument, Leg, Offset, Priority, Problem, Term, TradeKey,
+    InstructionStatus, Leg, Obstacle, Offset, Priority, Problem, Term, TradeKey,
 };
 use participant::{Amend, Holdings, SubmitCommand};
 use workload::trace::{PartyId, Trade, TradeIndex};
@@ -18,12 +18,13 @@ use workload::trace::{PartyId, Trade, TradeIndex};
 use super::back_offices::{answer, statuses};
 use super::market::{any_instrument, any_party};
 use super::orders::to_ledger;
-use super::{Clients, Event, is_running, pick_node};
+use super::{Clients, Event, is_running, late_copies, pick_node, some_opening};
 use crate::dice::{micros, millis};
 use crate::environment::{Checked, Environment, narrate, require};
 use crate::nodes::calls::Call;
 use crate::nodes::{EPOCH, HostileNode, Nodes, ParticipantNode};
 use crate::tally::Group;
+use crate::witness::wake_ups::{Book, Claim, Waiting};
 
 const FOR_THE_DAY: Duration = Duration::from_secs(8 * 3600);
 const PRIORITIES: [Priority; 4] =
@@ -42,9 +43,10 @@ struct Plan {
     key: TradeKey,
     /// Each party's latest deadline that has been confirmed.
     deadlines: BTreeMap<PartyId, Offset>,
-    /// The earliest deadline for which any amendment has asked, confirmed or not.
-    may_end_at: Offset,
-    settle_from: Option<Offset>,
+    /// The deadline for which each party's amendment has asked, confirmed or not.
+    may_end_at: BTreeMap<PartyId, Offset>,
+    /// The settlement dates that its sides have given.
+    dates: Vec<Offset>,
     /// For each party that has had a hold confirmed: the head of the log when it first asked to lift that.
     held_through: BTreeMap<PartyId, Offset>,
     /// These are the plans of its ring, if all of them allow netting.
@@ -73,16 +75,8 @@ enum OpenCall {
 
 impl Plan {
     fn new(deal: Option<TradeIndex>, key: TradeKey) -> Self {
-        let (deadlines, settle_from, held_through) = Default::default();
-        Self {
-            deal,
-            key,
-            deadlines,
-            may_end_at: Offset::MAX,
-            settle_from,
-            held_through,
-            ring: 0..0,
-        }
+        let (deadlines, may_end_at, dates, held_through) = Default::default();
+        Self { deal, key, deadlines, may_end_at, dates, held_through, ring: 0..0 }
     }
 
     fn deadline(&self) -> Offset {
@@ -90,18 +84,33 @@ impl Plan {
     }
 
     fn earliest_end(&self) -> Offset {
-        self.deadline().min(self.may_end_at)
+        self.may_end_at.values().copied().fold(self.deadline(), Offset::min)
     }
 
-    /// Whether its time has run out, and some party's nodes show nothing of it.
+    /// Whether some party's own time has run out, and its nodes show nothing of it.
     fn has_lapsed(
         &self,
         env: &Environment,
         shown: &[(&ParticipantNode, InstructionStatus)],
     ) -> bool {
-        let mut parties = self.deadlines.keys().map(|it| env.consortium.names.party(*it));
-        self.earliest_end() < env.witness.log.head().offset
-            && parties.any(|party| shown.iter().all(|(_, it)| it.party != party))
+        self.deadlines.iter().chain(&self.may_end_at).any(|(party, end)| {
+            let party = env.consortium.names.party(*party);
+            *end < env.witness.log.head().offset && shown.iter().all(|(_, it)| it.party != party)
+        })
+    }
+
+    /// A lost history may have had any of the calls, and a party that came too late has filed nothing.
+    fn is_given_up(
+        &self,
+        env: &Environment,
+        shown: &[(&ParticipantNode, InstructionStatus)],
+    ) -> bool {
+        env.witness.log.has_had_a_disaster()
+            || shown.iter().all(|(_, it)| self.earliest_end() < it.offset)
+    }
+
+    fn is_due(&self, env: &Environment) -> bool {
+        self.dates.iter().all(|it| env.witness.comes_within_the_run(Some(*it), true))
     }
 
     fn shown<'a>(
@@ -180,17 +189,21 @@ impl Clients {
             let at = deal.offsets.0;
             let together = self.deals.iter().filter(|it| it.offsets == deal.offsets).count();
             env.tally.add(Group::Instructions, "settled in a batch", (together > 1).into());
-            require!(plan.settle_from <= Some(at), "{id} settled before its date");
+            let days = env.witness.days_at(at);
+            for &date in &plan.dates {
+                require!(days.due_at(date) <= at, "{id} settled before its date");
+                require!(
+                    days.allow(Some(date), true, at),
+                    "{id} settled while the calendar was closed"
+                );
+                days.count_move(date, &mut env.tally);
+            }
             require!(at <= plan.deadline(), "{id} settled after a deadline that was confirmed");
             require!(plan.held_through.values().all(|it| *it < at), "{id} settled on hold");
-            let is_closed = plan.settle_from.is_some()
-                && !env.witness.log.has_had_a_disaster()
-                && env.witness.closures.iter().any(|it| it.contains(&at));
-            require!(!is_closed, "{id} settled while the calendar was closed");
             env.tally.add(
                 Group::Instructions,
                 "settled on a date",
-                plan.settle_from.is_some().into(),
+                (!plan.dates.is_empty()).into(),
             );
             env.tally.add(
                 Group::Instructions,
@@ -226,12 +239,17 @@ impl Treasuries {
                 let coordination = Coordination { key: key.clone(), sides: named().collect() };
                 tasks.push(Task::Coordinate(coordination, Term::SettleBy(end), netting));
             }
+            let mut opening = None;
             if sides.contains(&party) {
                 let date = now.plus(env.dice.up_to(soon.since(now) - millis(100)));
                 controls.settle_from = env.dice.chance(30).then_some(date);
                 (controls.priority, controls.is_held) =
                     (env.dice.pick(&PRIORITIES), env.dice.chance(15));
-                plan.settle_from = plan.settle_from.max(controls.settle_from);
+                if !is_brief && controls.settle_from.is_some() {
+                    opening = some_opening(env);
+                }
+                controls.settle_from = opening.or(controls.settle_from);
+                plan.dates.extend(controls.settle_from);
                 let own = trade.legs.iter().filter(|leg| leg.from == party || leg.to == party);
                 let (party, legs) =
                     (names.party(party), own.map(|it| to_ledger(env, it)).collect());
@@ -241,9 +259,9 @@ impl Treasuries {
             }
             let settle_by = match is_brief {
                 true => env.dice.chance(90).then(|| now.plus(FOR_THE_DAY)),
-                false => env.dice.chance(5).then_some(soon),
+                false => env.dice.chance(5).then_some(soon).filter(|_| opening.is_none()),
             };
-            plan.may_end_at = plan.may_end_at.min(settle_by.unwrap_or(Offset::MAX));
+            plan.may_end_at.extend(settle_by.map(|it| (party, it)));
             tasks.extend(amendments(env, controls, settle_by).map(Task::Amend));
             self.begin(env, tasks.into_iter().map(|task| (party, task)).collect());
         }
@@ -306,6 +324,7 @@ impl Treasuries {
         }
         match script.poll(env, nodes, party, &plan.key, &task)? {
             Ok(false) => {}
+            Ok(true) if matches!(task, Task::Amend(_)) && late_copies::loses_the_answer(env) => {}
             Ok(true) => {
                 plan.on_confirmed(env, party, &task);
                 script.tasks.pop_front();
@@ -339,29 +358,18 @@ impl Treasuries {
         }
         let all =
             self.plans.iter().map(|plan| plan.shown(env, nodes)).collect::<Checked<Vec<_>>>()?;
-        for (plan, shown) in self.plans.iter().zip(&all) {
+        let excused = self.book(env, &all)?.excused();
+        for (index, (plan, shown)) in self.plans.iter().zip(&all).enumerate() {
             let any = |state| shown.iter().any(|(_, it)| it.state == state);
-            let is_open = |it: &InstructionStatus| it.term.is_some() && !it.state.is_final();
-            // A lost history may have had any of the calls, and a party that came too late has filed nothing.
-            let mut may_wait = env.witness.log.has_had_a_disaster()
-                || shown.iter().all(|(_, it)| plan.earliest_end() < it.offset);
             let mut ring = all[plan.ring.clone()].iter().flatten();
             // A party whose amendment came too late gives up, and may leave its hold on.
             let can_net = !plan.ring.is_empty()
-                && !plan.ring.clone().any(|it| self.plans[it].has_lapsed(env, &all[it]))
+                && plan.ring.clone().all(|it| {
+                    self.plans[it].is_due(env) && !self.plans[it].has_lapsed(env, &all[it])
+                })
                 && ring
                     .all(|(_, it)| it.state == InstructionState::Pending && !it.controls.is_held);
-            for (node, status) in shown.iter().filter(|(_, it)| is_open(it) && !can_net) {
-                let own = all
-                    .iter()
-                    .flatten()
-                    .filter(|(at, it)| at.process == node.process && it.party == status.party);
-                let high =
-                    own.map(|(_, it)| it).filter(|it| it.controls.priority == Priority::High);
-                let ahead =
-                    high.filter(|it| it.state == InstructionState::Pending && it.key != status.key);
-                may_wait |= is_short(node, status, &Vec::from_iter(ahead))?;
-            }
+            let may_wait = plan.is_given_up(env, shown) || !can_net && excused.contains(&index);
             let is_moving = any(InstructionState::InFlight) || any(InstructionState::Settled);
             if (is_moving || !may_wait) && shown.iter().any(|(_, it)| is_open(it)) {
                 let shown = Vec::from_iter(
@@ -371,6 +379,26 @@ impl Treasuries {
             }
         }
         Ok(None)
+    }
+
+    /// It has one trade for each plan, of which `all` has what the nodes show.
+    fn book(
+        &self,
+        env: &Environment,
+        all: &[Vec<(&ParticipantNode, InstructionStatus)>],
+    ) -> Checked<Book> {
+        let mut book = Book::default();
+        for (plan, shown) in self.plans.iter().zip(all) {
+            let is_barred = plan.is_given_up(env, shown) || !plan.is_due(env);
+            let mut trade = Waiting { needs: Vec::new(), is_barred };
+            for (node, status) in
+                shown.iter().filter(|(at, it)| at.node.replica == 0 && is_open(it))
+            {
+                add_claims(&mut book, &mut trade, node, status)?;
+            }
+            book.trades.push(trade);
+        }
+        Ok(book)
     }
 }
 
@@ -391,7 +419,11 @@ impl Script {
         };
         let kept = alive_at.filter(|_| env.dice.chance(80));
         let process = kept.unwrap_or_else(|| pick_node(env, nodes, party));
-        let waiting = kept.and(self.call.take());
+        let waiting = self.call.take_if(|_| kept.is_some());
+        if let Some(OpenCall::Amend(call)) = self.call.take() {
+            late_copies::leave(env, *call);
+        }
+        let twins = nodes.twins(env.consortium.host(party));
         let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) else {
             return Ok(Ok(false));
         };
@@ -406,8 +438,10 @@ impl Script {
                 node.ask(|it| it.coordinate_with(sides, term, netting))?.map(submit)
             }
             (_, Task::Amend(to)) => {
-                let command = Amend::new(env.consortium.names.party(party), key.clone(), to);
-                Ok(OpenCall::Amend(Call::new(env, process, command).into()))
+                let party = env.consortium.names.party(party);
+                let command = || Amend::new(party.clone(), key.clone(), to);
+                late_copies::duplicate(env, &twins, command());
+                Ok(OpenCall::Amend(Call::new(env, process, command()).into()))
             }
         };
         let mut call = match call {
@@ -445,28 +479,40 @@ fn amendments(
     (0..).zip(all).map(|(revision, it)| Amendment { if_revision: Some(revision), ..it })
 }
 
-/// Whether the party lacks what this instruction sends, once those that are `ahead` of it are paid.
-fn is_short(
+fn is_open(status: &InstructionStatus) -> bool {
+    status.term.is_some() && !status.state.is_final()
+}
+
+/// Adds what one side of the `trade` sends.
+fn add_claims(
+    book: &mut Book,
+    trade: &mut Waiting,
     node: &ParticipantNode,
     status: &InstructionStatus,
-    ahead: &[&InstructionStatus],
-) -> Checked<bool> {
-    let is_paid = |leg: &&Leg| leg.sender == status.party && !leg.is_issue();
-    let due = |instrument: &Instrument| -> u64 {
-        let legs = ahead.iter().chain([&status]).flat_map(|it| &it.legs).filter(is_paid);
-        legs.filter(|it| it.instrument == *instrument && it.lot.is_none())
-            .map(|it| it.amount.get())
-            .sum()
-    };
-    for leg in status.legs.iter().filter(is_paid) {
-        let instrument = Some(leg.instrument.clone());
-        let holdings = Holdings { party: status.party.clone(), instrument, as_issuer: false };
-        let held = answer(node, |snapshot| snapshot.balances(&holdings, snapshot.offset()))?;
-        let lacks_lot = leg.lot.is_some()
-            && status.waiting_for.contains(&ledger::Obstacle::Funds(leg.instrument.clone()));
-        if lacks_lot || held.iter().map(|it| it.amount).sum::<u64>() < due(&leg.instrument) {
-            return Ok(true);
+) -> Checked {
+    let holdings = Holdings { party: status.party.clone(), instrument: None, as_issuer: false };
+    let held = answer(node, |snapshot| snapshot.balances(&holdings, snapshot.offset()))?;
+    book.balances.extend(held.into_iter().map(|it| ((it.owner, it.instrument), it.amount)));
+    let mut amounts = BTreeMap::new();
+    for leg in status.legs.iter().filter(|leg| leg.sender == status.party && !leg.is_issue()) {
+        match leg.lot {
+            Some(_) => {
+                trade.is_barred |=
+                    status.waiting_for.contains(&Obstacle::Funds(leg.instrument.clone()))
+            }
+            None => *amounts.entry(leg.instrument.clone()).or_default() += leg.amount.get(),
         }
     }
-    Ok(false)
+    let is_put_off = |it: &Obstacle| matches!(it, Obstacle::Hold(_) | Obstacle::Date(_));
+    for (instrument, amount) in amounts {
+        trade.needs.push((book.claims.len(), amount));
+        book.claims.push(Claim {
+            account: (status.party.clone(), instrument),
+            amount,
+            is_high: status.controls.priority == Priority::High,
+            is_ready: status.state == InstructionState::Pending
+                && !status.waiting_for.iter().any(is_put_off),
+        });
+    }
+    Ok(())
 }

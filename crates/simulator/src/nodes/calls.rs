@@ -22,6 +22,8 @@ pub struct Call<C> {
     command: PendingCommand<C>,
     /// The expiry of its last send, until its node has been seen to read past that.
     on_its_way_until: Option<Offset>,
+    /// It is a coordination without a settle-by time. Its recalls and its note of the expiry can settle nothing.
+    needs_a_request: bool,
     /// Whether its last poll found a member silent, even if the node then held the call.
     pub met_silence: bool,
 }
@@ -35,6 +37,7 @@ impl<C: Command> Call<C> {
             started_at: env.now() - uptime,
             command,
             on_its_way_until: None,
+            needs_a_request: false,
             met_silence: false,
         }
     }
@@ -53,7 +56,9 @@ impl<C: Command> Call<C> {
         let (now, mut rng) =
             (env.schedule.uptime(self.process), ChaCha8Rng::from_rng(&mut env.dice.0));
         let on_its_way_until = &mut self.on_its_way_until;
-        let mut host = Host { env, node, now, on_its_way_until, shut: None, failure: None };
+        let needs_a_request = self.needs_a_request;
+        let mut host =
+            Host { env, node, now, needs_a_request, on_its_way_until, shut: None, failure: None };
         let polled = self.command.poll(&mut host, now, &mut rng);
         self.met_silence = matches!(host.shut, Some(AdmissionError::Silent(_)));
         host.failure.map_or(Ok(()), Err)?;
@@ -63,7 +68,8 @@ impl<C: Command> Call<C> {
                     problem.code,
                     Code::NotReady | Code::Overloaded | Code::QuotaExceeded | Code::NodeSilent
                 ),
-                "a call whose send may be sequenced until {until} was told: {problem}"
+                "a {} whose send may be sequenced until {until} was told: {problem}",
+                std::any::type_name::<C>()
             );
             let is_unavailable = problem.code == Code::Unavailable;
             env.tally.add(Group::Calls, "left in doubt after a send", is_unavailable.into());
@@ -73,6 +79,10 @@ impl<C: Command> Call<C> {
 }
 
 impl Call<SubmitCommand> {
+    pub fn needing_a_request_if(self, needs_a_request: bool) -> Self {
+        Self { needs_a_request, ..self }
+    }
+
     /// What the node goes on with after this answer, if anything.
     pub fn remainder(self, env: &Environment, answer: &SubmitResult) -> Option<Self> {
         let command = self.command.remainder(answer, env.schedule.uptime(self.process))?;
@@ -85,6 +95,7 @@ struct Host<'a, 'e> {
     node: &'a mut ParticipantNode,
     now: Duration,
     on_its_way_until: &'a mut Option<Offset>,
+    needs_a_request: bool,
     shut: Option<AdmissionError>,
     failure: Option<Breach>,
 }
@@ -119,9 +130,13 @@ impl Node for Host<'_, '_> {
     }
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {
+        let takes_effect =
+            !self.needs_a_request || submission.parts.iter().any(|it| it.0 == MemberId::MEDIATOR);
         let expires_at = submission.expires_at;
         self.node.send(self.env, submission)?;
-        *self.on_its_way_until = Some(expires_at);
+        if takes_effect {
+            *self.on_its_way_until = Some(expires_at);
+        }
         Ok(())
     }
 }

@@ -73,10 +73,18 @@ impl GovernanceNode {
             let timeout = env.dice.pick(&DECISION_TIMEOUTS) + millis(number as u64);
             plan(env.dice.up_to(scenario.calm_at), Change::DecisionTimeout(timeout));
         }
-        if scenario.is_upgraded {
+        if scenario.founded_under < Protocol::default() {
             plan(env.dice.up_to(scenario.calm_at), Change::Upgrade(Protocol::default()));
         }
-        if scenario.has_controls && env.dice.chance(60) {
+        if scenario.calendar_moves > 0 {
+            plan(Duration::ZERO, Change::SetCalendar(days_across_the_storm(env)));
+            for _ in 0..scenario.calendar_moves {
+                plan(
+                    env.dice.up_to(scenario.calm_at),
+                    Change::SetCalendar(days_across_the_storm(env)),
+                );
+            }
+        } else if scenario.has_controls && env.dice.chance(60) {
             plan(env.dice.up_to(scenario.calm_at / 2), Change::SetCalendar(short_days(env)));
         }
         if scenario.holds_the_archive {
@@ -171,16 +179,7 @@ impl GovernanceNode {
                         .advance_with(change, &env.consortium.signers)
                         .map_err(|it| halt(&it))?
                     {
-                        Standing::Done(at) => {
-                            narrate!(env, "as of {at}: {change:?}");
-                            if let Change::SetCalendar(calendar) = &**change {
-                                let nights = calendar
-                                    .days()
-                                    .windows(2)
-                                    .map(|it| it[0].cash_cut_off.max(at)..it[1].opens_at);
-                                env.witness.closures = nights.collect();
-                            }
-                        }
+                        Standing::Done(at) => narrate!(env, "as of {at}: {change:?}"),
                         Standing::Waiting => break,
                         Standing::Send(fresh) => {
                             let proposal = self.proposal.take().filter(|it| it.change == **change);
@@ -199,6 +198,9 @@ impl GovernanceNode {
                                     subject.clone(),
                                     *is_suspended,
                                 );
+                            }
+                            if let Change::SetCalendar(listed) = &**change {
+                                env.witness.calendars.sent(&submission, listed);
                             }
                             // If it does not go out, it expires, and is made again.
                             let _ = link.send(env, submission);
@@ -231,6 +233,26 @@ fn short_days(env: &mut Environment) -> Calendar {
         opens_at = closes_at.plus(env.dice.up_to(env.scenario.calm_at / 10));
     }
     days.try_into().expect("they are in order")
+}
+
+/// Each list has the same dates at other hours, so a day moves earlier as often as later. The last day has no end
+/// to speak of. It opens by the calm, or else the one before it is extended by an hour.
+fn days_across_the_storm(env: &mut Environment) -> Calendar {
+    const DAYS: usize = 5;
+    let draw = |_| super::EPOCH.plus(env.dice.up_to(env.scenario.calm_at));
+    let mut times = Vec::from_iter((0..3 * DAYS - 3).map(draw));
+    times.sort();
+    let extension = env.dice.pick(&[Duration::ZERO, millis(3_600_000)]);
+    times.iter_mut().rev().take(3).for_each(|it| *it = it.plus(extension));
+    let times = [&[Timestamp::ZERO], &times[..], &[super::EPOCH.plus(millis(1 << 40)); 2]].concat();
+    let days = (1..).zip(times.chunks(3)).map(|(number, hours)| BusinessDay {
+        date: format!("2031-03-{number:02}"),
+        // The added microseconds keep equal draws apart.
+        opens_at: Timestamp(hours[0].0 + number),
+        cash_cut_off: Timestamp(hours[1].0 + number + 1),
+        closes_at: Timestamp(hours[2].0 + number + 1),
+    });
+    Vec::from_iter(days).try_into().expect("they are in order")
 }
 
 fn any_subject(env: &mut Environment) -> Subject {

@@ -179,7 +179,11 @@ fn tamper(
         env.tally.count(Group::Attacks, "a side added that nobody named");
         let (me, instruments) =
             (HostileNode::party(), &env.consortium.registry.directory.instruments);
-        let instrument = env.dice.pick(&Vec::from_iter(instruments.names()));
+        // A leg to itself in its own instrument would concern no other node.
+        let first = env.dice.below(instruments.names().count());
+        let mut others = instruments.iter().skip(first).chain(instruments.iter());
+        let (instrument, _) =
+            others.find(|it| it.1.issuer != me).expect("an honest party issues one");
         let leg = Leg::transfer(me.clone(), me, instrument, Amount::MAX);
         return hostile.coordinate_with_a_stranger(&sides, Leg { lot: "none".parse().ok(), ..leg });
     }

@@ -27,7 +27,8 @@ use crate::consortium::member_of;
 use crate::dice::millis;
 use crate::environment::{Breach, Checked, Environment, narrate, require};
 use crate::objects::{Bucket, LEDGER, Stall, TradeCommands};
-use crate::schedule::{ProcessId, Step};
+use crate::scenario::Retractions;
+use crate::schedule::{Life, ProcessId, Step};
 use crate::stage::own_votes;
 use crate::tally::Group;
 use crate::witness::stores::{Reports, check_state, replay, rows};
@@ -35,6 +36,8 @@ use crate::witness::stores::{Reports, check_state, replay, rows};
 const RETRY_RESTORE: Duration = millis(300);
 /// Shorter than a node's, so that holds lapse within a run.
 const HOLD_LAPSES_AFTER: Duration = millis(4_000);
+/// After a loss of the log, as the manual has it.
+const WAIT_FOR_A_TWIN: Duration = millis(20_000);
 
 enum Phase {
     Down,
@@ -146,6 +149,8 @@ pub struct ParticipantNode {
     backup_store: BackupStore,
     /// `None` while it is at work.
     holder: Option<Holder>,
+    /// The life in which its hold's timer was set. No timer outlasts its life.
+    holds_in: Option<Life>,
     /// The node has said that it waits for its operator, who knows that no backup here is forged.
     operator_vouches: bool,
     phase: Phase,
@@ -189,6 +194,7 @@ impl ParticipantNode {
             )
             .drawing_from(crate::objects::serial_numbers()),
             holder: None,
+            holds_in: None,
             operator_vouches: false,
             phase: Phase::Down,
             abandoned: Default::default(),
@@ -499,6 +505,7 @@ impl ParticipantNode {
     /// For each life of the process.
     fn begin_holding(&mut self, env: &mut Environment) {
         self.holder = Some(Holder::default());
+        self.holds_in = Some(env.schedule.life(self.process));
         env.schedule.step_after(Duration::ZERO, self.process, Step::Hold);
     }
 
@@ -635,10 +642,17 @@ impl ParticipantNode {
             }
             Some(Event::Epochs(epochs)) => reading.core.on_epochs(epochs),
             Some(Event::Abandoned(ranges)) => {
-                if env.scenario.repeats_retractions() && !ranges.is_empty() {
-                    let kept = env.witness.retractions.get(&member_of(self.node.participant));
+                if env.scenario.retractions != Retractions::Ignored && !ranges.is_empty() {
+                    let member = member_of(self.node.participant);
+                    let is_last = self.node.participant.0 as usize + 1 == env.scenario.twins.len();
                     reading.core.account_for(ranges.clone(), self.node.replica);
-                    reading.core.repeat(kept.cloned().unwrap_or_default(), Timestamp::ZERO);
+                    if env.scenario.retractions == Retractions::LostByOne && is_last {
+                        env.witness.without_consent.insert(member);
+                        reading.core.repeat(Default::default(), Timestamp::MAX);
+                    } else {
+                        let kept = env.witness.retractions.get(&member);
+                        reading.core.repeat(kept.cloned().unwrap_or_default(), Timestamp::ZERO);
+                    }
                 }
                 reading.core.on_abandoned(ranges)
             }
@@ -687,6 +701,18 @@ impl ParticipantNode {
             let (member, held_at) = (core.context().me(), core.missing_legs());
             narrate!(env, "{member}, held at {held_at:?}, asks or answers with {notice:?}");
             let _ = link.send(env, notice);
+        }
+        if effects.withdraws_all.is_some() {
+            let member = core.context().me();
+            let has_waited = env
+                .witness
+                .absent_twin
+                .is_some_and(|(of, since)| of == member && since + WAIT_FOR_A_TWIN <= env.now());
+            require!(
+                !env.witness.without_consent.insert(member) || has_waited,
+                "{member} takes back all consent, though it has its retractions and its twin"
+            );
+            env.tally.count(Group::Recovery, "withdrawals of all consent");
         }
         if effects.rewinds {
             env.tally.add(Group::Attacks, "holds for missing legs", was_held.into());
@@ -760,6 +786,11 @@ impl Process for ParticipantNode {
     }
 
     fn step(&mut self, env: &mut Environment, step: Step) -> Checked {
+        require!(
+            self.holds_in == Some(env.schedule.life(self.process)),
+            "{} has stopped renewing its hold",
+            self.name()
+        );
         self.disk.set_full(env.now() < self.disk_full_until);
         match (step, &mut self.phase) {
             (Step::Backups, _) => self.visit_backups(env)?,

@@ -55,6 +55,7 @@ impl Simulation<'_> {
         self.run_until(self.env.scenario.calm_at)?;
         self.resume_if_nobody_can_vouch()?;
         self.wait_for(|it| it.node_behind(Timestamp::ZERO).or_else(|| it.clients.waiting_for()))?;
+        self.wait_for(|it| (it.env.witness.late_copies > 0).then(|| "a late copy".to_owned()))?;
         let wreck = self.suffer_and_recover()?;
         match self.env.scenario.aftermath {
             Some(Aftermath::DiskTurnsUp | Aftermath::OrderCutShort) => {
@@ -181,16 +182,17 @@ impl Simulation<'_> {
     }
 
     /// Call it just before the `victims` lose their disks.
-    fn wreck(&mut self, victims: &[ProcessId]) -> Wreck {
+    fn wreck(&mut self, victims: &[ProcessId]) -> Checked<Wreck> {
+        self.clients.desks.record.note_cancellations(&self.env)?;
         if self.env.witness.log.has_had_a_disaster() {
             self.env.witness.log.strays.extend(victims);
         }
         let disks = victims.iter().map(|it| (*it, self.nodes.sequencers[*it].platter()));
-        Wreck {
+        Ok(Wreck {
             head: self.env.witness.log.head(),
             disks: disks.collect(),
             cuts_the_order_short: self.env.scenario.aftermath == Some(Aftermath::OrderCutShort),
-        }
+        })
     }
 
     /// The first step of the operator's guide, for this many of the lost disks.
@@ -242,7 +244,7 @@ impl Simulation<'_> {
         self.trade_for(span)?;
 
         narrate!(self.env, "disaster: {victims:?} get old disks, and only the {witness:?} knows");
-        let wreck = self.wreck(&victims);
+        let wreck = self.wreck(&victims)?;
         self.env.witness.log.expect_loss(victims.clone(), true, wreck.head);
         self.clients.write_off();
         victims.iter().for_each(|it| self.nodes.crash(&mut self.env, *it, Loss::Recent));
@@ -337,7 +339,7 @@ impl Simulation<'_> {
         }
 
         narrate!(self.env, "disaster: {victims:?} lose {losses:?}");
-        let wreck = self.wreck(&victims);
+        let wreck = self.wreck(&victims)?;
         let wiped = losses.iter().filter(|loss| **loss == Loss::Everything).count();
         let are_most_wiped = 2 * wiped > count;
         let may_pass_unseen = losses.iter().any(|it| matches!(it, Loss::Recent | Loss::OneBit));
@@ -350,6 +352,9 @@ impl Simulation<'_> {
         }
         let members = count..count + self.nodes.mediators.len() + self.nodes.participants.len();
         let straggler = self.env.dice.chance(40).then(|| members.end - 1);
+        let absent = straggler.and_then(|it| self.nodes.participant(it));
+        self.env.witness.absent_twin =
+            absent.map(|it| (member_of(it.node.participant), self.env.now()));
         for process in survivors.into_iter().chain(members) {
             if Some(process) == straggler || self.env.dice.chance(40) {
                 let loss = match process < count {
@@ -475,7 +480,7 @@ impl Simulation<'_> {
                         );
                         let due = self.must_be_archived(wreck);
                         require!(
-                            lost_after >= due || self.env.witness.log.cut_at().is_some(),
+                            lost_after >= due.min(self.env.witness.log.cut_at().unwrap_or(due)),
                             "the operator is asked to give up all after {lost_after}, though the log through {due} was due to be archived"
                         );
                         proposed = Some(lost_after);

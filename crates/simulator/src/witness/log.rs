@@ -91,7 +91,7 @@ pub struct TrueLog {
     missed_a_cold_start: BTreeSet<(ProcessId, Key)>,
     /// Replicas that have not been ready since they last started.
     pub starting: BTreeSet<ProcessId>,
-    /// Entries that some disk had at a cold start, but no majority. Copies that are made later prove nothing.
+    /// Uncommitted entries that some disk had at a cold start, but no majority. Copies that are made later prove nothing.
     unproven: BTreeSet<Key>,
     disaster: Option<Disaster>,
     /// The end of time from a disaster's first failure until every node has recovered from it.
@@ -195,6 +195,12 @@ impl TrueLog {
         self.positions[self.positions.partition_point(|it| it.offset <= then) - 1]
     }
 
+    /// The end of the log as it was before governance's last change.
+    pub fn before_the_last_change(&self) -> Position {
+        let changed_at = self.earlier_rosters.last().map(|it| it.0);
+        self.positions.iter().copied().rfind(|it| Some(it.offset) < changed_at).unwrap_or_default()
+    }
+
     /// The offset after which a disaster has taken commits away, if it has.
     pub fn cut_at(&self) -> Option<Timestamp> {
         self.disaster.as_ref()?.cut_at
@@ -268,13 +274,20 @@ impl TrueLog {
             return;
         }
         let ends = self.readable_ends();
+        self.doubt_what_lacks_a_majority(|log, position| log.has_majority(position, &ends, &[]));
+    }
+
+    fn doubt_what_lacks_a_majority(
+        &mut self,
+        has_majority: impl Fn(&Self, Position) -> Option<bool>,
+    ) {
         for entry in self.proposed.values().rev() {
             let position = entry.stamp.position;
-            let Some(has_majority) = self.has_majority(position, &ends, &[]) else { continue };
-            if !has_majority {
-                self.unproven.insert(key(position));
-            } else if self.contains(position) {
+            let Some(has_majority) = has_majority(self, position) else { continue };
+            if self.contains(position) {
                 break;
+            } else if !has_majority {
+                self.unproven.insert(key(position));
             }
         }
     }
@@ -388,12 +401,12 @@ impl TrueLog {
         self.disks[*replica].0.borrow().has_synced(&self.proposed[entry].stamp.position.mac)
     }
 
-    /// Whether a copy of the replica's disk has brought back an entry that a cold start went on without. No replica
+    /// Whether a copy of the replica's disk has brought back a submission that a cold start went on without. No replica
     /// can tell that from the last copy of a commit, so it may end each time that such a copy is put back.
     pub fn has_brought_back_an_entry(&self, replica: ProcessId) -> bool {
         self.missed_a_cold_start
             .iter()
-            .filter(|it| it.0 == replica)
+            .filter(|it| it.0 == replica && !self.proposed[&it.1].submissions.is_empty())
             .any(|it| self.is_on_disk(it) && !self.contains(self.proposed[&it.1].stamp.position))
     }
 
@@ -729,8 +742,13 @@ mod tests {
     #[test]
     fn a_tail_that_comes_back_may_end_a_replica_only_if_it_missed_a_cold_start() {
         use sequencer::Disk;
-        for (started, may_end) in [(1, false), (2, true), (3, true)] {
+        let sequenced = crate::stage::Stage::default().log;
+        for (started, submissions, may_end) in
+            [(1, 1, false), (2, 1, true), (3, 1, true), (3, 0, false)]
+        {
             let mut log = forked();
+            let entry = log.proposed.get_mut(&key(at(30, 1))).expect("it was proposed");
+            entry.submissions = sequenced[..submissions].to_vec();
             log.once_synced.insert((0, key(at(30, 1))));
             (0..started).for_each(|replica| log.started(replica));
             let disk = &mut log.disks[0];
@@ -740,6 +758,14 @@ mod tests {
             log.disks[0].0.take();
             assert!(!log.has_brought_back_an_entry(0));
         }
+    }
+
+    /// Bug 2060.
+    #[test]
+    fn a_cold_start_casts_doubt_only_on_entries_that_were_not_committed() {
+        let mut log = forked();
+        log.doubt_what_lacks_a_majority(|_, _| Some(false));
+        assert_eq!(log.unproven, [at(30, 1), at(40, 2)].map(key).into());
     }
 
     #[test]

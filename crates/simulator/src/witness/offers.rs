@@ -1,14 +1,19 @@
 //! Holds the desks' offers to their promises, by what the API shows and with arithmetic of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use base::version::Feature;
 use ledger::{
-    InstructionState as State, Instrument, Offer, OfferFilter, OfferStatus, Offset, Outcome, Party,
-    Priority, TradeKey, Update,
+    InstructionState as State, Instrument, Obstacle, Offer, OfferFilter, OfferStatus, Offset,
+    Outcome, Party, Priority, Reference, TradeKey, Update,
 };
-use participant::{CallError, Holdings, LedgerSnapshot, OfferQuery, Subscription};
+use participant::{CallError, Holdings, LedgerSnapshot, OfferQuery, Participant, Subscription};
 
+use super::agreement;
+use super::stores::replay;
+use super::wake_ups::{Book, Claim, Waiting};
 use crate::clients::{Desk, UNISSUED};
+use crate::consortium::member_of;
 use crate::dice::Dice;
 use crate::environment::{Breach, Checked, Environment, require};
 use crate::nodes::{HostileNode, Nodes, ParticipantNode};
@@ -23,6 +28,14 @@ pub struct Record {
     answers: Vec<(Desk, OfferStatus)>,
     /// Once it has been judged, this has the timestamp of the request that committed each trade.
     requests: BTreeMap<TradeKey, Offset>,
+    /// The offers of which a change has come too late. It may have taken a revision all the same.
+    pub too_late: BTreeSet<Reference>,
+    /// The settlement date that the offers of each quantity were given.
+    dates: BTreeMap<u64, Offset>,
+    /// The offers that the log showed as cancelled when a disaster struck, each with the offset of that.
+    cancelled: BTreeMap<Reference, Offset>,
+    /// Those of them whose cancellation was lost with the log.
+    lost_cancellations: BTreeSet<Reference>,
 }
 
 /// One party's stream, from a replay of the whole log.
@@ -45,6 +58,44 @@ impl Record {
         self.answers.push((desk, status));
     }
 
+    /// A change has been given up, so the desk no longer knows how the offer stands.
+    pub fn forget(&mut self, reference: &Reference) {
+        self.answers.retain(|(_, it)| it.reference.as_ref() != Some(reference));
+    }
+
+    pub fn note_date(&mut self, quantity: u64, settle_from: Option<Offset>) {
+        self.dates.extend(settle_from.map(|it| (quantity, it)));
+    }
+
+    fn date_of(&self, offer: &OfferStatus) -> Option<Offset> {
+        self.dates.get(&offer.terms.quantity.get()).copied()
+    }
+
+    /// Call it while the log still has all that a disaster may take.
+    pub fn note_cancellations(&mut self, env: &Environment) -> Checked {
+        for desk in Desk::all(env.scenario) {
+            let (member, log) = (member_of(desk.host(env.scenario)), &env.witness.log);
+            let mut core = replay(env, member, log.head())?;
+            // A node reads no further than a rotation of its keys until the log has its claim of them.
+            if core.position() != log.head() {
+                core = replay(env, member, log.before_the_last_change())?;
+            }
+            let history = History::of(&core, &desk.party())?;
+            let ends = history
+                .changes
+                .values()
+                .map(|it| last(it))
+                .filter(|it| it.state == State::Cancelled);
+            self.cancelled.extend(ends.filter_map(|it| Some((it.reference.clone()?, it.offset))));
+        }
+        Ok(())
+    }
+
+    pub fn note_loss(&mut self, lost: &std::ops::Range<Offset>) {
+        let cancelled = std::mem::take(&mut self.cancelled).into_iter();
+        self.lost_cancellations.extend(cancelled.filter(|it| lost.contains(&it.1)).map(|it| it.0));
+    }
+
     pub fn any_offer(&self, dice: &mut Dice) -> Option<(Desk, Offer)> {
         let (desk, status) = (!self.answers.is_empty()).then(|| dice.pick(&self.answers))?;
         Some((desk, Offer::new(status.reference?, status.terms, status.settle_by)))
@@ -57,7 +108,8 @@ impl Record {
     pub fn judge(&mut self, env: &mut Environment, nodes: &Nodes) -> Checked {
         let mut lives = Vec::new();
         for desk in Desk::all(env.scenario) {
-            let history = History::of(env, replicas(env, nodes, desk)[0], &desk.party())?;
+            let history =
+                History::of(&replicas(env, nodes, desk)[0].unpruned(env)?, &desk.party())?;
             let own = history.changes.values().filter(|it| it[0].reference.is_some());
             let mut settled = Vec::new();
             for life in own {
@@ -77,21 +129,39 @@ impl Record {
             );
         }
         for life in &lives {
-            check_against_the_other_side(life, &lives, env.witness.log.cut_at())?;
+            check_against_the_other_side(life, &lives, &self.lost_cancellations)?;
             count(env, life);
             let end = last(life);
+            for at in end.settlements.iter().map(|key| self.requests[key]) {
+                let (days, date) = (env.witness.days_at(at), self.date_of(end));
+                let has_cash = end.terms.cash.is_some();
+                require!(
+                    days.allow(date, has_cash, at),
+                    "{end:?} settled at {at}, out of its hours"
+                );
+                date.into_iter().for_each(|it| days.count_move(it, &mut env.tally));
+            }
             if end.settlements.iter().any(|key| self.commits_of(self.requests[key]) > 1) {
                 require!(end.controls.netting, "{end:?} was netted against its will");
                 env.tally.count(Group::Offers, "settled in a batch");
             }
         }
         for (_, told) in &self.answers {
-            let Some(end) =
-                lives.iter().map(|it| last(it)).find(|it| it.reference == told.reference)
-            else {
+            let Some(life) = lives.iter().find(|it| it[0].reference == told.reference) else {
                 require!(env.witness.log.has_had_a_disaster(), "{told:?} has been lost");
                 continue;
             };
+            let end = last(life);
+            // No copy of a change takes effect after the desk's last answer.
+            let is_ordered = env.witness.log.start_of(Feature::OrderedChanges) < life[0].offset
+                && !env.witness.log.has_had_a_disaster();
+            let settings =
+                |it: &OfferStatus| (it.controls.revision, it.controls.priority, it.settle_by);
+            let came_late = end.reference.as_ref().is_some_and(|it| self.too_late.contains(it));
+            require!(
+                !is_ordered || came_late || settings(told) == settings(end),
+                "{told:?} was changed to {end:?}"
+            );
             // Nothing lifts the hold that a desk was last told of, even if the log that had it is lost.
             let is_stopped = end.settled_quantity <= told.settled_quantity
                 && (end.controls.is_held || end.state.is_final());
@@ -104,8 +174,7 @@ impl Record {
 }
 
 impl History {
-    fn of(env: &Environment, node: &ParticipantNode, party: &Party) -> Checked<Self> {
-        let core = node.unpruned(env)?;
+    fn of(core: &Participant, party: &Party) -> Checked<Self> {
         let (db, mut history) = (core.state().snapshot(), Self::default());
         let mut read = || {
             let (snapshot, mut after) = (LedgerSnapshot::new(&*db, core.context())?, Offset::ZERO);
@@ -213,7 +282,7 @@ fn check_life(life: &[OfferStatus], commits: &BTreeMap<TradeKey, Update>) -> Che
 fn check_against_the_other_side(
     life: &[OfferStatus],
     lives: &[Vec<OfferStatus>],
-    cut_at: Option<Offset>,
+    lost_cancellations: &BTreeSet<Reference>,
 ) -> Checked {
     let end = last(life);
     if end.terms.counterparty == HostileNode::party() {
@@ -235,23 +304,30 @@ fn check_against_the_other_side(
         "{end:?} has expired early"
     );
     let has_asked = |it: &[OfferStatus]| it.iter().any(|it| it.is_cancel_requested);
-    let is_cancelled_across_the_cut = |it: &[OfferStatus]| {
-        last(it).state == State::Cancelled
-            && cut_at.is_some_and(|cut| it[0].offset <= cut && cut < last(it).offset)
+    let was_cancelled = |it: &[OfferStatus]| {
+        it[0].reference.as_ref().is_some_and(|it| lost_cancellations.contains(it))
     };
-    let mut after_match =
-        life.iter().skip_while(|it| it.state != State::Pending || it.terms.delivers());
+    let is_undone = |it: &[OfferStatus]| {
+        let mut after_match =
+            it.iter().skip_while(|it| it.state != State::Pending || it.terms.delivers());
+        after_match.any(|it| matches!(it.state, State::Unmatched | State::Cancelled))
+    };
+    let is_agreed = |it: &[OfferStatus]| has_asked(it) && others.iter().any(|it| has_asked(it));
+    let is_left = |it: &[OfferStatus]| is_undone(it) && !is_agreed(it) && !was_cancelled(it);
+    // Each lost cancellation of the other side frees one offer at most.
+    let alike = lives.iter().filter(|it| {
+        (&it[0].terms.party, it[0].terms.quantity) == (&end.terms.party, end.terms.quantity)
+    });
     require!(
-        !after_match.any(|it| matches!(it.state, State::Unmatched | State::Cancelled))
-            || has_asked(life) && others.iter().any(|it| has_asked(it))
-            || is_cancelled_across_the_cut(life)
-            || others.iter().any(|it| is_cancelled_across_the_cut(it)),
+        !is_left(life)
+            || alike.filter(|it| is_left(it)).count()
+                <= others.iter().filter(|it| was_cancelled(it)).count(),
         "a match was undone though only one side asked: {life:?}"
     );
     Ok(())
 }
 
-fn are_opposite(one: &OfferStatus, other: &OfferStatus) -> bool {
+pub(super) fn are_opposite(one: &OfferStatus, other: &OfferStatus) -> bool {
     one.terms.quantity == other.terms.quantity
         && one.terms.party == other.terms.counterparty
         && one.terms.delivers() != other.terms.delivers()
@@ -283,8 +359,8 @@ fn count(env: &mut Environment, life: &[OfferStatus]) {
 }
 
 /// Describes an offer that the nodes could take further, and have not.
-pub fn unsettled(env: &Environment, nodes: &Nodes) -> Checked<Option<String>> {
-    let (mut open, mut held) = (Vec::new(), BTreeMap::new());
+pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<Option<String>> {
+    let (mut open, mut book) = (Vec::new(), Book::default());
     for desk in Desk::all(env.scenario) {
         let query = OfferQuery {
             party: desk.party(),
@@ -299,22 +375,18 @@ pub fn unsettled(env: &Environment, nodes: &Nodes) -> Checked<Option<String>> {
         let (offers, balances) =
             replicas(env, nodes, desk)[0].ask(read)?.map_err(|it| Breach(it.to_string()))?;
         open.extend(offers);
-        held.extend(balances.into_iter().map(|it| ((it.owner, it.instrument), it.amount)));
+        book.balances.extend(balances.into_iter().map(|it| ((it.owner, it.instrument), it.amount)));
     }
-    let is_short = |party: &Party, instrument: &Instrument, need: u64| {
-        let is_kept = open.iter().any(|it| {
-            let pays =
-                if it.terms.delivers() { Some(&it.terms.instrument) } else { it.terms.currency() };
-            (it.state, it.controls.priority) == (State::Pending, Priority::High)
-                && (&it.terms.party, pays) == (party, Some(instrument))
-        });
-        is_kept || held.get(&(party.clone(), instrument.clone())).is_none_or(|it| *it < need)
+    let is_due = |it: &OfferStatus| {
+        env.witness.comes_within_the_run(record.date_of(it), it.terms.cash.is_some())
     };
+    let may_wait = deliveries_that_may_wait(&open, book, is_due);
     // Each desk of a ring has one offer to deliver and one to receive, so the ring is whole if those are all free.
     let is_in_free_ring = |offer: &OfferStatus| {
         let free = Vec::from_iter(open.iter().filter(|it| {
             (it.state, it.terms.quantity) == (State::Pending, offer.terms.quantity)
                 && it.controls.netting
+                && is_due(it)
                 && !it.controls.is_held
         }));
         let has_both = |party| free.iter().filter(|it| it.terms.party == party).count() == 2;
@@ -327,39 +399,26 @@ pub fn unsettled(env: &Environment, nodes: &Nodes) -> Checked<Option<String>> {
         let in_state =
             |state| open.iter().filter(move |it| it.state == state && are_opposite(it, offer));
         let terms = &offer.terms;
+        let is_mirror =
+            |it: &OfferStatus| (&it.terms, it.settle_by) == (&terms.mirrored(), offer.settle_by);
         match offer.state {
             State::InFlight => false,
             _ if is_in_free_ring(offer) => false,
             _ if terms.counterparty == HostileNode::party() => true,
-            State::Alleged => in_state(State::Unmatched).any(|it| it.terms == terms.mirrored()),
+            State::Alleged => in_state(State::Unmatched).any(is_mirror),
             State::Unmatched => {
                 let matches = |it: &OfferStatus| {
                     it.terms.cash_amount().abs_diff(terms.cash_amount()) <= it.tolerance
                 };
-                in_state(State::Alleged).any(|it| it.terms == terms.mirrored())
+                // Beyond its allowance a node shows no more of them, and they must still match.
+                (env.scenario.scale.allowances.is_some() || in_state(State::Alleged).any(is_mirror))
                     && !(terms.delivers() && in_state(State::Unmatched).any(matches))
             }
             _ if !terms.delivers() => in_state(State::Pending).next().is_some(),
-            _ => in_state(State::Pending).any(|other| {
-                let (whole, done) = (terms.quantity.get(), offer.settled_quantity);
-                let cash = |part| terms.cash_amount() * (done + part) / whole - offer.settled_cash;
-                let minimum = offer
-                    .min_partial
-                    .zip(other.min_partial)
-                    .map_or(whole, |it| it.0.max(it.1).get());
-                let mut parts = minimum..whole - done;
-                let least =
-                    parts.find(|it| terms.cash.is_none() || cash(*it) > 0).unwrap_or(whole - done);
-                offer.controls.is_held
-                    || other.controls.is_held
-                    || is_short(&terms.party, &terms.instrument, least)
-                    || terms
-                        .currency()
-                        .is_some_and(|it| is_short(&terms.counterparty, it, cash(whole - done)))
-            }),
+            _ => may_wait.contains(&offer),
         }
     };
-    Ok(open.iter().find(|it| !is_at_rest(it)).map(|stuck| {
+    let stuck = open.iter().find(|it| !is_at_rest(it)).map(|stuck| {
         let plan = open.iter().filter(|it| it.terms.quantity == stuck.terms.quantity);
         format!(
             "offer {} of {} to go on: {:#?}",
@@ -367,7 +426,63 @@ pub fn unsettled(env: &Environment, nodes: &Nodes) -> Checked<Option<String>> {
             stuck.terms.party,
             Vec::from_iter(plan.map(|it| format!("{it:?}")))
         )
-    }))
+    });
+    Ok(stuck.or_else(|| agreement::of_offers(&open)))
+}
+
+/// Nothing shows which of several equal offers have paired, so a reason for any such pair will do.
+fn deliveries_that_may_wait(
+    open: &[OfferStatus],
+    mut book: Book,
+    is_due: impl Fn(&OfferStatus) -> bool,
+) -> Vec<&OfferStatus> {
+    let matched = Vec::from_iter(open.iter().filter(|it| it.state == State::Pending));
+    let is_ready = |it: &OfferStatus| {
+        is_due(it) && !it.waiting_for.iter().any(|it| matches!(it, Obstacle::Hold(_)))
+    };
+    for offer in &matched {
+        let terms = &offer.terms;
+        let (instrument, amount) = match terms.currency() {
+            _ if terms.delivers() => {
+                (&terms.instrument, terms.quantity.get() - offer.settled_quantity)
+            }
+            Some(currency) => {
+                (currency, terms.cash_amount() + offer.tolerance - offer.settled_cash)
+            }
+            None => (&terms.instrument, 0),
+        };
+        book.claims.push(Claim {
+            account: (terms.party.clone(), instrument.clone()),
+            amount,
+            is_high: offer.controls.priority == Priority::High,
+            is_ready: is_ready(offer),
+        });
+    }
+    let mut deliveries = Vec::new();
+    for (own, &offer) in matched.iter().enumerate() {
+        let terms = &offer.terms;
+        if terms.counterparty == HostileNode::party() {
+            book.trades.push(Waiting { needs: vec![(own, 0)], is_barred: true });
+            deliveries.push(offer);
+        }
+        let receipts =
+            matched.iter().enumerate().filter(|it| terms.delivers() && are_opposite(it.1, offer));
+        for (theirs, other) in receipts {
+            let (whole, done) = (terms.quantity.get(), offer.settled_quantity);
+            let cash = |part| terms.cash_amount() * (done + part) / whole - offer.settled_cash;
+            let minimum =
+                offer.min_partial.zip(other.min_partial).map_or(whole, |it| it.0.max(it.1).get());
+            let mut parts = minimum..whole - done;
+            let least =
+                parts.find(|it| terms.cash.is_none() || cash(*it) > 0).unwrap_or(whole - done);
+            book.trades.push(Waiting {
+                needs: vec![(own, least), (theirs, cash(whole - done))],
+                is_barred: offer.controls.is_held || other.controls.is_held || !is_due(offer),
+            });
+            deliveries.push(offer);
+        }
+    }
+    book.excused().into_iter().map(|it| deliveries[it]).collect()
 }
 
 fn replicas<'a>(env: &Environment, nodes: &'a Nodes, desk: Desk) -> Vec<&'a ParticipantNode> {

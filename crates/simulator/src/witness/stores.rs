@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backup::{BackupStore, Limits};
+use base::Scale;
 use futures::executor::block_on;
 use participant::{Participant, Sweep};
 use store::{MemoryDisk, MemoryStore, Read, Row, Store, StoreError, Transaction};
@@ -21,8 +22,13 @@ pub fn rows(store: &dyn Store) -> Vec<Row> {
     rows.expect("memory does not fail")
 }
 
-/// A node that has never failed or pruned, and has read the whole of its stream in one batch.
+/// A node that has never failed or pruned, and has read the whole of its stream in one batch, with caches of the usual size.
 pub fn replay(env: &Environment, member: MemberId, at: Position) -> Checked<Participant> {
+    let scale = Scale { allowances: env.scenario.scale.allowances, ..Scale::USUAL };
+    scale.during(|| read_afresh(env, member, at))
+}
+
+fn read_afresh(env: &Environment, member: MemberId, at: Position) -> Checked<Participant> {
     let batch = |through: Position| {
         let stream = env.witness.log.between(Timestamp::ZERO, through.offset).iter();
         let stream =

@@ -75,7 +75,7 @@ impl Suspensions {
     }
 }
 
-fn digest(submission: &Submission) -> Option<base::Fingerprint> {
+pub(super) fn digest(submission: &Submission) -> Option<base::Fingerprint> {
     let change =
         (submission.class == Class::Registry).then(|| Amendment::decode(&submission.common))?;
     change.map(|it| it.digest())

@@ -100,7 +100,8 @@ impl Step<'_> {
         let replaces = self.has_agreeing_ends()
             && ALLEGERS.get(&self.db, case)?.is_some_and(|it| it.contains(from));
         let allowances = if replaces { 3 } else { 2 };
-        let has_room = self.has_room(&CHARGES, charge, allowances * ALLOWANCE_BYTES.get() as u64)?;
+        let has_room =
+            self.has_room(&CHARGES, charge, allowances * ALLOWANCE_BYTES.get() as u64)?;
         if !has_room && !replaces {
             return Ok(());
         }

@@ -73,7 +73,11 @@ impl Step<'_> {
             None if sender == self.context.me() || kept.until <= now.plus(BRIEF) => {}
             None => kept.charge = ROW_BYTES + encode(side).len() as u32,
         }
-        if !self.has_room(&CONTRIBUTION_CHARGES, (sender, kept.charge), ALLOWANCE_BYTES.get() as u64)? {
+        if !self.has_room(
+            &CONTRIBUTION_CHARGES,
+            (sender, kept.charge),
+            ALLOWANCE_BYTES.get() as u64,
+        )? {
             let until = DROPPED_UNTIL.get(&self.db, &sender)?.unwrap_or_default();
             DROPPED_UNTIL.put(&mut self.db, &sender, &until.max(kept.until));
             return Ok(());

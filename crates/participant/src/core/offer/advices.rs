@@ -222,7 +222,8 @@ impl Step<'_> {
         let is_own = self.context.hosts(&advice.terms.party);
         self.update_allowance(&advice.terms.party, |it| {
             let (day, filed) = unanswered_today(it, now);
-            has_room = is_own || it.kept < MAX_KEPT.get() as u32 && filed < MAX_UNANSWERED_A_DAY.get() as u32;
+            has_room = is_own
+                || it.kept < MAX_KEPT.get() as u32 && filed < MAX_UNANSWERED_A_DAY.get() as u32;
             match has_room {
                 true => (it.kept, it.unanswered) = (it.kept + 1, (day, filed.saturating_add(1))),
                 false => it.dropped_until = it.dropped_until.max(advice.settle_by()),

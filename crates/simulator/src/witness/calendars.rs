@@ -1,0 +1,94 @@
+//! A reference model of the calendar, from the lists that the log has and the manual's rules alone.
+
+use std::cmp::Ordering;
+
+use base::version::Feature;
+use ledger::{BusinessDay, Calendar, Offset};
+use stream::Submission;
+
+use super::TrueLog;
+use super::suspensions::digest;
+use crate::tally::{Group, Tally};
+
+/// The lists that governance has sent, each by the digest of its change.
+#[derive(Default)]
+pub struct Calendars(Vec<(base::Fingerprint, Vec<BusinessDay>)>);
+
+/// The calendar at one offset.
+#[derive(Default)]
+pub struct Days {
+    pub in_force: Vec<BusinessDay>,
+    /// Every opening that a date has had.
+    openings: Vec<(Offset, String)>,
+}
+
+impl Calendars {
+    pub fn sent(&mut self, submission: &Submission, listed: &Calendar) {
+        self.0.extend(digest(submission).map(|it| (it, listed.days().to_vec())));
+    }
+
+    pub fn at(&self, offset: Offset, log: &TrueLog) -> Days {
+        let (mut days, follow_after) = (Days::default(), log.start_of(Feature::BusinessDates));
+        for sequenced in log.between(Offset::ZERO, offset) {
+            let (at, change) = (sequenced.timestamp, digest(&sequenced.submission));
+            let Some((_, listed)) = self.0.iter().find(|it| Some(it.0) == change) else { continue };
+            match at > follow_after && !days.in_force.is_empty() {
+                true => days.replace_all_but_the_closed(listed, at),
+                false => days.in_force.clone_from(listed),
+            }
+            days.openings.extend(days.in_force.iter().map(|it| (it.opens_at, it.date.clone())));
+        }
+        days.openings.retain(|_| offset > follow_after);
+        days
+    }
+}
+
+impl Days {
+    fn replace_all_but_the_closed(&mut self, listed: &[BusinessDay], now: Offset) {
+        let under_way = self.in_force.iter().find(|it| (it.opens_at..it.closes_at).contains(&now));
+        let under_way = under_way.map(|it| it.date.clone());
+        self.in_force.retain(|it| it.closes_at <= now);
+        for day in listed {
+            let last = self.in_force.last();
+            if (now < day.closes_at || under_way.as_ref() == Some(&day.date))
+                && last.is_none_or(|it| it.date < day.date && it.closes_at < day.closes_at)
+            {
+                let opens_at = last.map_or(day.opens_at, |it| it.closes_at.max(day.opens_at));
+                self.in_force.push(BusinessDay { opens_at, ..day.clone() });
+            }
+        }
+    }
+
+    /// When something is due whose party gave this `settle_from`.
+    pub fn due_at(&self, given: Offset) -> Offset {
+        let Some(date) = self.openings.iter().filter(|it| it.0 == given).map(|it| &it.1).max()
+        else {
+            return given;
+        };
+        self.in_force.iter().find(|it| it.date >= *date).map_or(Offset::MAX, |it| it.opens_at)
+    }
+
+    /// For something that has settled.
+    pub fn count_move(&self, given: Offset, tally: &mut Tally) {
+        match self.due_at(given).cmp(&given) {
+            Ordering::Less => {
+                tally.count(Group::Instructions, "settled on a day that was brought forward")
+            }
+            Ordering::Greater => {
+                tally.count(Group::Instructions, "settled on a day that was put off")
+            }
+            Ordering::Equal => {}
+        }
+    }
+
+    /// Whether a trade with this `settle_from` may be requested at that offset.
+    pub fn allow(&self, given: Option<Offset>, has_cash: bool, at: Offset) -> bool {
+        let is_open = |day: &BusinessDay| {
+            (day.opens_at..if has_cash { day.cash_cut_off } else { day.closes_at }).contains(&at)
+        };
+        given.is_none_or(|given| {
+            self.due_at(given) <= at
+                && (self.in_force.is_empty() || self.in_force.iter().any(is_open))
+        })
+    }
+}
