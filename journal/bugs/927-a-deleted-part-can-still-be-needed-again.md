@@ -28,10 +28,14 @@ It now uses only its own uploads and the parts of the newest catalog that opens 
 
 **What it cost.** An upload that a restart interrupts begins again. A restore whose catalog is deleted while it runs begins again too. A part that cannot be used costs a listing.
 
-**What is left.** Until `govern upgrade`, a ledger of format 4 must write names that the previous release can find, so it keeps the rules of 926, and this bug. Its parts go on being used after the upgrade, and their names are then never written again.
-
 **Which tests show it.** The two former expected failures in `backup/tests/promises/keeping.rs`, and `backup/tests/promises/uploading.rs`.
 Without suffixes those two fail, and three of the new ones. Without the reading of other copies and the deletion of orphans, three fail, `an_altered_part_is_replaced_in_a_full_store_too` among them.
 
 **An attempt for format 4.** Each part also got a spare under a name with a suffix, which the builds of format 4 pass over and later ones read. A test with an old disk then restored offset 3003 in place of 198.
 It was left out: format 4 is frozen, and `tests/formats` requires its backups to be exactly the objects that its own build made. It would also have doubled their size.
+
+**The fix for format 4.** A table is stored again only after damage, or by a store that has gone back. So spares begin at the first sign of that: damage, a disk that is behind the newest catalog, or the use of a listed part that this writer did not store. A listed spare keeps them going after a restart, since an old disk can make a merge again much later. Any other replica writes just what format 4 did.
+Recording which deletions are in doubt was rejected. The S3 client repeats a request by itself, so even an answered deletion may have a twin on its way.
+
+From that sign until `govern upgrade`, new parts take twice the room, and a full store needs room for one more part before an altered one is replaced. A build of format 4 neither reads nor deletes spares, and one of format 5 reads them but tidies them away.
+The two tests in `keeping.rs` whose names begin with `a_backup_of_format_4_outlasts` failed without it. No late deletion has been staged on real processes.

@@ -7,6 +7,8 @@ use hex::FromHex;
 use serde::{Deserialize, Serialize};
 use stream::Timestamp;
 
+use crate::legacy::v4;
+
 pub type Hash = [u8; 20];
 /// It is drawn by chance for each upload, so that no name is used again once its deletion has been asked for.
 pub type Nonce = [u8; 8];
@@ -70,6 +72,12 @@ pub struct PartName {
 }
 
 impl PartName {
+    /// The part of format 4 of which this is a second copy. The builds of that format pass over such a name.
+    pub fn spare_of(self) -> Option<Self> {
+        let is_spare = self.version == v4::VERSION && self.suffix.is_some();
+        is_spare.then_some(Self { suffix: None, ..self })
+    }
+
     pub fn to_path(self) -> String {
         let (replica, hash) = (self.replica, hex::encode(self.hash));
         let suffix = self.suffix.map(|it| format!("-{}", hex::encode(it))).unwrap_or_default();

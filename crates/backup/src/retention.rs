@@ -223,14 +223,16 @@ pub async fn remove_orphans(
     Ok(())
 }
 
-/// Deletes the replica's parts, but for those that are `wanted`.
+/// Deletes the replica's parts, but for those that are `wanted` and their spares.
 pub async fn remove_parts(
     backup_store: &BackupStore,
     listing: &Listing,
     wanted: &BTreeSet<PartName>,
 ) -> Result<(), Error> {
+    let is_wanted =
+        |it: &PartName| wanted.contains(it) || it.spare_of().is_some_and(|it| wanted.contains(&it));
     for part in
-        listing.parts.keys().filter(|it| it.replica == backup_store.replica && !wanted.contains(it))
+        listing.parts.keys().filter(|it| it.replica == backup_store.replica && !is_wanted(it))
     {
         backup_store.remove(&backup_store.path(part.to_path())).await?;
     }

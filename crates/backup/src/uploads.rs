@@ -4,6 +4,10 @@
 //! deletion back. Each upload has a name that is drawn by chance, which an old disk cannot repeat. The only
 //! other parts that a writer uses are those of the replica's newest catalog, which no tidying has deleted.
 //! And it forgets a name before it asks for its deletion.
+//!
+//! Format 4 names a part for its contents alone, so it cannot avoid such a name. But a table is stored again only
+//! after damage, or by a store that has gone back. From the first sign of either, each part gets a *spare* under a
+//! name of its own, which any reader tries. A listed spare is such a sign too, so this outlasts a restart.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +32,10 @@ pub struct Uploads {
     by_hash: BTreeMap<Hash, (PartName, State)>,
     /// Those that were damaged or unreadable. They may still be listed, but are not sound until they have been read back.
     doubted: BTreeSet<PartName>,
+    /// It may come to store a table whose part has been deleted.
+    pub may_repeat: bool,
+    /// An upload that has failed is repeated under it.
+    begun_spare: Option<PartName>,
 }
 
 impl Uploads {
@@ -55,6 +63,7 @@ impl Uploads {
     }
 
     pub fn doubt(&mut self, name: PartName) {
+        self.may_repeat = true;
         match self.by_hash.get(&name.hash).filter(|it| it.0 == name) {
             Some((_, State::Begun)) => return,
             Some(_) => _ = self.by_hash.remove(&name.hash),
@@ -72,6 +81,7 @@ impl Uploads {
     /// Forgets all but the parts with these contents, and returns their names. Any other may then be deleted.
     pub fn keep_only(&mut self, wanted: &BTreeSet<Hash>) -> BTreeSet<PartName> {
         self.by_hash.retain(|hash, _| wanted.contains(hash));
+        self.begun_spare = None;
         self.by_hash.values().map(|it| it.0).collect()
     }
 
@@ -84,21 +94,35 @@ impl Uploads {
     ) -> Result<Result<PartName, Damage>, BackupError> {
         let read_back = |name| backup_store.get_part(Part { name, contents });
         let (name, is_stored) = match self.by_hash.get(&hash).copied() {
-            Some((name, State::Found)) => match if_readable(read_back(name).await)? {
-                Some(Ok(_)) => (name, true),
-                _ => (backup_store.new_part(hash), false),
-            },
-            Some((name, state)) => (name, state == State::Sound),
+            Some((name, State::Sound)) => return Ok(Ok(name)),
+            Some((name, State::Begun)) => (name, false),
+            Some((name, State::Found)) => {
+                self.may_repeat = true;
+                match if_readable(read_back(name).await)? {
+                    Some(Ok(_)) => (name, true),
+                    _ => (backup_store.new_part(hash), false),
+                }
+            }
             None => (backup_store.new_part(hash), false),
         };
-        if !is_stored {
+        let begun = self.begun_spare.filter(|it| it.spare_of() == Some(name));
+        self.begun_spare = (self.may_repeat && !backup_store.has_unique_names()).then(|| {
+            begun.unwrap_or_else(|| PartName { suffix: Some(backup_store.nonce()), ..name })
+        });
+        // The spare goes first, since a restart may take the part for sound.
+        let due = Vec::from_iter(self.begun_spare.into_iter().chain((!is_stored).then_some(name)));
+        if !due.is_empty() {
             self.by_hash.insert(hash, (name, State::Begun));
-            backup_store.put_part(name, file()?.as_ref()).await?;
-            // No backup is given up for one that has not been read back.
-            if let Err(damage) = read_back(name).await? {
-                return Ok(Err(damage));
+            let file = file()?;
+            for name in due {
+                backup_store.put_part(name, file.as_ref()).await?;
+                // No backup is given up for one that has not been read back.
+                if let Err(damage) = read_back(name).await? {
+                    return Ok(Err(damage));
+                }
             }
         }
+        self.begun_spare = None;
         self.by_hash.insert(hash, (name, State::Sound));
         self.doubted.remove(&name);
         Ok(Ok(name))

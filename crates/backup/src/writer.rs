@@ -218,7 +218,8 @@ impl Writer {
             (backup_store.list().await?, hashes_in(backup_store, &store.synced()));
         backup_store.check_label().await?;
         let own = listing.parts.keys().filter(|it| it.replica == backup_store.replica);
-        let unused = own.filter(|it| local.contains(&it.hash) && !self.uploads.knows(**it));
+        let is_usable = |it: PartName| !backup_store.has_unique_names() || self.uploads.knows(it);
+        let unused = own.filter(|it| local.contains(&it.hash) && !is_usable(**it));
         retention::remove_orphans(backup_store, &listing, unused.copied().collect()).await
     }
 
@@ -466,6 +467,7 @@ impl Writer {
         let is_newest =
             read.is_ok() && tip.is_some_and(|tip| own.iter().all(|it| it.rank() <= tip.rank()));
         if !is_newest {
+            self.uploads.may_repeat |= !own.is_empty() || !store.label().is_empty();
             self.inherit_from_newest(backup_store, &listing, own.clone()).await?;
         }
         let (runs, mut found) = match read {
@@ -519,6 +521,8 @@ impl Writer {
         if !backup_store.has_unique_names() {
             let same = listing.parts.keys().filter(|it| **it == backup_store.new_part(it.hash));
             same.for_each(|name| self.uploads.inherit(*name, false));
+            let mut own = listing.parts.keys().filter(|it| it.replica == backup_store.replica);
+            self.uploads.may_repeat |= own.any(|it| it.spare_of().is_some());
         }
     }
 
@@ -703,7 +707,8 @@ impl Writer {
                 backup_store.check().await?;
                 self.note(backup_store, &damage);
                 if matches!(damage, Damage::Altered(_)) {
-                    discard_altered(backup_store, &store.synced(), part.name).await?;
+                    discard_altered(backup_store, &mut self.uploads, &store.synced(), part.name)
+                        .await?;
                 }
                 return Ok(Err(damage));
             }
@@ -734,6 +739,7 @@ async fn read_tip(
 /// over, unless the disk no longer has the table, or the object store answers and yet does not take it.
 async fn discard_altered(
     backup_store: &BackupStore,
+    uploads: &mut Uploads,
     view: &View,
     name: PartName,
 ) -> Result<(), BackupError> {
@@ -741,7 +747,8 @@ async fn discard_altered(
     if !backup_store.has_unique_names()
         && let Some(table) = local.find(|it| backup_store.hash_of(it) == name.hash)
     {
-        if backup_store.put_part(name, &view.file(table)?).await.is_ok() {
+        let (contents, file) = ((name.hash, Contents::Table(table)), view.file(table)?);
+        if let Ok(Ok(_)) = uploads.store(backup_store, contents, || Ok(file)).await {
             return Ok(());
         }
         backup_store.check().await?;

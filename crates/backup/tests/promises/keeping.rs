@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use base::version::Protocol;
 use futures::executor::block_on;
 use harbourline_backup::{
     BackupError, Damage, HOLD_LAPSES_AFTER, Holder, Keeper, Need, Periods, Turn,
@@ -1319,5 +1320,55 @@ fn an_old_or_empty_disk_keeps_the_later_anchor_until_the_archive_has_reached_a_n
         replica.archived_through = Timestamp::MAX;
         (0..20).for_each(|_| _ = replica.work(3).unwrap());
         assert!(!objects.ending_in("backup").contains(&catalog));
+    }
+}
+
+/// Bug 927. The parts are stored again under the names that were deleted.
+#[test]
+fn a_backup_of_format_4_outlasts_the_late_deletion_of_what_an_old_disk_stores_again() {
+    let (objects, mut replica, _) = twins();
+    replica.node.backup_store = replica.node.backup_store.clone().under(Protocol::OLDEST);
+    replica.work(3).unwrap();
+    let (old, parts) = (replica.node.copy_of_disk(), objects.ending_in("part"));
+    let are_gone = || objects.ending_in("part").iter().all(|it| !parts.contains(it));
+    replica.restart();
+    assert!((0..600).any(|_| replica.work(3).is_ok() && are_gone()));
+    let is_spare = |it: &Path| it.filename().unwrap().contains('-');
+    assert!(!objects.ending_in("part").iter().any(is_spare), "nothing is in doubt yet");
+
+    replica.node.restart_on(old);
+    replica.restart();
+    replica.node.read(3000);
+    assert!((0..20).any(|_| replica.work(0) == Ok(3003)));
+    replica.restart();
+    let before = objects.ending_in("part");
+    assert_eq!(replica.work(3), Ok(3006));
+    assert!(objects.ending_in("part").iter().any(|it| is_spare(it) && !before.contains(it)));
+    assert!(!are_gone());
+    parts.iter().for_each(|it| objects.remove(it));
+    assert_eq!(replica.node.restorable(), Some(3006));
+}
+
+/// Bug 927. The full store takes no copy, so the part is deleted to make room.
+#[test]
+fn a_backup_of_format_4_outlasts_the_late_deletion_of_an_altered_part() {
+    for restarts in [false, true] {
+        let (objects, mut replica, _) = twins();
+        replica.node.backup_store = replica.node.backup_store.clone().under(Protocol::OLDEST);
+        replica.work(3).unwrap();
+        replica.work(0).unwrap();
+        let part = objects.ending_in("part").remove(0);
+        objects.write(&part, vec![0; objects.read(&part).len()]);
+        let room = objects.quota_bytes.swap(1, Relaxed);
+        let late = find_damage_while_deletions_are_late(&objects, &mut replica);
+        assert!(late.contains(&part));
+        objects.quota_bytes.store(room, Relaxed);
+        if restarts {
+            replica.restart();
+        }
+        (0..20).for_each(|_| _ = replica.work(0));
+        assert_eq!(replica.work(0), Ok(3));
+        objects.remove(&part);
+        assert_eq!(replica.node.restorable(), Some(3));
     }
 }
