@@ -4,6 +4,7 @@ use base::version::{Mismatch, Protocol, Version};
 use seal::Change;
 
 use super::{Approve, Governance, Made, Motion};
+use crate::layout::CLUSTER_FILE;
 use crate::{ClusterError, NodeStatus, Role};
 
 /// The nodes that were not seen to run a build of some format version.
@@ -29,6 +30,7 @@ impl Governance {
         // An object server never reads what it holds.
         let statuses = Vec::from_iter(statuses.iter().filter(|it| it.node.role != Role::Objects));
         if protocol > self.governor.roster().protocol() {
+            check_lists_every_sequencer(&statuses)?;
             check_trades_would_settle(&statuses, version)?;
         }
         let stragglers = Stragglers {
@@ -47,6 +49,17 @@ fn is_behind(status: &NodeStatus, version: Version) -> Option<bool> {
 
 fn names(statuses: &[&NodeStatus], is_wanted: impl Fn(&NodeStatus) -> bool) -> Vec<String> {
     statuses.iter().filter(|it| is_wanted(it)).map(|it| it.node.name.clone()).collect()
+}
+
+/// A governor's own copy of the cluster's file is not updated when sequencers are added.
+fn check_lists_every_sequencer(statuses: &[&NodeStatus]) -> Result<(), ClusterError> {
+    let sequencers = statuses.iter().filter(|it| it.node.role == Role::Sequencer);
+    let known = sequencers.clone().filter_map(|it| it.health.as_ref()?.sequencer_count).max();
+    let Some(count) = known.filter(|it| *it > sequencers.count()) else { return Ok(()) };
+    Err(ClusterError::config(format!(
+        "nothing has been changed, as there are {count} sequencers, and {CLUSTER_FILE} lists fewer. \
+         Use the latest copy of that file."
+    )))
 }
 
 /// A participant that is behind holds up only its own trades. A sequencer that stops keeps the others

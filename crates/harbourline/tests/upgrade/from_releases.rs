@@ -120,6 +120,15 @@ async fn the_upgrade_waits_for_every_sequencer_and_a_mediator_and_status_asks_fo
         assert!(code == "VERSION_MISMATCH" && message.contains(&away.join(", ")), "{message}");
         saved.start().await;
     }
+    // Bug 3730.
+    let file = saved.test.dir().join("cluster.toml");
+    let (latest, mut outdated) = (std::fs::read(&file).unwrap(), saved.test.cluster().clone());
+    outdated.nodes.retain(|it| it.name != "sequencer-2");
+    std::fs::write(&file, toml::to_string(&outdated).unwrap()).unwrap();
+    let (code, message) = failure(&mut saved.command("govern upgrade"));
+    assert!(code == "BAD_CONFIG" && message.contains("lists fewer"), "{message}");
+    std::fs::write(&file, latest).unwrap();
+
     let is_asked_for = || {
         let status = saved.command("status --json").output().unwrap().stdout;
         let status: Value = serde_json::from_slice(&status).unwrap();
