@@ -55,6 +55,8 @@ struct Case {
 enum Stop {
     Rejected(Reason),
     Failed(GatewayError),
+    /// A hold or a cancellation is unconfirmed. That lasts while the object store is away, and others must pass it.
+    Postponed,
 }
 
 impl From<GatewayError> for Stop {
@@ -122,7 +124,7 @@ impl Session {
         let mut batches = std::pin::pin!(batches);
         let work = async |number| {
             let case = Case::of((number, self.state.task(number)?))?;
-            self.carry_out(&case).await.map(|()| case.request.reference)
+            self.carry_out(&case).await.map(|has_ended| (case.request.reference, has_ended))
         };
         let (mut queue, mut running, mut read) = (Queue::default(), FuturesUnordered::new(), None);
         loop {
@@ -136,12 +138,16 @@ impl Session {
                     }
                     read = Some(next);
                 }
-                Some(reference) = running.next() => queue.end(&reference?),
+                Some(tried) = running.next() => match tried? {
+                    (reference, true) => queue.end(&reference),
+                    (reference, false) => queue.postpone(&reference),
+                },
             }
         }
     }
 
-    async fn carry_out(&self, case: &Case) -> Result<(), GatewayError> {
+    /// Returns whether the task has ended.
+    async fn carry_out(&self, case: &Case) -> Result<bool, GatewayError> {
         let request = &case.request;
         let mut owner = self.addressee(case.task.party.as_ref()).await?;
         let attempt = async {
@@ -160,7 +166,8 @@ impl Session {
             }
         };
         let reason = match attempt.await {
-            Ok(()) => return Ok(()),
+            Ok(()) => return Ok(true),
+            Err(Stop::Postponed) => return Ok(false),
             Err(Stop::Failed(error)) => return Err(error),
             Err(Stop::Rejected(reason)) => reason,
         };
@@ -175,7 +182,7 @@ impl Session {
             }
         };
         let answer = case.answer(self.now().await?, owner.as_ref(), document);
-        self.finish(case.number, move |tables| tables.send(&answer)).await
+        self.finish(case.number, move |tables| tables.send(&answer)).await.map(|()| true)
     }
 
     async fn owner(&self, known: Option<Holder>, case: &Case) -> Result<Holder, Stop> {

@@ -1,5 +1,7 @@
 //! Cancels and modifies offers.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use ledger::{Amendment, Code, InstructionState, OfferStatus, Problem};
 
 use super::{Case, Stop};
@@ -61,7 +63,7 @@ impl Session {
         let id = change_id(case, key);
         let client = self.client.with_optional_ties();
         let cancel = || client.cancel_offer_as(&id, party, reference);
-        let mut offer = match self.persist(cancel).await {
+        let mut offer = match self.persist_in(case, cancel).await? {
             Err(Problem { code: Code::TooLate, .. }) => self.latest(request, owner).await?,
             answer => answer?,
         };
@@ -114,7 +116,7 @@ impl Session {
         let id = change_id(case, key);
         let client = self.client.with_optional_ties();
         let send = || client.amend_offer_as(&id, &owner.party, reference, tied);
-        let verdict = match self.persist(send).await {
+        let verdict = match self.persist_in(case, send).await? {
             Err(Problem { code: Code::TooLate, .. }) => {
                 too_late(self.latest(request, owner).await?.state)
             }
@@ -129,6 +131,22 @@ impl Session {
             tables.send(&answer)
         });
         Ok(finish.await?)
+    }
+
+    async fn persist_in<F: Future<Output = Result<OfferStatus, Problem>>>(
+        &self,
+        case: &Case,
+        change: impl Fn() -> F,
+    ) -> Result<Result<OfferStatus, Problem>, Stop> {
+        let is_unconfirmed = AtomicBool::new(false);
+        let call = || async {
+            if case.withholds() && is_unconfirmed.load(Relaxed) {
+                return Ok(None);
+            }
+            let note = |it: &Problem| is_unconfirmed.store(it.code == Code::Unavailable, Relaxed);
+            change().await.map(Some).inspect_err(note)
+        };
+        self.persist(call).await.transpose().ok_or(Stop::Postponed)
     }
 
     async fn note_revision(&self, case: &Case, revision: Option<u32>) -> Result<(), Stop> {

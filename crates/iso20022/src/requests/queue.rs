@@ -61,7 +61,32 @@ impl Queue {
         }
     }
 
+    /// Lets all that are ready go before the task that was under way about this reference, which then begins again.
+    pub fn postpone(&mut self, reference: &Reference) {
+        let Waiting { number, withholds } = self.lines[reference][0];
+        let lane = &mut self.lanes[usize::from(withholds)];
+        lane.running -= 1;
+        lane.ready.push_back(number);
+        self.not_begun += 1;
+    }
+
     pub fn not_begun(&self) -> u64 {
         self.not_begun
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holds_that_await_their_confirmation_make_room_for_others_and_keep_their_references_order() {
+        let (mut queue, full) = (Queue::default(), WINDOW as u64);
+        let reference = |number: u64| format!("R{number}").parse().unwrap();
+        (0..=full).for_each(|number| queue.add(number, reference(number), true));
+        queue.add(full + 1, reference(0), false);
+        assert_eq!(std::iter::from_fn(|| queue.begin()).count(), WINDOW);
+        (0..2).for_each(|number| queue.postpone(&reference(number)));
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.begin())), [full, 0]);
     }
 }
