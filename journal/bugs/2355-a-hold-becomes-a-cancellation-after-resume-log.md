@@ -11,3 +11,5 @@
 **Which test shows it.** `a_hold_or_an_earlier_deadline_that_is_lost_with_the_upgrade_stops_the_trade_and_is_made_again`, in `simulator/tests/controls.rs`, failed without the fix. It replaces the test of 1320, which expected the cancellation.
 
 **What it cost.** A release that is already out leads to one attempt that times out. An earlier deadline stops the trade, but shows only after the upgrade. Earlier builds know nothing of the row, so none may be put back in between. The ledger had been upgraded, so no node ran one.
+
+**The alarm.** No new build can make an earlier one keep to the row, so `HOLDS_DEFERRED` stands until the upgrade is repeated, and the log names each instruction. The same test checks which those are.

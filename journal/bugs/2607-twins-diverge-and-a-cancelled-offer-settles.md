@@ -36,5 +36,7 @@ one twin has read must be made again.
 
 **Not repaired.** Twins that have drifted can still miss a change until the upgrade, and until both have run after it. Changes
 from before the repair keep the offsets and numbers that each twin gave them. A cancellation that no replica's store has any
-more, as at a lone node that replayed it against other numbers, is neither made again nor named. The feed's view `offers` tells
+more, as at a lone node that replayed it against other numbers, is not made again, since its number could hit another offer at a twin. But the
+node's journal of retractions has it by reference, so after each start the node compares the two, and `OFFERS_DIFFER` names the offer.
+One is missed if other changes have since brought the offer's revision up to the number of its retractions. The feed's view `offers` tells
 offers apart by number, so it keeps the last row under a renumbered offer's old one.

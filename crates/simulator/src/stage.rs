@@ -137,6 +137,15 @@ impl Default for Stage {
 }
 
 impl Stage {
+    pub fn core(&self, name: &str) -> &Participant {
+        self.nodes[&member(name)].core.as_ref().expect("it has not halted")
+    }
+
+    /// Those that the node has reported since it started.
+    pub fn retractions(&self, name: &str) -> &BTreeSet<Retraction> {
+        &self.nodes[&member(name)].retractions
+    }
+
     pub fn founded_under(protocol: Protocol) -> Self {
         let members = NODES.into_iter().chain(["mediator"]).map(|name| {
             (member(name), Member { name: name.into(), keys: keys(member(name)).public() })

@@ -342,9 +342,12 @@ fn a_hold_or_an_earlier_deadline_that_is_lost_with_the_upgrade_stops_the_trade_a
         let status = stage.instruction("a", "c/t").unwrap();
         assert_eq!((status.state, status.controls.is_held), (Pending, is_hold));
         assert!(status.attempts.len() <= 1);
+        let named = |stage: &Stage| stage.core("a").deferred_instructions().unwrap();
+        assert_eq!(named(&stage), [(status.party, status.key)]);
 
         stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
         pass(&mut stage, 2 * SECOND);
+        assert_eq!(named(&stage), []);
         assert_eq!(states(&stage, "c/t"), [if is_hold { Pending } else { Expired }; 3]);
         if is_hold {
             assert!(stage.amend("a", "c/t", RELEASE).unwrap());

@@ -252,3 +252,38 @@ fn a_release_from_before_the_upgrade_is_made_again_for_what_is_left() {
     wait(&mut stage);
     assert_eq!(stage.offer("a", "r").settled_quantity, 400);
 }
+
+/// Bug 3731.
+#[test]
+fn a_late_census_gives_no_offer_a_number_that_another_has_had() {
+    let mut twins = Twins::of_which_one_is_full();
+    twins.make("alleged", "b delivers a 3 BOND");
+    twins.make("before", "a receives b 1 BOND for 9 EUR");
+    twins.stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
+    twins.make("meanwhile", "a receives b 2 BOND for 9 EUR");
+    let used = twins.stage.offer("a", "meanwhile").number;
+    twins.take_turns();
+    assert!(twins.stage.offer("a", "before").number > used);
+    twins.assert_agree();
+}
+
+/// Bug 2607, at a node without a twin.
+#[test]
+fn a_cancellation_that_missed_its_offer_when_the_log_was_read_again_is_named() {
+    let mut twins = Twins::of_which_one_is_full();
+    twins.make("released", "a receives b 2 BOND for 9 EUR");
+    for is_on in [true, false] {
+        twins.stage.amend_offer("a", "released", hold(is_on)).unwrap();
+    }
+    twins.make("alleged", "b delivers a 3 BOND");
+    twins.make("mistake", "a receives b 1 BOND for 9 EUR");
+    assert_eq!(twins.stage.cancel_offer("a", "mistake").unwrap().unwrap().state, Cancelled);
+    let reported = twins.stage.retractions("a").clone();
+    assert!(twins.stage.core("a").offers_that_missed(&reported).unwrap().is_empty());
+
+    twins.swap();
+    let status = twins.stage.offer("a", "mistake");
+    assert_ne!(status.state, Cancelled);
+    let named = twins.stage.core("a").offers_that_missed(&reported).unwrap();
+    assert_eq!(Vec::from_iter(named.iter().map(|it| it.1.0)), [status.number]);
+}

@@ -164,6 +164,10 @@ impl Applier {
         shared.set_clock(position, head);
         shared.report(position, waiting_for);
         shared.set_need(Need::of_reader(&serving.store, core.has_caught_up(), position, head));
+        // A store that is being restored would have to fetch each offer.
+        if serving.store.is_whole() {
+            self.vitals.look_for_missed(core, &serving.mirror)?;
+        }
         Ok(self.vitals.take_if_due(core, &serving.link, shared)?)
     }
 }

@@ -63,7 +63,9 @@ impl Step<'_> {
         }
         let mut last_number = census.last_number;
         if let Some(earlier) = logged.last() {
-            last_number = self.number_afresh(last_number.max(earlier.last_number), now)?;
+            // Each replica has gone on numbering since its census, but none has come near the offset.
+            last_number =
+                self.number_afresh(now.0.max(last_number).max(earlier.last_number), now)?;
         }
         logged.push(Census { last_number, ..*census });
         LOGGED_CENSUSES.put(&mut self.db, &(), &logged);

@@ -11,11 +11,11 @@ use base::version::Feature;
 use ledger::{Amendment, Offset};
 use store::{Read, StoreError};
 
-use crate::Context;
 use crate::core::Step;
 use crate::state::schema::{
     DEFERRALS, Deferral, INSTRUCTION_RECORDS, InstructionKey, PendingRequest,
 };
+use crate::{Context, Participant};
 
 impl Step<'_> {
     pub(crate) fn defer(
@@ -43,6 +43,22 @@ impl Step<'_> {
             DEFERRALS.put(&mut self.db, case, &Deferral { until: now, ..deferral });
         }
         Ok(())
+    }
+}
+
+impl Participant {
+    /// The open instructions that only a deferral restricts. An earlier build would let them settle.
+    pub fn deferred_instructions(&self) -> Result<Vec<InstructionKey>, StoreError> {
+        let (db, mut found) = (self.state.snapshot(), Vec::new());
+        for row in DEFERRALS.with_prefix(&*db, &()) {
+            let (case, deferral) = row?;
+            if deferral.until == Offset::MAX
+                && INSTRUCTION_RECORDS.get(&*db, &case)?.is_some_and(|it| !it.state.is_final())
+            {
+                found.push(case);
+            }
+        }
+        Ok(found)
     }
 }
 

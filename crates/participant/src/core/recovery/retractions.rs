@@ -6,6 +6,7 @@
 //! changes no vote, and so no state: those requests time out, as they do at a node that is down.
 //! `lost_history.rs` covers the retractions that a node has not read, or has forgotten.
 
+mod missed;
 mod repetition;
 mod unlogged;
 
