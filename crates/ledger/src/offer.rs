@@ -98,6 +98,23 @@ pub struct OfferTerms {
 }
 
 impl OfferTerms {
+    /// Stands for the terms in an answer to a token that may not read them. No offer can have these.
+    pub fn withheld(party: Party) -> Self {
+        Self {
+            counterparty: party.clone(),
+            party,
+            direction: OfferDirection::Deliver,
+            instrument: "WITHHELD".parse().expect("it is a name"),
+            quantity: Amount::MAX,
+            cash: None,
+        }
+    }
+
+    /// If so, only the `party` means anything.
+    pub fn are_withheld(&self) -> bool {
+        self.party == self.counterparty
+    }
+
     pub fn delivers(&self) -> bool {
         self.direction == OfferDirection::Deliver
     }

@@ -112,6 +112,7 @@ impl TryFrom<v1::MakeOfferRequest> for Offer {
 impl From<OfferStatus> for v1::Offer {
     fn from(status: OfferStatus) -> Self {
         let OfferStatus { terms, controls, .. } = status;
+        let shown = Some(&terms).filter(|it| !it.are_withheld());
         let (state, problem) = state_fields(status.state);
         let settlements = status.settlements.iter().map(|key| v1::Settlement {
             submitter: key.submitter.to_string(),
@@ -121,17 +122,17 @@ impl From<OfferStatus> for v1::Offer {
             offset: status.offset.0,
             party: terms.party.to_string(),
             reference: or_empty(status.reference),
-            direction: v1::Direction::from(terms.direction).into(),
-            counterparty: terms.counterparty.to_string(),
-            instrument: terms.instrument.to_string(),
-            quantity: terms.quantity.get(),
+            direction: shown.map_or(v1::Direction::Unspecified, |it| it.direction.into()).into(),
+            counterparty: or_empty(shown.map(|it| &it.counterparty)),
+            instrument: or_empty(shown.map(|it| &it.instrument)),
+            quantity: shown.map_or(0, |it| it.quantity.get()),
             settle_by: status.settle_by.0,
             currency: or_empty(terms.currency()),
             cash_amount: terms.cash_amount(),
             tolerance: status.tolerance,
             min_partial: status.min_partial.map_or(0, Amount::get),
             account: terms.party.to_string(),
-            counterparty_account: terms.counterparty.to_string(),
+            counterparty_account: or_empty(shown.map(|it| &it.counterparty)),
             settle_from: controls.settle_from.unwrap_or_default().0,
             hold: controls.is_held,
             netting: controls.netting,
@@ -161,7 +162,10 @@ impl TryFrom<v1::Offer> for OfferStatus {
             offset: Offset(offer.offset),
             number: offer.number,
             reference: optional(&offer.reference)?,
-            terms: terms!(offer),
+            terms: match offer.quantity {
+                0 => OfferTerms::withheld(offer.party.parse()?),
+                _ => terms!(offer),
+            },
             tolerance: offer.tolerance,
             min_partial: optional_amount(offer.min_partial)?,
             settle_by: Offset(offer.settle_by),

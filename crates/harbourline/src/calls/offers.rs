@@ -16,7 +16,8 @@ pub fn offer_json(status: &OfferStatus) -> Value {
 }
 
 pub fn instruments(offers: &[OfferStatus]) -> impl Iterator<Item = &Instrument> {
-    offers.iter().flat_map(|it| it.terms.currency().into_iter().chain([&it.terms.instrument]))
+    let shown = offers.iter().filter(|it| !it.terms.are_withheld());
+    shown.flat_map(|it| it.terms.currency().into_iter().chain([&it.terms.instrument]))
 }
 
 pub async fn list_text(offers: &[OfferStatus], client: &Client) -> String {
@@ -107,6 +108,9 @@ fn terms_text(
     terms @ OfferTerms { quantity, instrument, counterparty, .. }: &OfferTerms,
     quantities: &Quantities,
 ) -> String {
+    if terms.are_withheld() {
+        return "trade on terms that this token may not read".into();
+    }
     let quantity = quantities.text(quantity.get(), instrument);
     let way = if terms.delivers() { "to" } else { "from" };
     let cash = terms.cash.as_ref().map(|(currency, amount)| {

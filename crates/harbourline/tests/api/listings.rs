@@ -159,7 +159,7 @@ async fn a_change_shows_a_token_that_may_not_read_no_leg_and_no_price() {
     taken(&owner, "make-offer", &purchase_offer("P-1")).await;
     let claims = Claims::new(Parties::NONE, Parties::All, PATIENCE);
     let token = cluster::issue_token(&test.cluster().node_file("bank-a"), &claims).unwrap();
-    let job = owner.with_token(token);
+    let job = owner.with_token(token.clone());
     for (kind, name) in [
         ("instruction", json!({ "party": "bank-a", "coordinator": "bank-a", "trade_id": "t1" })),
         ("offer", json!({ "party": "bank-a", "reference": "P-1" })),
@@ -167,7 +167,9 @@ async fn a_change_shows_a_token_that_may_not_read_no_leg_and_no_price() {
         let (mut hold, amend) = (name.clone(), format!("amend-{kind}"));
         hold["hold"] = "HOLD_ON".into();
         let tells = |it: &Value| {
-            ["canary", "\"987\"", "EUR"].iter().any(|word| it.to_string().contains(word))
+            ["canary", "\"987\"", "EUR", "XS0001", "bank-b", "bank-c", "RECEIVE"]
+                .iter()
+                .any(|word| it.to_string().contains(word))
         };
         assert!(tells(&taken(&owner, &amend, &hold).await));
         let held = taken(&job, &amend, &hold).await;
@@ -175,6 +177,11 @@ async fn a_change_shows_a_token_that_may_not_read_no_leg_and_no_price() {
         let cancelled = taken(&job, &format!("cancel-{kind}"), &name).await;
         assert!(cancelled["state"] == "STATE_CANCELLED" && !tells(&cancelled), "{cancelled}");
     }
+    let profile = client::Profile { token, ..test.profile("bank-a") };
+    let library = client::Client::connect(&profile).await.unwrap();
+    let status = library.cancel_offer(&party("bank-a"), &"P-1".parse().unwrap()).await.unwrap();
+    assert!(status.terms.are_withheld() && status.state.is_final());
+
     let legs = &instruction("t2")["legs"];
     let payment = json!({ "submitter": "bank-a", "trade_id": "t2", "legs": legs, "wait": true });
     let paid = taken(&job, "submit", &payment).await;

@@ -29,10 +29,10 @@ impl Caller {
         status
     }
 
-    /// The direction, counterparty, instrument and quantity stay, since no client parses an offer without them.
     pub(super) fn shown_offer(&self, mut status: OfferStatus) -> OfferStatus {
         if self.claims.may_read(&status.terms.party).is_err() {
-            status.terms = OfferTerms { cash: None, ..status.terms };
+            status.terms = OfferTerms::withheld(status.terms.party);
+            status.settled_quantity = 0;
             (status.tolerance, status.min_partial, status.settled_cash) = Default::default();
         }
         self.withhold_progress(&mut status);
