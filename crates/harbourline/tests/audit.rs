@@ -29,6 +29,19 @@ fn legs(trace: &mut [Value]) -> impl Iterator<Item = &mut Value> {
     trace.iter_mut().filter_map(|line| line.get_mut("legs")?.as_array_mut()).flatten()
 }
 
+const ISSUER: &str = "secret-issuer-4711";
+const BOND: &str = "SECRET-BOND-0815";
+
+/// The usual names are so short that the audit skips them.
+fn with_telling_names(trace: &[Value]) -> Vec<Value> {
+    let renamed = [("mint", ISSUER), ("BOND", BOND)]
+        .iter()
+        .fold(json!(trace).to_string(), |text, (old, new)| {
+            text.replace(&format!("{old:?}"), &format!("{new:?}"))
+        });
+    serde_json::from_str(&renamed).expect("it is still JSON")
+}
+
 #[test]
 fn under_load_and_faults_canaries_are_at_their_stakeholders_and_nowhere_else() {
     let dir = scratch();
@@ -41,12 +54,12 @@ fn under_load_and_faults_canaries_are_at_their_stakeholders_and_nowhere_else() {
         (10_000, "pause", "p-other", 2500),
         (13_000, "kill", "all", 500),
     ];
-    let trace = write_trace(dir.path(), &load::trace(16_000, &faults));
+    let trace = write_trace(dir.path(), &with_telling_names(&load::trace(16_000, &faults)));
     let report = Results::of(replay(&trace, dir.path()).arg("--audit"), dir.path()).report;
 
     assert_eq!(report["trades"]["unknown"], 0);
     let sources = report["audit"].as_object().unwrap();
-    assert_eq!(sources.len(), 11, "{sources:?}");
+    assert_eq!(sources.len(), 12, "{sources:?}");
     for source in sources.keys() {
         assert!(count(&report, source, "bytes") > 0, "{source}");
     }
@@ -68,7 +81,7 @@ impl Drop for Running {
 async fn a_canary_in_traffic_a_health_check_or_an_error_fails_the_audit() {
     let dir = scratch();
     let faults = [(1000, "cut", "sequencer-follower", 4000), (1000, "kill", "p-other", 4000)];
-    let mut trace = load::trace(10_000, &faults);
+    let mut trace = with_telling_names(&load::trace(10_000, &faults));
     // Nothing makes a node quote a memo, so these two memos quote what a node will say.
     let (in_health, in_error) = ("a majority of replicas to", Code::Unavailable.advice());
     let (in_clear, encrypted) = ("canary-sent-in-the-clear", "canary-encrypted-for-the-mediator");
@@ -152,7 +165,7 @@ async fn used_cluster(trace: &Path, results: &Path) -> TestCluster {
 #[tokio::test]
 async fn the_audit_of_one_machine_passes_and_finds_a_canary_planted_anywhere() {
     let dir = scratch();
-    let mut lines = load::trace(3000, &[]);
+    let mut lines = with_telling_names(&load::trace(3000, &[]));
     let running = used_cluster(&write_trace(dir.path(), &lines), dir.path()).await;
     let audit = |lines: &[Value]| -> Command {
         let mut command = harbourline();
@@ -186,6 +199,20 @@ async fn the_audit_of_one_machine_passes_and_finds_a_canary_planted_anywhere() {
     rehosted.iter_mut().find(|line| line["name"] == "solo").unwrap()["participant"] =
         json!("p-other");
     assert_eq!(leaky(&rehosted), ["backups", "files", "memory", "stores"]);
+
+    for (folder, name) in [
+        ("machines/m1", ISSUER),
+        ("updates/1/sequencer-0", BOND),
+        ("nodes/mediator-0", ISSUER),
+        ("objects/archive", BOND),
+    ] {
+        let folder = running.dir().join(folder);
+        fs::create_dir_all(&folder).unwrap();
+        fs::write(folder.join("planted"), name).unwrap();
+        let report = failed(audit(&lines).arg("--json").output().unwrap());
+        assert!(report.to_string().contains(&format!("planted has the name {name}")), "{report}");
+        fs::remove_file(folder.join("planted")).unwrap();
+    }
 
     let canary = legs(&mut lines).next().unwrap()["memo"].as_str().unwrap().to_owned();
     let RoleConfig::Sequencer(sequencer) =

@@ -1,4 +1,4 @@
-//! The canary audit: looks for memos wherever a node could keep or show one, from outside the node.
+//! The canary audit: looks for memos and names wherever a node could keep or show one, from outside the node.
 //!
 //! Every replay searches the disks. An `Audit` adds what can only be caught as it goes by, or
 //! needs the nodes' keys. It searches at once and keeps only digests, so it leaves no copy of a secret.
@@ -6,9 +6,11 @@
 //! A search that sees nothing finds no leak. So whatever cannot be read is a finding, each committed
 //! canary must turn up on its stakeholders' disks, and a [`Tally`] says how much each source held.
 
+mod bundles;
 mod committed;
 mod disks;
 mod memory;
+mod names;
 mod objects;
 mod wire;
 
@@ -25,6 +27,7 @@ use tokio::sync::oneshot;
 
 pub use self::committed::Committed;
 pub(crate) use self::disks::search_disks;
+use self::names::Names;
 pub(crate) use self::wire::{Listener, Wiretap};
 pub use crate::check::Count;
 use crate::check::{Breach, Canaries, Findings, Place, Search};
@@ -64,6 +67,16 @@ pub enum Source {
     ToParticipants,
     /// What the mediator's keys make of its envelopes.
     OpenedByMediators,
+    /// The trades that clients have sealed, as they hand them to their own nodes.
+    Sealed,
+}
+
+impl Source {
+    /// Whether it is kept from the directory, or from the names in a trade's legs.
+    fn is_nameless(self) -> bool {
+        use Source::*;
+        matches!(self, Health | Objects | ToSequencers | ToMediators | OpenedByMediators | Sealed)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -97,7 +110,10 @@ fn examine(search: &Search<Source>, kind: Source, node: &str, name: &str, bytes:
 
 /// Takes things to search, from any task. What comes after its [`Audit`] has finished is dropped.
 #[derive(Clone)]
-pub(crate) struct Auditor(Arc<RwLock<Option<mpsc::SyncSender<Job>>>>);
+pub(crate) struct Auditor {
+    searches: Arc<RwLock<Option<mpsc::SyncSender<Job>>>>,
+    names: Arc<Names>,
+}
 
 pub(crate) struct Audit {
     pub auditor: Auditor,
@@ -107,6 +123,7 @@ pub(crate) struct Audit {
 impl Audit {
     pub fn start(trace: Trace, scratch: Scratch) -> Self {
         let (searches, queue) = mpsc::sync_channel::<Job>(WAITING_SEARCHES);
+        let names = Arc::new(Names::of(&trace.world));
         let searchers = thread::spawn(move || {
             let canaries = Canaries::new(&trace.world, &trace, &scratch);
             let search = Search::new(&canaries);
@@ -121,12 +138,15 @@ impl Audit {
             tally.merge(Tally::of(search.finish(None)));
             tally
         });
-        Self { auditor: Auditor(Arc::new(RwLock::new(Some(searches)))), searchers }
+        Self {
+            auditor: Auditor { searches: Arc::new(RwLock::new(Some(searches))), names },
+            searchers,
+        }
     }
 
     /// Blocks until all that was handed in has been searched. Each of `expected` must have had bytes.
     pub fn finish(self, expected: &[Source]) -> Tally {
-        self.auditor.0.write().take();
+        self.auditor.searches.write().take();
         let mut tally = self.searchers.join().expect("searching does not panic");
         for source in expected {
             if tally.sources.get(source).is_none_or(|count| count.bytes == 0) {
@@ -139,15 +159,21 @@ impl Audit {
 
 impl Auditor {
     fn hand_in(&self, search: impl FnOnce(&Search<Source>, &Mutex<Tally>) + Send + 'static) {
-        if let Some(searches) = &*self.0.read() {
+        if let Some(searches) = &*self.searches.read() {
             searches.send(Box::new(search)).expect("the searchers outlive their queue");
         }
     }
 
     /// Searches bytes that may hold only the canaries of the node `owner`.
     fn owned_by(&self, owner: &str, source: Source, place: String, bytes: Vec<u8>) {
-        let owner = owner.to_owned();
-        self.hand_in(move |search, _| examine(search, source, &owner, &place, &bytes));
+        let (owner, names) = (owner.to_owned(), self.names.clone());
+        self.hand_in(move |search, tally| {
+            examine(search, source, &owner, &place, &bytes);
+            if source.is_nameless() {
+                let found = names.search(&place, &bytes[..], &[]);
+                tally.lock().findings.merge(found.expect("reading a slice does not fail"));
+            }
+        });
     }
 
     /// Searches bytes that may hold no canary at all.
@@ -158,6 +184,10 @@ impl Auditor {
     fn could_not_search(&self, place: String, why: impl fmt::Display) {
         let why = why.to_string();
         self.hand_in(move |_, tally| tally.lock().could_not_search(&place, &why));
+    }
+
+    pub fn sealed(&self, trade: &[u8]) {
+        self.public(Source::Sealed, "a trade that a client sealed".to_owned(), trade.to_vec());
     }
 
     pub fn health(&self, node: &str, health: &Health) {

@@ -36,6 +36,7 @@ mod streams;
 pub(crate) mod tests;
 
 pub use canaries::{Canaries, Count, Owed, Place, Search};
+pub(crate) use canaries::{is_distinctive, list_files, unless_deleted};
 pub(crate) use cases::{Case, Sighting};
 pub use findings::{Breach, Findings, Violation};
 pub use record::{

@@ -83,3 +83,31 @@ async fn consent_names_nobody_elses_position_to_the_node() {
     let told = String::from_iter(told.try_iter());
     assert!(!told.contains("bank-c") && !told.contains("XS0001"), "{told:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_call_of_a_client_that_seals_has_a_name_or_a_memo_of_a_hidden_leg() {
+    use prost::Message;
+
+    let test = market().await;
+    let expiry = test.client("bank-a").await.expiry().await.unwrap();
+    let raw = Raw::connect(test.profile("bank-a")).await;
+    let whole =
+        raw.stub().get_registry(raw.request(Default::default())).await.unwrap().into_inner();
+    let (tell, told) = std::sync::mpsc::channel();
+    let profile = crate::stand_in::stand_in(&test, move |method, request| {
+        tell.send(format!("{method} {}", String::from_utf8_lossy(&request))).unwrap();
+        if method == "GetRegistry" { whole.encode_to_vec() } else { Vec::new() }
+    });
+    let client = client::Client::connect(&profile).await.unwrap();
+    let mut hidden = leg("bank-b", "bank-c", "XS0001", 1);
+    hidden.memo = "canary".to_owned().try_into().unwrap();
+    let sealed = client.seal(&trade("bank-a", "t1", vec![hidden]), expiry).await.unwrap();
+    // The stand-in gives no outcome.
+    let _ = client.send_sealed(&party("bank-a"), sealed, client::Wait::No).await;
+    let told = String::from_iter(told.try_iter());
+    assert!(told.contains("SubmitSealed"), "{told:?}");
+    assert!(
+        !["bank-b", "bank-c", "XS0001", "canary"].iter().any(|it| told.contains(it)),
+        "{told:?}"
+    );
+}

@@ -170,10 +170,12 @@ async fn init_sees_no_founders_key_and_the_replicas_take_orders_only_from_a_quor
     let consortium: Consortium = support::consortium(5);
     fs::write(dir.path().join("consortium.toml"), toml::to_string(&consortium).unwrap()).unwrap();
     GOVERNORS.iter().for_each(|name| office.make_keys(name));
-    office.print(
-        "apply consortium.toml --for bank-a,sequencer-0 --own-authority --dir first",
-        "first.keys",
-    );
+    // Bug 2902. A founder needs no name from the directory but its own parties'.
+    let mut own = Consortium { instruments: Vec::new(), ..consortium.clone() };
+    own.participants.iter_mut().filter(|it| it.name != "bank-a").for_each(|it| it.parties.clear());
+    fs::write(dir.path().join("own.toml"), toml::to_string(&own).unwrap()).unwrap();
+    office
+        .print("apply own.toml --for bank-a,sequencer-0 --own-authority --dir first", "first.keys");
     let others = "central-bank,registrar,custodian,bank-c,mediator,sequencer-1,sequencer-2,sequencer-3,sequencer-4";
     office.print(&format!("apply consortium.toml --for {others} --dir others"), "others.keys");
     let made = success(&mut office.command(

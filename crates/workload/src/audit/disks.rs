@@ -55,10 +55,12 @@ pub fn search_disks(
     if cluster.nodes_here().next().is_some() {
         search.examine_nodes(Source::Files, &nodes).map_err(ReplayError::io("search", &nodes))?;
     }
+    let leaked_names = super::bundles::search(cluster, canaries.world, &search)?;
 
     let is_committed = &|trade| committed.is_some_and(|committed| committed.contains(trade));
     let owed = committed.map(|_| Owed { kind: Source::Stores, hosts: &hosts, is_committed });
     let mut tally = Tally::of(search.finish(owed));
+    tally.findings.merge(leaked_names);
     tally.sources.entry(Source::Files).or_default();
     Ok(tally)
 }

@@ -18,6 +18,7 @@ use rustc_hash::FxHashSet;
 
 pub use self::join::Owed;
 pub use self::search::{Count, Place, Search};
+pub(crate) use self::search::{list_files, unless_deleted};
 use self::sieve::{Bitmap, Shapes, Sieve};
 use crate::spill::{Scratch, limit};
 use crate::trace::{
@@ -35,7 +36,7 @@ const MAX_SIEVE_BYTES: usize = limit(256 << 20, 16);
 
 /// The memos of some trades, ready to be searched for.
 pub struct Canaries<'a> {
-    world: &'a World,
+    pub(crate) world: &'a World,
     trades: &'a dyn Trades,
     scratch: Scratch,
     sieve: Sieve,
@@ -139,7 +140,7 @@ fn distinctive(trade: &Trade) -> impl Iterator<Item = (u32, &Leg)> {
 }
 
 /// Whether finding this on a node would mean anything.
-fn is_distinctive(memo: &[u8]) -> bool {
+pub(crate) fn is_distinctive(memo: &[u8]) -> bool {
     let mut present = [false; 256];
     let distinct =
         memo.iter().filter(|&&byte| !std::mem::replace(&mut present[usize::from(byte)], true));

@@ -119,6 +119,7 @@ impl Sending<'_> {
             let sealed = once
                 .get_or_try_init(|| client.seal_with(&trade, self.expires_at, net_funding))
                 .await?;
+            self.context.auditor.iter().for_each(|it| it.sealed(sealed));
             match client.send_sealed(&trade.key.submitter, sealed.clone(), Wait::ForOutcome).await {
                 Err(Problem { code: Code::StaleRegistry, .. }) => {
                     // This is rare, so it must not add to the size of every call.

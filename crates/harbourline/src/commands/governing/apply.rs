@@ -18,7 +18,7 @@ Examples:
   harbourline apply bank-d.toml --dir bank-d > bank-d.application
   harbourline apply consortium.toml --for bank-a,sequencer-0 --dir bank-a > bank-a.application")]
 pub struct Arguments {
-    /// One [[participant]] and each [[machine]] that it runs on, as in the consortium's file. With --for, that whole file
+    /// One [[participant]] and each [[machine]] that it runs on, as in the consortium's file. With --for, that file, which needs no instruments or others' parties
     file: PathBuf,
     /// A new folder, for the secrets
     #[arg(long)]

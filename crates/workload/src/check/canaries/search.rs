@@ -154,7 +154,7 @@ impl<'a, K: Copy + Ord + Send + Sync> Search<'a, K> {
     }
 }
 
-fn list_files(folder: &Path, files: &mut Vec<PathBuf>) -> io::Result<()> {
+pub(crate) fn list_files(folder: &Path, files: &mut Vec<PathBuf>) -> io::Result<()> {
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
         // Follows links, since a data disk may be mounted elsewhere.
@@ -168,7 +168,7 @@ fn list_files(folder: &Path, files: &mut Vec<PathBuf>) -> io::Result<()> {
 }
 
 /// A running store deletes files as it compacts them.
-fn unless_deleted<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(crate) fn unless_deleted<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         other => other.map(Some),
