@@ -19,3 +19,5 @@ Naming only the predecessor does not work, since the tidying deletes catalogs be
 **What is left.** A catalog of format 4 has no list. And a replica without a record that restores its twin's backup cannot tell its own earlier ones from forgeries. In both cases the operator still names one, and nothing is lost.
 
 **Which tests show it.** The fix of [950](950-a-busy-store-counted-as-damaged.md) shifted the dice, and the seed then passed without this fix. `new_keys_vouch_for_the_backups_from_before_the_one_that_a_replica_was_restored_from` and the two tests after it, in `backup/tests/promises/main.rs`, stage the cause.
+
+The second case that is left is a known issue, and `so_does_one_that_has_no_record` is expected to fail.

@@ -151,6 +151,14 @@ fn collect_expected_failures(folder: &Path, numbers: &mut BTreeSet<String>) {
 }
 
 #[test]
+#[should_panic(expected = "known issue 2030")]
+fn the_full_run_checks_every_dependency_for_advisories() {
+    let script = fs::read_to_string(root().join("scripts/test")).expect("the script");
+    let mut checks = script.lines().filter(|it| it.contains("cargo-deny"));
+    assert!(checks.any(|it| it.contains("advisories")), "known issue 2030");
+}
+
+#[test]
 fn every_known_issue_has_a_test_that_shows_it_and_every_expected_failure_is_a_known_issue() {
     let readme = fs::read_to_string(root().join("README.md")).expect("the README");
     let section =

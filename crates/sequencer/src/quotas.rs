@@ -186,10 +186,10 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "stated limit 890")]
+    #[should_panic(expected = "known issue 890")]
     fn what_is_urgent_keeps_within_a_small_quota_too() {
         let sent: u64 = flood(Quota::new(10, 10_000)).iter().sum();
-        assert!(sent <= 10_000 + 10 * DAY_S + ONE_SUBMISSION_BYTES, "stated limit 890: {sent}");
+        assert!(sent <= 10_000 + 10 * DAY_S + ONE_SUBMISSION_BYTES, "known issue 890: {sent}");
     }
 
     /// Bug 743.

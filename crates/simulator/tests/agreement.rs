@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use base::version::{Protocol, Version};
-use harbourline_simulator::stage::{Stage, key, member, party, trade};
+use harbourline_simulator::stage::{Stage, key, member, offer, party, trade};
 use ledger::InstructionState::{self, Alleged, Expired, InFlight, Pending, Settled, Unmatched};
 use ledger::{Amendment, Code, Offset, Term};
 use participant::state::schema::CHARGES;
@@ -98,6 +98,20 @@ fn a_side_expires_with_a_coordinator_that_never_named_the_sides() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 3733")]
+fn a_stranger_cannot_tell_an_id_that_has_expired_from_one_that_was_never_used() {
+    let mut stage = Stage::default();
+    instruct(&mut stage, "b", "b/used", 2 * SECOND);
+    pass(&mut stage, 3 * SECOND);
+    let [used, unused] = ["b/used", "b/unused"].map(|guess| {
+        stage.instruct_within(Some(HOUR), "c", trade(guess, "a pays c 5 EUR")).unwrap();
+        pass(&mut stage, 3 * SECOND);
+        state(&stage, "c", guess).unwrap()
+    });
+    assert_eq!(used, unused, "known issue 3733");
+}
+
+#[test]
 fn hundreds_of_latecomers_hear_of_their_expiries_within_a_second() {
     let (mut stage, names) =
         (Stage::default(), Vec::from_iter((0..300).map(|it| format!("a/{it}"))));
@@ -168,4 +182,28 @@ fn a_coordinator_fetches_the_allegement_of_a_short_side_that_it_had_no_room_for(
     assert_eq!(state(&stage, "c", "c/t"), Ok(Unmatched));
     pass(&mut stage, 3 * SECOND);
     assert_eq!(state(&stage, "c", "c/t"), Ok(Pending));
+}
+
+#[test]
+#[should_panic(expected = "known issue 2032")]
+fn a_counterparty_cannot_lengthen_a_partys_history_at_will() {
+    let mut stage = Stage::default();
+    stage.make_offer(offer("sale", "a delivers b 1 BOND")).unwrap();
+    stage.make_offer(offer("purchase", "b receives a 1 BOND")).unwrap();
+    let [earlier, later] = [(); 2].map(|()| {
+        for _ in 0..50 {
+            pass(&mut stage, SECOND);
+            stage.cancel_offer("b", "purchase").unwrap();
+            pass(&mut stage, SECOND);
+            stage
+                .amend_offer(
+                    "b",
+                    "purchase",
+                    Amendment { hold: Some(false), ..Amendment::default() },
+                )
+                .unwrap();
+        }
+        stage.offer_changes("a", Offset::ZERO).unwrap().len()
+    });
+    assert!(later < earlier + 50, "known issue 2032: {earlier}, and then {later}");
 }

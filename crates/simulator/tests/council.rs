@@ -342,6 +342,25 @@ fn a_proposal_does_not_count_after_a_change_that_conflicts_with_it() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 3732")]
+fn nor_does_an_overtaken_correction_that_lists_several_names() {
+    let mut stage = two_of_three();
+    let correction = |rows: &[(&str, &str)]| {
+        let row = |&(name, bic): &(&str, &str)| seal::NewParty {
+            name: party(name),
+            host: name.into(),
+            bic: bic.parse().ok(),
+        };
+        let parties = rows.iter().map(row).collect();
+        Change::Add(seal::Additions { corrects: true, parties, instruments: vec![] })
+    };
+    let [abandoned, later] = [&[("a", "BNPAFRPP"), ("b", "DEUTDEFF")][..], &[("b", "COBADEFF")]]
+        .map(|it| signed(&stage, &correction(it), &["x", "y"]));
+    assert!(counts_now(&mut stage, &later));
+    assert!(!counts_now(&mut stage, &abandoned), "known issue 3732");
+}
+
+#[test]
 fn a_governor_can_sign_every_piece_in_advance_even_if_the_first_brings_a_new_key() {
     let mut stage = two_of_three();
     let new = |n| seal::NewParty { name: party(&format!("p{n}")), host: "a".into(), bic: None };

@@ -768,6 +768,22 @@ fn a_replica_that_restores_its_twins_backup_still_vouches_for_those_that_its_rec
 }
 
 #[test]
+#[should_panic(expected = "known issue 942")]
+fn so_does_one_that_has_no_record() {
+    let objects = Objects::new();
+    let (mut node, mut twin) = (Node::new(&objects, 0), Node::new(&objects, 1));
+    node.work(3);
+    twin.read(12);
+    twin.back_up();
+    node = Node::new(&objects, 0);
+    node.backup_store = node.backup_store.without_record();
+    node.restore_lazily();
+    assert_eq!(position(&node.store), 12);
+    let found = after_a_restore_a_rotation_and_a_resumption(&objects, node, true);
+    assert_eq!(found, Some(6), "known issue 942");
+}
+
+#[test]
 fn a_forgery_that_is_restored_but_not_adopted_earns_no_voucher_for_those_that_it_names() {
     let objects = Objects::new();
     let (mut node, mut thief) = (Node::new(&objects, 0), Node::new(&objects, 0));

@@ -628,6 +628,25 @@ impl Stall {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue 3736")]
+fn a_member_that_never_votes_holds_up_no_trade_of_others_in_its_batch() {
+    let all = [
+        RING[0],
+        RING[1],
+        RING[2],
+        ("a/there", "a pays b 900 EUR"),
+        ("b/back", "b pays a 900 EUR"),
+    ];
+    let mut control = Scene::with_agent(&all);
+    control.batch(&all);
+    assert_eq!(control.life("a", "a/there"), InstructionState::Settled);
+    let mut scene = Scene::with_agent(&all);
+    Stall::MemberNeverVotes.send(&mut scene, &all);
+    scene.wait(scene.stage.registry.roster.decision_timeout);
+    assert_eq!(scene.life("a", "a/there"), InstructionState::Settled, "known issue 3736");
+}
+
 /// Each batch reserves all that `a` has. A trade gives up once it has waited for half of the decision timeout.
 #[test]
 fn batches_that_are_left_undecided_one_after_another_make_no_gross_trade_fail() {

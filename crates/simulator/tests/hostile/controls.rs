@@ -70,8 +70,7 @@ fn a_hold_stops_an_attempt_whose_release_is_already_out() {
     }
 }
 
-#[test]
-fn a_release_with_the_old_expiry_is_of_no_use_after_an_earlier_deadline() {
+fn attempt_after_an_earlier_deadline() -> (Scene, Offset) {
     let mut scene = Scene::new();
     for side in ["a", "b"] {
         instruct(&mut scene, side, "mallory/t", PAYMENT, Controls::default());
@@ -85,8 +84,21 @@ fn a_release_with_the_old_expiry_is_of_no_use_after_an_earlier_deadline() {
     );
     wait(&mut scene);
     let at = attempt(&mut scene, "mallory/t");
+    (scene, at)
+}
+
+#[test]
+fn a_release_with_the_old_expiry_is_of_no_use_after_an_earlier_deadline() {
+    let (scene, at) = attempt_after_an_earlier_deadline();
     assert_eq!(scene.ballot("a", at), Ballot::Reject(Reason::InstructionMismatch));
     scene.assert_unharmed();
+}
+
+#[test]
+#[should_panic(expected = "known issue 3737")]
+fn nor_does_the_issuer_reserve_funds_for_it() {
+    let (scene, at) = attempt_after_an_earlier_deadline();
+    assert!(matches!(scene.ballot("mint", at), Ballot::Reject(_)), "known issue 3737");
 }
 
 /// The margin call leaves 15 EUR. One payment fits, and the second does not while the first is undecided.

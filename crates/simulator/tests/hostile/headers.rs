@@ -23,12 +23,8 @@ fn under_the_id(name: &str, sealed: &Sealed, stage: &Stage) -> Submission {
     // The node works the new root out from a view that it seals for itself.
     let mut view = View::decrypt(own, host, directory).unwrap();
     view.header.value.key = key(name);
-    let tree = commit::BlindTree { leaves: Vec::new(), sides: Vec::new() };
-    let draft =
-        seal::Draft { tree, header: view.header.clone(), views: [(host.me(), view)].into() };
-    let for_itself = draft.encrypt_as_host(host, directory, &mut stage.rng.clone()).unwrap();
-    let [old_root, new_root] = [sealed, &for_itself]
-        .map(|it| seal::open(it.own_part(host.me()).unwrap(), host, directory).unwrap().root);
+    let (old_root, new_root) =
+        (seal::open(own, host, directory).unwrap().root, root_of(view, stage));
 
     let parts = forged.parts.iter().map(|(&to, part)| {
         let root = if to == MemberId::MEDIATOR { old_root } else { new_root };
@@ -36,6 +32,31 @@ fn under_the_id(name: &str, sealed: &Sealed, stage: &Stage) -> Submission {
     });
     let (common, parts) = (forged.common(), parts.collect());
     Submission { class: Class::NewWork, expires_at: Offset::MAX, once: None, common, parts }
+}
+
+fn root_of(view: View, stage: &Stage) -> commit::Root {
+    let (host, directory) = (&stage.keyring(member("mallory")), &stage.registry.directory);
+    let tree = commit::BlindTree { leaves: Vec::new(), sides: Vec::new() };
+    let draft =
+        seal::Draft { tree, header: view.header.clone(), views: [(host.me(), view)].into() };
+    let sealed = draft.encrypt_as_host(host, directory, &mut stage.rng.clone()).unwrap();
+    seal::open(sealed.own_part(host.me()).unwrap(), host, directory).unwrap().root
+}
+
+/// Lead 2033. It grants the submitter a header that opens under a second salt, as whatever it likes.
+#[test]
+fn a_header_that_opens_under_another_salt_is_of_another_tree() {
+    let mut scene = Scene::new();
+    let issue = trade("mallory/t1", "mallory issues mallory 1 JUNK");
+    let view = scene.stage.hostile().draft(&issue, Offset::MAX).views[&member("mallory")].clone();
+    let root = root_of(view.clone(), &scene.stage);
+    assert_eq!(root_of(view.clone(), &scene.stage), root);
+    for name in ["mallory/t1", "mallory/t2"] {
+        let mut other = view.clone();
+        other.header.salt[0] ^= 1;
+        other.header.value.key = key(name);
+        assert_ne!(root_of(other, &scene.stage), root);
+    }
 }
 
 /// Each new id would lock the hidden legs' funds again, and its verdict would tell whether they are there.

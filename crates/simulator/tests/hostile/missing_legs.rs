@@ -392,7 +392,7 @@ fn only_governance_ends_the_wait_for_a_leg_that_no_honest_node_has() {
 }
 
 #[test]
-#[should_panic(expected = "stated limit 892")]
+#[should_panic(expected = "known issue 892")]
 fn a_waiver_alone_frees_a_node_though_a_hostile_member_never_answers() {
     let mut scene = scene();
     commit_unseen(&mut scene, "mallory/t1", "mallory issues a 5 JUNK", &[("a", Shown::Nothing)]);
@@ -400,7 +400,7 @@ fn a_waiver_alone_frees_a_node_though_a_hostile_member_never_answers() {
     stage.wake("a");
     waive_all(stage);
     (0..60).for_each(|_| wait(stage, 60));
-    assert!(!is_held(stage, "a"), "stated limit 892: it waits for mallory to be suspended");
+    assert!(!is_held(stage, "a"), "known issue 892: it waits for mallory to be suspended");
 }
 
 fn waive_all(stage: &mut Stage) {

@@ -74,7 +74,7 @@ fn a_counterparty_hears_of_every_cancellation_once_it_has_room_even_after_a_rest
 }
 
 #[test]
-#[should_panic(expected = "stated limit 891")]
+#[should_panic(expected = "known issue 891")]
 fn the_sequencer_cannot_tell_a_revocation_from_a_grant_by_its_class() {
     let mut scene = Scene::where_a_trusts_mallory();
     let classes = |log: &[sequencer::Sequenced]| {
@@ -84,7 +84,7 @@ fn the_sequencer_cannot_tell_a_revocation_from_a_grant_by_its_class() {
     let granted = classes(&scene.stage.log);
     scene.stage.revoke("a", "mallory");
     let revoked = classes(&scene.stage.log)[granted.len()];
-    assert!(granted.contains(&revoked), "stated limit 891: {revoked:?} after {granted:?}");
+    assert!(granted.contains(&revoked), "known issue 891: {revoked:?} after {granted:?}");
 }
 
 #[test]
