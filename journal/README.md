@@ -935,3 +935,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3488: [a first move's file overrode the second move](bugs/3488-a-first-moves-file-overrode-the-second-move.md)
 - 3640: [two sequencers that were moved during a halt never met](bugs/3640-two-sequencers-moved-during-a-halt-never-met.md)
 - 3641: [`resume-log` could not reach a moved sequencer](bugs/3641-resume-log-could-not-reach-a-moved-sequencer.md)
+- 2030: [the dependencies have had no full audit](bugs/2030-dependencies-have-had-no-full-audit.md)
+- 2032: [one member or caller can slow others](bugs/2032-one-member-can-slow-others.md)
+- 2033: [a header that opens in two ways](bugs/2033-a-header-that-opens-in-two-ways.md)
+- 3730: [the upgrade trusted an outdated list of sequencers](bugs/3730-the-upgrade-trusted-an-outdated-list-of-sequencers.md)
+- 3731: [a late census reused offers' numbers](bugs/3731-a-late-census-reused-offer-numbers.md)
+- 3734: [java's `toString` shows a memo](bugs/3734-javas-to-string-shows-a-memo.md)

@@ -344,7 +344,7 @@ fn a_proposal_does_not_count_after_a_change_that_conflicts_with_it() {
 #[test]
 #[should_panic(expected = "known issue 3732")]
 fn nor_does_an_overtaken_correction_that_lists_several_names() {
-    let mut stage = two_of_three();
+    let mut stage = with_founder_seated();
     let correction = |rows: &[(&str, &str)]| {
         let row = |&(name, bic): &(&str, &str)| seal::NewParty {
             name: party(name),

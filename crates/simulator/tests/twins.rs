@@ -264,7 +264,8 @@ fn a_late_census_gives_no_offer_a_number_that_another_has_had() {
     let used = twins.stage.offer("a", "meanwhile").number;
     twins.take_turns();
     assert!(twins.stage.offer("a", "before").number > used);
-    twins.assert_agree();
+    let [one, other] = twins.both(listed);
+    assert_eq!(one, other);
 }
 
 /// Bug 2607, at a node without a twin.

@@ -96,16 +96,22 @@ async fn no_call_of_a_client_that_seals_has_a_name_or_a_memo_of_a_hidden_leg() {
     let (tell, told) = std::sync::mpsc::channel();
     let profile = crate::stand_in::stand_in(&test, move |method, request| {
         tell.send(format!("{method} {}", String::from_utf8_lossy(&request))).unwrap();
-        if method == "GetRegistry" { whole.encode_to_vec() } else { Vec::new() }
+        let refusal = api::v1::exchange_response::Answer::Problem(
+            ledger::Problem::from(Code::NoMandate).into(),
+        );
+        match method {
+            "GetRegistry" => whole.encode_to_vec(),
+            "Exchange" => crate::stand_in::exchanged(request, refusal),
+            _ => Vec::new(),
+        }
     });
     let client = client::Client::connect(&profile).await.unwrap();
     let mut hidden = leg("bank-b", "bank-c", "XS0001", 1);
     hidden.memo = "canary".to_owned().try_into().unwrap();
     let sealed = client.seal(&trade("bank-a", "t1", vec![hidden]), expiry).await.unwrap();
-    // The stand-in gives no outcome.
-    let _ = client.send_sealed(&party("bank-a"), sealed, client::Wait::No).await;
+    let sent = client.send_sealed(&party("bank-a"), sealed, client::Wait::No).await;
     let told = String::from_iter(told.try_iter());
-    assert!(told.contains("SubmitSealed"), "{told:?}");
+    assert_eq!(failed(sent), Code::NoMandate);
     assert!(
         !["bank-b", "bank-c", "XS0001", "canary"].iter().any(|it| told.contains(it)),
         "{told:?}"

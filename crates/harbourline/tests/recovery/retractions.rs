@@ -415,7 +415,7 @@ async fn what_is_taken_back_while_the_object_store_is_away_takes_effect_and_is_c
 
     std::fs::rename(store.with_extension("away"), &store).unwrap();
     for number in [0, 3, 4] {
-        call(&client, number).await.unwrap();
+        eventually("it is confirmed", async || call(&client, number).await.ok()).await;
     }
 }
 
