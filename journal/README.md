@@ -941,3 +941,16 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3730: [the upgrade trusted an outdated list of sequencers](bugs/3730-the-upgrade-trusted-an-outdated-list-of-sequencers.md)
 - 3731: [a late census reused offers' numbers](bugs/3731-a-late-census-reused-offer-numbers.md)
 - 3734: [java's `toString` shows a memo](bugs/3734-javas-to-string-shows-a-memo.md)
+- 2014: [a blocked priority named the wrong obstacle](bugs/2014-a-blocked-priority-named-the-wrong-obstacle.md)
+- 2200: [a low payment took what a high offer collected after a part](bugs/2200-a-low-payment-took-what-a-high-offer-collected-after-a-part.md)
+- 2205: [a low payment overtook a high one when a suspension ended](bugs/2205-a-low-payment-overtook-a-high-one-when-a-suspension-ended.md)
+- 2209: [a low payment took the cash that a node was saving](bugs/2209-a-low-payment-took-the-cash-that-a-node-was-saving.md)
+- 2703: [an amended offer lost its age in matching](bugs/2703-an-amended-offer-lost-its-age-in-matching.md)
+- 2850: [the remainder of an offer lost its place](bugs/2850-the-remainder-of-an-offer-lost-its-place.md)
+- 2851: [a later high instruction took collected funds](bugs/2851-a-later-high-instruction-took-collected-funds.md)
+- 2854: [a suspended high instruction blocked payments](bugs/2854-a-suspended-high-instruction-blocked-payments.md)
+- 3004: [a low payment took the cash of a high one in flight](bugs/3004-a-low-payment-took-the-cash-of-a-high-one-in-flight.md)
+- 3201: [a low payment went first if the payee gave the date](bugs/3201-a-low-payment-went-first-if-the-payee-gave-the-date.md)
+- 3204: [a high instruction of a cancelled trade blocked payments](bugs/3204-a-high-instruction-of-a-cancelled-trade-blocked-payments.md)
+- 3501: [a side that instructed later saved past the coordinator's deadline](bugs/3501-a-side-that-instructed-later-saved-past-the-coordinators-deadline.md)
+- 3502: [a ring of five was not netted beside later fails](bugs/3502-a-ring-of-five-was-not-netted-beside-later-fails.md)

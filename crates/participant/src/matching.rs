@@ -21,13 +21,14 @@ use stream::MemberId;
 
 pub use self::controls::{lacks, may_release_at_once, needs_of, needs_under, window};
 pub use self::offers::{deliverable, largest_part, offer_link};
-pub use self::pauses::PRESSING;
+pub use self::pauses::{PATIENCE, PRESSING};
 use crate::Context;
 use crate::state::schema::{
     ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, ControlRecord, DROPPED_UNTIL,
     INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, OfferLink, Rank,
-    Shortfall, TIME_LIMITS, TimeLimit,
+    Resource, Shortfall, TIME_LIMITS, TimeLimit, WaitKey,
 };
+use crate::state::standing::Standing;
 
 /// An instruction is alleged only if it is still open after this long: the first if it waits, and
 /// the second if it is to fail at once. Most settle within milliseconds, and those cost no message.
@@ -69,11 +70,11 @@ pub struct Assessment {
     pub suspensions: Vec<Obstacle>,
     /// The first thing that the party is short of, or else what it awaits its turn at.
     pub lack: Option<Shortfall>,
-    pub rank: Rank,
+    pub standing: Standing,
     /// See [`MatchState::halfway`].
     pub halfway: Offset,
-    /// What it keeps from instructions of lower priority.
-    pub high_needs: Vec<Shortfall>,
+    /// Its places among the contenders for its party's funds.
+    pub contends_at: Vec<(Resource, WaitKey)>,
     /// With the offset from which it is due.
     pub next: Option<(Offset, FollowUp)>,
     /// The party coordinates, and every side but its own has released.
@@ -86,15 +87,15 @@ pub struct Assessment {
 
 impl Assessment {
     /// For a state in which an instruction waits for nothing.
-    pub fn of(state: InstructionState) -> Self {
+    pub fn of(state: InstructionState, life: &InstructionRecord) -> Self {
         Self {
             state,
             waiting_for: Vec::new(),
             suspensions: Vec::new(),
             lack: None,
-            rank: Rank::default(),
+            standing: Standing { since: life.since(), ..Standing::default() },
             halfway: Offset::ZERO,
-            high_needs: Vec::new(),
+            contends_at: Vec::new(),
             next: None,
             is_last_side: false,
             others_are_ready: false,
@@ -219,10 +220,8 @@ impl MatchState {
         now: Offset,
     ) -> Result<Assessment, StoreError> {
         let mut obstacles = self.disagreements();
-        let sides = self.side.iter().flat_map(|it| &it.sides).flat_map(|it| &it.parties);
         let named = self.named();
-        let parties = named.iter().copied().chain(sides).chain([&self.case.0]);
-        let suspensions = context.suspensions(parties, self.legs());
+        let suspensions = self.suspensions(&named, context);
         let mut restraints = self.restraints(context, now);
         let may_release = self.may_release(&obstacles, context)
             && !restraints.is_held
@@ -252,9 +251,22 @@ impl MatchState {
             InstructionState::Unmatched
         };
 
+        let is_matched =
+            state == InstructionState::Pending || self.is_of_matched_offer(&obstacles, context);
+        let standing =
+            self.standing(db, context, &restraints, is_matched && suspensions.is_empty())?;
+        let contends = is_matched
+            && !restraints.is_held
+            && self.life.term.retries()
+            && self.life.alleged_at.is_some()
+            && standing.rank.priority != ledger::Priority::High;
+        let rank = Rank { window: restraints.window, ..standing.rank };
+        let place =
+            |(it, need)| (it, WaitKey::new(rank, standing.since, need, self.case.1.clone()));
+        let contends_at = contends.then(|| self.needs()).into_iter().flatten().map(place).collect();
         let lacks = match &self.side {
             Some(side) if self.life.term.retries() => {
-                lacks(db, context, side, self.life.controls(), now)?
+                lacks(db, context, side, (&self.life, &standing), now)?
             }
             _ => Vec::new(),
         };
@@ -276,17 +288,17 @@ impl MatchState {
             });
         }
 
-        let rank =
-            self.rank(&restraints, state == InstructionState::Pending && suspensions.is_empty());
-        let high_needs = match rank.blocks {
-            true => Vec::from_iter(needs_under(self.life.controls(), &self.case.0, self.legs())),
-            false => Vec::new(),
-        };
         let kept_place = self.life.lack.clone().filter(|_| !has_turn);
-        let lack = match self.shortfall(db, context, (lacks.into_iter().next(), kept_place), now)? {
+        let lack = match self.shortfall(
+            db,
+            context,
+            &standing,
+            (lacks.into_iter().next(), kept_place),
+            now,
+        )? {
             _ if restraints.is_held => None,
             None if may_release => {
-                self.queue(db, context, rank, has_turn, now)?.map(|it| self.least_need(it))
+                self.queue(db, context, standing.rank, has_turn, now)?.map(|it| self.least_need(it))
             }
             lack => lack,
         };
@@ -307,14 +319,19 @@ impl MatchState {
             waiting_for: obstacles,
             suspensions,
             lack,
-            rank,
-            halfway: self.halfway(rank.window.hours, context),
-            high_needs,
+            halfway: self.halfway(standing.rank.window.hours, context),
+            standing,
+            contends_at,
             next,
             is_last_side,
             others_are_ready,
             needed_members,
         })
+    }
+
+    fn suspensions(&self, named: &[&Party], context: &Context) -> Vec<Obstacle> {
+        let sides = self.side.iter().flat_map(|it| &it.sides).flat_map(|it| &it.parties);
+        context.suspensions(named.iter().copied().chain(sides).chain([&self.case.0]), self.legs())
     }
 
     /// A coordinator knows the confirmers of the others' legs only from their contributions.

@@ -52,6 +52,8 @@ pub struct Netting {
     pub book: Book,
     agent: Agent,
     unread: BTreeMap<MemberId, VecDeque<(Offset, MemberId, NettingNotice)>>,
+    /// The last message was of this offset. It is in the questions' tag, since one may be asked again.
+    heard_at: Offset,
     ask_at: Offset,
     suggest_at: Offset,
     answers_left: usize,
@@ -124,6 +126,7 @@ impl Netting {
         unread.sort_by_key(|(at, ..)| *at);
         self.agent.give_up_overdue(now);
         for (at, sender, notice) in unread {
+            self.heard_at = at;
             match notice {
                 NettingNotice::Questions(mut questions) => {
                     questions.truncate(self.answers_left);
@@ -164,7 +167,8 @@ impl Netting {
             while !by_host.is_empty() {
                 let next = by_host.iter_mut().filter_map(|(to, left)| Some((*to, left.pop()?)));
                 let notices = Vec::from_iter(next.map(|(to, it)| (to, Notice::Netting(it))));
-                if let Ok(it) = snapshot.notices(notices.clone(), &notices, now.plus(PATIENCE)) {
+                let subject = (&notices, self.heard_at);
+                if let Ok(it) = snapshot.notices(notices.clone(), &subject, now.plus(PATIENCE)) {
                     let _ = send(it, Work::Unpaced);
                 }
                 by_host.retain(|(_, left)| !left.is_empty());

@@ -23,6 +23,7 @@ pub(crate) mod pool;
 pub(crate) mod revocation_times;
 pub mod schema;
 pub(crate) mod small_map;
+pub(crate) mod standing;
 pub(crate) mod table;
 
 use std::sync::Arc;

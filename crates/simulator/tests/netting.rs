@@ -564,3 +564,75 @@ fn each_trade_of_a_ring_may_issue_as_many_contracts_as_it_could_alone() {
         assert_eq!(stage.balance("a", "BOND", "a"), if end == Settled { 120_000 } else { 0 });
     }
 }
+
+/// In the second case, the ring is neither the oldest nor the newest of any bank's receipts.
+#[test]
+fn a_ring_of_five_is_netted_among_earlier_and_later_fails() {
+    let banks = ["a", "b", "c", "mallory", "registrar"];
+    for (earlier, later, within) in [(0, 40, 15), (4, 4, 30)] {
+        let mut stage = market("mint");
+        let term = Term::SettleBy(stage.now().plus(HOUR));
+        let dated = Controls { settle_from: Some(stage.now().plus(20 * SECOND)), ..netting() };
+        let owe = |stage: &mut Stage, id: String, [payer, payee]: [&str; 2]| {
+            let (name, text) = (format!("{payee}/{id}"), format!("{payer} pays {payee} 1000 EUR"));
+            for side in [payer, payee] {
+                let side = Instruction {
+                    party: party(side),
+                    key: key(&name),
+                    legs: legs(&text),
+                    sides: None,
+                };
+                stage.instruct_with(side, term, dated).unwrap();
+            }
+            coordinate(stage, term, &name, &[payer, payee], true).unwrap();
+        };
+        for number in 0..=earlier + later {
+            for (place, payee) in banks.into_iter().enumerate() {
+                let payer = if number == earlier { banks[(place + 1) % 5] } else { "mint" };
+                owe(&mut stage, number.to_string(), [payer, payee]);
+            }
+        }
+        pass(&mut stage, (20 + within) * SECOND);
+        assert_eq!(state(&stage, &format!("a/{earlier}")), Settled, "after {earlier} fails");
+    }
+}
+
+#[test]
+fn cash_that_is_being_saved_from_a_payment_goes_to_none_of_lower_priority() {
+    for (is_filed_later, allows_netting) in [(false, false), (true, false), (true, true)] {
+        let mut stage = market("registrar");
+        stage.pause("registrar");
+        let normal = Controls { priority: Priority::Normal, ..netting() };
+        let low = Controls { priority: Priority::Low, netting: allows_netting, ..netting() };
+        agree_with(&mut stage, ("a/normal", "a pays c 1000 EUR"), |_| normal);
+        agree(&mut stage, &[("a/never", "a pays c 9000 EUR"), ("b/never", "b pays a 9000 EUR")]);
+        pass(&mut stage, 5 * SECOND);
+        for files in [!is_filed_later, is_filed_later] {
+            match files {
+                true => agree_with(&mut stage, ("c/low", "a pays c 1000 EUR"), |_| low),
+                false => stage.fund("a", "901 EUR"),
+            }
+            pass(&mut stage, SECOND);
+        }
+        assert_eq!(["a/normal", "c/low"].map(|it| state(&stage, it)), [Settled, Pending]);
+    }
+}
+
+#[test]
+fn a_side_that_instructs_late_saves_no_cash_past_the_coordinators_deadline() {
+    let mut stage = market("mallory");
+    stage.pause("mallory");
+    agree(&mut stage, &[("a/never", "a pays c 9000 EUR"), ("b/never", "b pays a 9000 EUR")]);
+    let (end, text) = (stage.now().plus(10 * SECOND), "a pays c 1000 EUR, c pays a 1 BOND");
+    coordinate(&mut stage, Term::SettleBy(end), "mint/t", &["a", "c"], true).unwrap();
+    for side in ["c", "a"] {
+        let side =
+            Instruction { party: party(side), key: key("mint/t"), legs: legs(text), sides: None };
+        stage.instruct_with(side, Term::SettleBy(end.plus(HOUR)), netting()).unwrap();
+        pass(&mut stage, 4 * SECOND);
+    }
+    stage.fund("c", "1 BOND");
+    stage.fund("a", "901 EUR");
+    pass(&mut stage, 5 * SECOND);
+    assert_eq!(state(&stage, "mint/t"), Settled);
+}

@@ -59,6 +59,8 @@ pub enum Feature {
     AgreeingEnds,
     /// A coordinator tells the sides of a deadline or a date that they may not know of.
     SharedTimeLimits,
+    /// Votes keep the whole order of priorities, and a coordinator passes a side's cancellation on.
+    Standing,
     /// Each trade in a batch may issue as many contracts as it could alone.
     BulkIssuesInBatches,
     /// A part of an offer goes by what its deliverer holds now, and not by what it held at its release.
@@ -95,6 +97,7 @@ impl Feature {
             Self::StableOffers => Version(6),
             Self::AgreeingEnds => Version(6),
             Self::SharedTimeLimits => Version(6),
+            Self::Standing => Version(6),
             Self::BulkIssuesInBatches => Version(6),
             Self::CurrentParts => Version(6),
             Self::OrderedChanges => Version(6),

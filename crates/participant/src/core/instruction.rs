@@ -2,11 +2,13 @@
 
 pub(crate) mod allegements;
 pub mod batches;
+mod contenders;
 pub(crate) mod contributions;
 mod controls;
 pub(crate) mod dates;
 pub(crate) mod expiries;
 mod held_coordinations;
 pub(crate) mod life_cycle;
+mod priorities;
 pub(crate) mod reminders;
 pub(crate) mod shared_expiry;

@@ -34,6 +34,7 @@ impl Step<'_> {
             ERAS.put(&mut self.db, &delivery.timestamp, &Era::between(&earlier, &roster));
         }
         write_roster(&mut self.db, &roster);
+        let (before, had_standings) = (self.context.clone(), self.has_standings());
         let (protocol, mut deltas) = (roster.protocol(), Vec::new());
         if roster.members.contains_key(&self.context.me()) {
             self.file_key_fate(&earlier, &roster)?;
@@ -42,6 +43,9 @@ impl Step<'_> {
             self.context.keyring = self.context.keyring.with_roster(roster)?.into();
             // An upgrade lets deferred amendments be made.
             self.reminders.wake();
+            if self.has_standings() && !had_standings {
+                self.rank_earlier_collectors()?;
+            }
             if self.has_agreeing_ends() && !had_agreeing_ends {
                 self.count_withdrawals()?;
             }
@@ -71,7 +75,13 @@ impl Step<'_> {
             let opened = offsets.into_iter().zip(key.open_each(&changes));
             deltas = opened.filter_map(|(at, delta)| Some((at, delta?))).collect();
         }
-        Ok(self.amend_directory(deltas, protocol, delivery.timestamp)?)
+        self.amend_directory(deltas, protocol, delivery.timestamp)?;
+        if self.has_standings() && !had_standings {
+            self.adopt_standings(delivery.timestamp)?;
+        } else if had_standings && !self.context.suspends_as(&before) {
+            self.review_collectors(delivery.timestamp)?;
+        }
+        Ok(())
     }
 
     fn amend_directory(

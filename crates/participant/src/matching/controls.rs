@@ -12,11 +12,8 @@ use store::{Read, StoreError};
 
 use crate::Context;
 use crate::matching::MatchState;
-use crate::state::high_needs;
-use crate::state::schema::{Needs, RANKED_WAITLISTS, Rank, Resource, Shortfall};
-
-/// An answer reads no more than this many places of a waitlist's lane, however many wait.
-const MAX_PLACES_AHEAD: usize = 16;
+use crate::state::schema::{InstructionRecord, Needs, Rank, Resource, Shortfall};
+use crate::state::standing::{Collected, Standing};
 
 /// What the controls that a node knows of say about one instruction now.
 #[derive(Default)]
@@ -66,37 +63,68 @@ impl MatchState {
         context.calendar().is_failing(self.restraints(context, now).window, now)
     }
 
+    /// The one place where a standing is worked out. It `is_live` if it is matched and not suspended.
     /// An instruction without controls of its own is released whatever the others' dates.
-    pub(super) fn rank(&self, restraints: &Restraints, is_matched: bool) -> Rank {
-        self.life.control.as_ref().map_or_else(Rank::default, |it| Rank {
+    pub fn standing(
+        &self,
+        db: &dyn Read,
+        context: &Context,
+        restraints: &Restraints,
+        is_live: bool,
+    ) -> Result<Standing, StoreError> {
+        let rank = self.life.control.as_ref().map_or_else(Rank::default, |it| Rank {
             priority: it.controls.priority,
             window: restraints.window,
-            blocks: it.controls.priority == Priority::High && is_matched && !restraints.is_held,
-        })
+            blocks: it.controls.priority == Priority::High && is_live && !restraints.is_held,
+        });
+        let collects = rank.blocks.then(|| self.needs()).into_iter().flatten().collect();
+        Ok(Standing { rank, since: self.since(db, context)?, collects })
     }
 
-    /// Returns the instrument that an earlier instruction of high priority is still collecting, if this one
-    /// stands behind it in a waitlist. It gets no turn until the party has enough for that one.
-    pub fn collected_ahead(
+    /// It goes on collecting, since the attempt may abort.
+    pub fn standing_in_flight(
+        &self,
+        db: &dyn Read,
+        context: &Context,
+        now: Offset,
+    ) -> Result<Standing, StoreError> {
+        let is_live = self.suspensions(&self.named(), context).is_empty();
+        self.standing(db, context, &self.restraints(context, now), is_live)
+    }
+
+    pub fn needs(&self) -> Needs {
+        needs_under(self.life.controls(), &self.case.0, self.legs())
+    }
+
+    /// Until format 6 only the waitlist orders high priorities, so one may wait there and lack nothing.
+    /// This returns the instrument of which the party has too little for them all.
+    pub fn contested_instrument(
         &self,
         db: &dyn Read,
         context: &Context,
         now: Offset,
     ) -> Result<Option<Instrument>, StoreError> {
-        let Some((resource, own)) = self.life.place(&self.case.1) else { return Ok(None) };
-        if own.priority != Priority::High {
+        let need = self.contested_need(db, context, now)?.filter(|_| self.life.lack.is_some());
+        Ok(need.and_then(|(resource, _)| Some(resource.account()?.1.clone())))
+    }
+
+    fn contested_need(
+        &self,
+        db: &dyn Read,
+        context: &Context,
+        now: Offset,
+    ) -> Result<Option<Shortfall>, StoreError> {
+        if self.life.controls().priority != Priority::High
+            || context.protocol().allows(Feature::Standing)
+        {
             return Ok(None);
         }
-        let supply = resource.stored_supply(db)?;
-        for hours in Hours::ALL.into_iter().filter(|it| context.calendar().is_open(*it, now)) {
-            let lane = (resource.clone(), (Priority::High, hours));
-            for row in RANKED_WAITLISTS.with_prefix(db, &lane).take(MAX_PLACES_AHEAD) {
-                let ((_, place), ()) = row?;
-                if own <= place || now < place.from {
-                    break;
-                } else if place.blocks && supply < place.need {
-                    return Ok(resource.account().map(|(_, instrument)| instrument.clone()));
-                }
+        let (stored, last) = (Standing::stored(&self.life), Standing::default());
+        for (resource, need) in self.needs() {
+            let of_others =
+                Collected::of(db, context, &resource, now)?.kept_from(&[&stored, &last])?;
+            if !resource.covers(db, of_others + need)? {
+                return Ok(Some((resource, need)));
             }
         }
         Ok(None)
@@ -112,25 +140,13 @@ impl MatchState {
         has_turn: bool,
         now: Offset,
     ) -> Result<Option<Shortfall>, StoreError> {
-        let (Some(side), Some(control)) = (&self.side, &self.life.control) else { return Ok(None) };
-        let needs = needs_under(control.controls, &side.party, side.legs.iter());
+        let (Some(side), Some(_)) = (&self.side, &self.life.control) else { return Ok(None) };
         if !context.calendar().allows(rank.window, now) {
             let room =
                 |leg: &Leg| (Resource::Room((side.party.clone(), leg.instrument.clone())), 0);
-            return Ok(needs.into_iter().next().or_else(|| side.legs.first().map(room)));
+            return Ok(self.needs().into_iter().next().or_else(|| side.legs.first().map(room)));
         }
-        if rank.priority == Priority::High && !has_turn {
-            let is_counted =
-                control.rank.blocks && context.calendar().allows(control.rank.window, now);
-            for (resource, need) in needs {
-                let all = high_needs::sum(db, context, &resource, now)?;
-                let supply = resource.stored_supply(db)?;
-                if supply < all + if is_counted { 0 } else { need } {
-                    return Ok(Some((resource, need)));
-                }
-            }
-        }
-        Ok(None)
+        if has_turn { Ok(None) } else { self.contested_need(db, context, now) }
     }
 }
 
@@ -178,22 +194,33 @@ pub fn needs_under<'a>(
     needs
 }
 
-/// What the party's committed holdings do not cover of what it is to send. Only an instruction of high
-/// priority can count on what those need.
+/// What an instruction with that standing may not spend of what it is to send.
 pub fn lacks(
     db: &dyn Read,
     context: &Context,
     side: &Instruction,
-    controls: Controls,
+    (life, standing): (&InstructionRecord, &Standing),
+    now: Offset,
+) -> Result<Vec<Shortfall>, StoreError> {
+    // The sums still have what it collected before this change.
+    let counted = context.protocol().allows(Feature::Standing).then(|| Standing::stored(life));
+    let needs = needs_under(life.controls(), &side.party, side.legs.iter());
+    uncovered(db, context, needs, (standing, counted.as_ref()), now)
+}
+
+fn uncovered(
+    db: &dyn Read,
+    context: &Context,
+    needs: Needs,
+    (standing, counted): (&Standing, Option<&Standing>),
     now: Offset,
 ) -> Result<Vec<Shortfall>, StoreError> {
     let mut lacks = Vec::new();
-    for (resource, need) in needs_under(controls, &side.party, side.legs.iter()) {
-        let kept = match controls.priority {
-            Priority::High => 0,
-            _ => high_needs::sum(db, context, &resource, now)?,
-        };
-        if !resource.covers(db, need + kept)? {
+    for (resource, need) in needs {
+        let collected = Collected::of(db, context, &resource, now)?;
+        let own = counted.map_or(0, |it| collected.kept_by(it, &[standing]));
+        let is_spare = |kept: u128| resource.covers(db, need + kept.saturating_sub(own));
+        if !collected.lets_spend(&[standing], is_spare)? {
             lacks.push((resource, need));
         }
     }
@@ -213,7 +240,7 @@ pub fn may_release_at_once(
     Ok(!term.retries()
         || !controls.is_held
             && context.calendar().allows(window, now)
-            && lacks(db, context, side, Controls { priority: Priority::Normal, ..controls }, now)?
-                .is_empty()
-            && context.earmarks.clash(db, needs())?.is_none())
+            && uncovered(db, context, needs(), (&Standing::default(), None), now)?.is_empty()
+            && context.earmarks.clash(db, needs())?.is_none()
+            && context.earmarks.saved_from(controls.priority, needs()).is_none())
 }

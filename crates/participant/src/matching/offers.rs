@@ -2,15 +2,17 @@
 
 use std::borrow::Cow;
 
-use ledger::{Code, Instruction, Offer, Offset, Priority, Problem};
+use base::version::Feature;
+use ledger::{Code, Instruction, Obstacle, Offer, Offset, Problem};
 use store::{Read, StoreError};
 
 use crate::Context;
 use crate::matching::{MatchState, lacks, needs_of};
-use crate::state::high_needs;
 use crate::state::schema::{
-    HOLDINGS, InstructionKey, OFFER_LINKS, OfferLink, OfferRecord, Resource, Shortfall,
+    HOLDINGS, INSTRUCTION_RECORDS, InstructionKey, OFFER_LINKS, OfferLink, OfferRecord, Resource,
+    Shortfall,
 };
+use crate::state::standing::{Collected, Standing};
 
 pub fn offer_link(db: &dyn Read, case: &InstructionKey) -> Result<Option<OfferLink>, StoreError> {
     match case.1.id.as_str().starts_with(OfferLink::ID_PREFIX) {
@@ -27,7 +29,7 @@ pub fn largest_part(db: &dyn Read, case: &InstructionKey) -> Result<Option<Short
     Ok(MatchState::read(db, case)?.and_then(|it| needs_of(&case.0, it.legs()).into_iter().next()))
 }
 
-/// How much of what is left of its offer a deliverer holds, beyond what its high priorities need.
+/// How much of what is left of its offer a deliverer holds, beyond what is kept from that.
 pub fn deliverable(
     db: &dyn Read,
     context: &Context,
@@ -37,10 +39,13 @@ pub fn deliverable(
     let Offer { terms, controls, .. } = &record.offer;
     let account = (terms.party.clone(), terms.instrument.clone());
     let held = HOLDINGS.get(db, &account)?.map_or(0, |it| it.pooled.amount);
-    let kept = match controls.priority {
-        Priority::High => 0,
-        _ => high_needs::sum(db, context, &Resource::Funds(account), now)?,
-    };
+    let life =
+        record.trade_key().map(|key| INSTRUCTION_RECORDS.get(db, &(terms.party.clone(), key)));
+    let mut standing =
+        life.transpose()?.flatten().as_ref().map(Standing::stored).unwrap_or_default();
+    standing.rank.priority = controls.priority;
+    let kept =
+        Collected::of(db, context, &Resource::Funds(account), now)?.kept_from(&[&standing])?;
     Ok(u64::try_from(held.saturating_sub(kept)).unwrap_or(u64::MAX).min(record.remainder()))
 }
 
@@ -48,6 +53,26 @@ impl MatchState {
     /// The receiver of an offer logs no release. Its node puts its legs straight into the request.
     pub fn pays_directly(&self) -> bool {
         self.offer.is_some() && self.case.0 == self.case.1.submitter
+    }
+
+    /// Whether its offer is matched, and these disagreements are only that it has yet to be alleged.
+    pub(super) fn is_of_matched_offer(
+        &self,
+        disagreements: &[Obstacle],
+        context: &Context,
+    ) -> bool {
+        self.offer.as_ref().is_some_and(|it| it.is_bound)
+            && context.protocol().allows(Feature::Standing)
+            && (!self.pays_directly() || OfferLink::first_part(&self.case.1).is_some())
+            && disagreements.iter().all(|it| matches!(it, Obstacle::NotInstructed(_)))
+    }
+
+    /// Its age counts from here.
+    pub(super) fn since(&self, db: &dyn Read, context: &Context) -> Result<Offset, StoreError> {
+        let inherits = self.offer.is_some() && context.protocol().allows(Feature::Standing);
+        let first = inherits.then(|| OfferLink::first_part(&self.case.1)).flatten();
+        let first = first.map(|key| INSTRUCTION_RECORDS.get(db, &(self.case.0.clone(), key)));
+        Ok(first.transpose()?.flatten().map_or(self.life.filed_at, |it| it.filed_at))
     }
 
     /// The party's side of the least trade that it may take part in now.
@@ -70,13 +95,14 @@ impl MatchState {
         &self,
         db: &dyn Read,
         context: &Context,
+        standing: &Standing,
         (of_whole, kept): (Option<Shortfall>, Option<Shortfall>),
         now: Offset,
     ) -> Result<Option<Shortfall>, StoreError> {
         let Some(Cow::Owned(part)) = self.least_side() else { return Ok(of_whole.or(kept)) };
         Ok(match kept {
             Some(place) => Some(self.least_need(place)),
-            None => lacks(db, context, &part, self.life.controls(), now)?.pop(),
+            None => lacks(db, context, &part, (&self.life, standing), now)?.pop(),
         })
     }
 

@@ -16,6 +16,8 @@ use crate::state::schema::TimeLimit;
 const BACKOFF: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
 /// This close to its last chance, no funds are saved from a payment. Time is then scarcer than funds.
 pub const PRESSING: Duration = Duration::from_secs(15);
+/// An instruction holds up those behind it for this long, since its other sides may never be ready.
+pub const PATIENCE: Duration = Duration::from_millis(250);
 
 impl MatchState {
     /// The first `after` that offset, as far as the node has heard.

@@ -2,6 +2,9 @@
 //!
 //! **Invariant:** a member speaks only for its own parties, and names only trades in which it has one. Only a
 //! coordinator's host settles who the sides are. So a hostile member spoils only the proposals that need it.
+//!
+//! A ring closes only if every host picks its link. So a few proposals *backtrack*: the trades of a host that
+//! declines are struck, and the hosts that had counted on them choose again, while the others' choices stand.
 
 #[cfg(test)]
 mod tests;
@@ -19,6 +22,11 @@ use crate::netting_notice::{Answer, ProposalId, Prospect, Question};
 const MAX_PROPOSALS: usize = 1024;
 const MIN_PROPOSALS_PER_MEMBER: usize = 4;
 const MAX_PROPOSALS_PER_MEMBER: usize = 128;
+/// So many proposals may backtrack at once, each of another member, and each may strike so many trades.
+const MAX_BACKTRACKING: usize = 16;
+const MAX_STRUCK: usize = 256;
+/// A host is not told what was struck, and may choose it again. Each struck trade allows so many such answers.
+const REPEATS_PER_STRUCK: usize = 2;
 
 /// It gives a party's host, unless that is silent or suspended.
 pub type HostOf<'a> = &'a dyn Fn(&Party) -> Option<MemberId>;
@@ -33,6 +41,8 @@ pub struct Agent {
     deadlines: BTreeSet<(Offset, ProposalId)>,
     /// Proposals may overlap while they grow, but only one collects the releases of a trade.
     claimed: BTreeSet<TradeKey>,
+    /// By sponsor.
+    backtracking: BTreeMap<MemberId, ProposalId>,
 }
 
 struct Proposal {
@@ -41,6 +51,12 @@ struct Proposal {
     awaited: BTreeSet<MemberId>,
     deadline: Offset,
     wants_releases: bool,
+    struck: BTreeSet<TradeKey>,
+    repeats: usize,
+    /// These hosts have lost a trade, and are to find a link in its place.
+    choosing_again: BTreeSet<MemberId>,
+    /// These have declined in this round.
+    declined: BTreeSet<MemberId>,
 }
 
 #[derive(Default)]
@@ -69,8 +85,19 @@ impl Agent {
     ) {
         let is_full = self.proposals.len() >= MAX_PROPOSALS;
         let room = if is_full { MIN_PROPOSALS_PER_MEMBER } else { MAX_PROPOSALS_PER_MEMBER };
-        let (trades, awaited, deadline) = Default::default();
-        let mut proposal = Proposal { sponsor, trades, awaited, deadline, wants_releases: false };
+        let (trades, awaited, deadline, struck, repeats, choosing_again, declined) =
+            Default::default();
+        let mut proposal = Proposal {
+            sponsor,
+            trades,
+            awaited,
+            deadline,
+            wants_releases: false,
+            struck,
+            repeats,
+            choosing_again,
+            declined,
+        };
         let count = self.counts.entry(sponsor).or_default();
         if *count < room && proposal.accept(sponsor, suggested, host_of).is_some() {
             *count += 1;
@@ -94,13 +121,22 @@ impl Agent {
             return None;
         }
         let stands = match answer {
-            Answer::Accepted(trades) => proposal.accept(host, trades, host_of),
+            Answer::Accepted(trades) => proposal.consider(host, trades, host_of),
+            Answer::Declined
+                if !proposal.wants_releases && !proposal.choosing_again.contains(&host) =>
+            {
+                if self.backtracking.len() < MAX_BACKTRACKING {
+                    self.backtracking.entry(proposal.sponsor).or_insert(id);
+                }
+                proposal.declined.insert(host);
+                (self.backtracking.get(&proposal.sponsor) == Some(&id)).then_some(())
+            }
             Answer::Released(releases, warrants) if proposal.wants_releases => {
                 proposal.keep(host, releases, warrants)
             }
             Answer::Released(..) | Answer::Declined => None,
         };
-        match stands {
+        match stands.and_then(|()| proposal.backtrack()) {
             Some(()) if !proposal.awaited.is_empty() => {}
             Some(()) if proposal.wants_releases => {
                 return self.remove(id).map(Proposal::into_batch);
@@ -161,6 +197,7 @@ impl Agent {
         let proposal = self.proposals.remove(&id)?;
         self.counts.entry(proposal.sponsor).and_modify(|count| *count -= 1);
         self.deadlines.remove(&(proposal.deadline, id));
+        self.backtracking.retain(|_, it| *it != id);
         if proposal.wants_releases {
             proposal.trades.keys().for_each(|key| _ = self.claimed.remove(key));
         }
@@ -169,6 +206,42 @@ impl Agent {
 }
 
 impl Proposal {
+    /// A host that needs no link in the place of a struck trade has lost what the proposal was to fund.
+    fn consider(&mut self, host: MemberId, trades: Vec<Prospect>, host_of: HostOf) -> Option<()> {
+        let keys = || trades.iter().map(|it| &it.coordination.key);
+        if keys().any(|it| self.struck.contains(it)) {
+            self.repeats += 1;
+            return (self.repeats <= REPEATS_PER_STRUCK * self.struck.len()).then_some(());
+        }
+        if self.choosing_again.remove(&host) && keys().all(|it| self.trades.contains_key(it)) {
+            return None;
+        }
+        self.accept(host, trades, host_of)
+    }
+
+    /// Once all have answered, this strikes what has been declined. It returns `None` if the proposal cannot stand.
+    fn backtrack(&mut self) -> Option<()> {
+        if !self.awaited.is_empty() || self.declined.is_empty() {
+            return Some(());
+        }
+        let (declined, mut losers) = (std::mem::take(&mut self.declined), BTreeSet::new());
+        let is_declined = |_: &_, it: &mut ProposedTrade| {
+            it.parties.values().any(|(host, has_accepted)| !has_accepted && declined.contains(host))
+        };
+        for (key, trade) in self.trades.extract_if(.., is_declined) {
+            losers.extend(trade.parties.into_values().filter(|it| it.1).map(|(host, _)| host));
+            self.struck.insert(key);
+        }
+        for (host, has_accepted) in self.trades.values_mut().flat_map(|it| it.parties.values_mut())
+        {
+            if losers.contains(host) {
+                *has_accepted = false;
+                self.choosing_again.insert(*host);
+            }
+        }
+        (!self.choosing_again.is_empty() && self.struck.len() <= MAX_STRUCK).then_some(())
+    }
+
     /// Returns `None` if the proposal cannot stand. An answer that stands has accepted something new,
     /// so no host can keep a proposal alive for ever.
     fn accept(&mut self, host: MemberId, trades: Vec<Prospect>, host_of: HostOf) -> Option<()> {

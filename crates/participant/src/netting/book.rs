@@ -17,8 +17,9 @@ use super::saving::{Inflow, Saving};
 use crate::Context;
 use crate::matching::{MatchState, PRESSING};
 use crate::state::schema::{
-    Account, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, Rank, Resource,
+    Account, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, Resource,
 };
+use crate::state::standing::Standing;
 
 const MAX_ENTRIES: usize = 1 << 19;
 /// Gross settlement has an instruction to itself for this long at first, and after each batch that has not settled it.
@@ -54,7 +55,7 @@ pub(super) struct Entry {
     /// These are the node's other parties among those sides and the coordinator.
     pub neighbours: Vec<Party>,
     pub moves: Vec<Move>,
-    pub rank: Rank,
+    pub standing: Standing,
     /// It says whether the party has instructed, and whether it coordinates.
     roles: (bool, bool),
     /// This is the cash that it moves, or else the sum of its amounts.
@@ -68,7 +69,7 @@ pub(super) struct Entry {
     is_in_batch: bool,
     /// It counts the releases that the agent has been given.
     pub releases: u32,
-    rests_until: Offset,
+    pub rests_until: Offset,
     /// While it is open but not yet among its accounts' credits: when it will be.
     credited_from: Option<Offset>,
     /// It counts how often it has been tried as a link.
@@ -157,7 +158,7 @@ impl Entry {
             sides,
             confirmers: life.needed_members.clone(),
             moves,
-            rank: Rank::default(),
+            standing: Standing::default(),
             roles: roles_of(life),
             size: size.try_into().unwrap_or(u64::MAX),
             is_open: false,
@@ -173,7 +174,9 @@ impl Entry {
 
     /// Whether it could be part of a batch that is made now.
     pub fn is_free(&self, context: &Context, now: Offset) -> bool {
-        self.is_open && self.rests_until <= now && context.calendar().allows(self.rank.window, now)
+        self.is_open
+            && self.rests_until <= now
+            && context.calendar().allows(self.standing.rank.window, now)
     }
 
     fn rest(&mut self, now: Offset) {
@@ -224,8 +227,8 @@ impl Book {
         if std::mem::replace(&mut entry.is_in_batch, life.batch().is_some()) {
             entry.rest(now);
         }
-        let rank = life.control.as_ref().map(|it| it.rank).unwrap_or_default();
-        let has_moved = std::mem::replace(&mut entry.rank, rank).window != rank.window;
+        let before = std::mem::replace(&mut entry.standing, Standing::stored(life));
+        let has_moved = before.rank.window != entry.standing.rank.window;
         entry.awaits_other_side = entry.roles.1 && entry.sides.len() > 1 && !others_are_ready;
         let stops = |it: &Obstacle| it.is_suspension() || matches!(it, Obstacle::Hold(_));
         let lacked = life.lack.as_ref().map(|(resource, _)| resource);
@@ -236,9 +239,9 @@ impl Book {
             |it: &Move| matches!(lacked, Some(Resource::Funds(of)) if *of == it.account);
         let lack = entry.moves.iter().position(is_lacked).filter(|_| is_open);
         if has_moved {
-            self.set_standing(serial, false, None);
+            self.set_state(serial, false, None);
         }
-        self.set_standing(serial, is_open, lack);
+        self.set_state(serial, is_open, lack);
         Ok(())
     }
 
@@ -278,7 +281,7 @@ impl Book {
         let entry = self.serial(case).map(|it| self.entry(it));
         Ok(match entry.and_then(|it| Some((it, &it.moves[it.lack?]))) {
             None => Placing::Usual,
-            Some((entry, _)) if entry.rank.priority == Priority::High => Placing::Usual,
+            Some((entry, _)) if entry.standing.rank.priority == Priority::High => Placing::Usual,
             Some((entry, _)) if entry.awaits_other_side => Placing::Idle,
             Some((entry, lack)) if self.is_useful(entry, lack) => {
                 Placing::Ordered { preferred_from: Offset::ZERO }
@@ -404,7 +407,7 @@ impl Book {
     }
 
     fn remove(&mut self, serial: Serial) {
-        self.set_standing(serial, false, None);
+        self.set_state(serial, false, None);
         let Some(entry) = self.entries.remove(&serial) else { return };
         self.serials.remove(&entry.case);
         for Move { account, debit, counterparties, .. } in entry.moves {
@@ -425,7 +428,7 @@ impl Book {
     }
 
     /// Keeps the indexes in step with whether an entry is open, and with what it lacks.
-    fn set_standing(&mut self, serial: Serial, is_open: bool, lack: Option<usize>) {
+    fn set_state(&mut self, serial: Serial, is_open: bool, lack: Option<usize>) {
         let Some(entry) = self.entries.get_mut(&serial) else { return };
         if (entry.is_open, entry.lack) == (is_open, lack) {
             return;
@@ -438,7 +441,7 @@ impl Book {
             index.receipts += usize::from(debit < credit && is_open);
             index.receipts -= usize::from(debit < credit && entry.is_open);
         }
-        let due = entry.rests_until.max(entry.rank.window.from);
+        let due = entry.rests_until.max(entry.standing.rank.window.from);
         match (entry.lack, lack) {
             (None, Some(_)) => self.candidates.insert(serial, entry.size, due),
             (Some(_), None) => self.candidates.remove(serial),

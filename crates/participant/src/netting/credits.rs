@@ -47,10 +47,25 @@ impl Credits {
         self.0.remove(&credit.key());
     }
 
+    /// Returns the oldest of the least that cover the shortfall, however often it has been tried.
+    pub fn oldest(&self, shortfall: u128) -> Option<Serial> {
+        let of_tier = |tier| {
+            let at = |amount, serial| (tier, amount, Reverse(serial));
+            let (&(_, least, _), _) =
+                self.0.range(at(shortfall, Serial::MAX)..at(u128::MAX, 0)).next()?;
+            self.0.range(..=at(least, 0)).next_back().map(Credit::of)
+        };
+        self.tiers().filter_map(of_tier).map(|it| (it.amount, it.serial)).min().map(|it| it.1)
+    }
+
+    fn tiers(&self) -> std::ops::Range<u32> {
+        0..self.0.last_key_value().map_or(0, |((last, ..), _)| last + 1)
+    }
+
     /// Returns the first of those that cover the shortfall, and the first of those that do not.
     pub fn around(&self, shortfall: u128) -> [Vec<Credit>; 2] {
         let (mut covering, mut smaller) = (Vec::new(), Vec::new());
-        for tier in 0..self.0.last_key_value().map_or(0, |((last, ..), _)| last + 1) {
+        for tier in self.tiers() {
             let at = |amount| (tier, amount, Reverse(Serial::MAX));
             let above = self.0.range(at(shortfall)..at(u128::MAX));
             covering.extend(above.take(MAX_PASSED).map(Credit::of));

@@ -18,8 +18,8 @@ use super::links::{Funds, Group};
 use super::{PATIENCE, Surroundings};
 use crate::Context;
 use crate::netting_notice::{Answer, Prospect, Question};
-use crate::state::high_needs;
 use crate::state::schema::{Account, INSTRUCTION_RECORDS, INSTRUCTIONS, Resource};
+use crate::state::standing::{Collected, Standing};
 
 /// In one round a node makes its equal share of this many suggestions, or one for so many of its
 /// candidates if that is more. `journal/searching-for-batches.md` has what other rates settle.
@@ -40,12 +40,12 @@ pub struct Host<'a> {
 }
 
 impl Surroundings<'_> {
-    fn funds(&self, account: &Account) -> Result<Funds, StoreError> {
+    fn funds(&self, account: &Account, spenders: &[&Standing]) -> Result<Funds, StoreError> {
         let (resource, snapshot) = (Resource::Funds(account.clone()), self.snapshot);
-        Ok(Funds {
-            supply: resource.stored_supply(self.db)?.saturating_sub((self.promised)(&resource)),
-            high_needs: high_needs::sum(self.db, snapshot.context(), &resource, snapshot.offset())?,
-        })
+        let supply = resource.stored_supply(self.db)?.saturating_sub((self.promised)(&resource));
+        let collected = Collected::of(self.db, snapshot.context(), &resource, snapshot.offset())?;
+        let available = supply.saturating_sub(collected.kept_from(spenders)?);
+        Ok(Funds { available, is_same_for_all: collected.in_all == 0 })
     }
 }
 
@@ -88,7 +88,7 @@ impl Host<'_> {
     ) -> Result<usize, StoreError> {
         let Surroundings { snapshot, congestion, .. } = self.surroundings;
         let (context, now) = (snapshot.context(), snapshot.offset());
-        let funds = |account: &_| self.surroundings.funds(account);
+        let funds = |account: &_, spenders: &[&_]| self.surroundings.funds(account, spenders);
         let mut group = Group::new(self.book, context, congestion, now, &funds);
         let is_funded = group.add(serial)? && !group.is_funded_gross() && group.fund(rng)?;
         let effort = 1 + EFFORT_PER_LINK * group.links.len() + group.in_the_way.len();
@@ -104,13 +104,14 @@ impl Host<'_> {
 
     pub fn answer(
         &mut self,
-        Question { cases, wants_releases, to_warrant, .. }: &Question,
+        Question { id, cases, wants_releases, to_warrant }: &Question,
         rng: &mut impl CryptoRng,
     ) -> Result<Answer, StoreError> {
         let Surroundings { snapshot, congestion, .. } = self.surroundings;
         let (context, now) = (snapshot.context(), snapshot.offset());
-        let funds = |account: &_| self.surroundings.funds(account);
+        let funds = |account: &_, spenders: &[&_]| self.surroundings.funds(account, spenders);
         let mut group = Group::new(self.book, context, congestion, now, &funds);
+        group.proposed_at = id.0;
         if cases.len() > MAX_SIDE_LEAVES + MAX_BATCH_TRADES {
             return Ok(Answer::Declined);
         }

@@ -4,6 +4,7 @@
 //! Securities come before cash, since they leave less choice, and buying them changes what cash is needed.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use commit::MAX_BATCH_TRADES;
 use ledger::Offset;
@@ -15,6 +16,7 @@ use super::book::{Book, Move, Serial};
 use super::credits::MAX_PASSED;
 use crate::Context;
 use crate::state::schema::Account;
+use crate::state::standing::Standing;
 
 /// Most choices stop at this many links. Larger ones rarely close, but a few are tried.
 const USUAL_LINKS: usize = 7;
@@ -23,13 +25,17 @@ const LARGE_CHOICES: f64 = 0.25;
 const NEAREST: usize = 8;
 /// This share of the links is drawn at random, so that several small credits get their chance beside one that covers.
 const RANDOM_LINKS: f64 = 0.2;
+/// An entry or a proposal counts as new for this long.
+const NEW_FOR: Duration = Duration::from_secs(3);
 
-/// What an account can spend, and how much of that its instructions of high priority keep from the others.
+/// What some instructions can spend of an account together.
 #[derive(Clone, Copy)]
 pub struct Funds {
-    pub supply: u128,
-    pub high_needs: u128,
+    pub available: u128,
+    pub is_same_for_all: bool,
 }
+
+type FundsOf<'a> = &'a dyn Fn(&Account, &[&Standing]) -> Result<Funds, StoreError>;
 
 /// Instructions of this node's parties that are to settle together.
 pub struct Group<'a> {
@@ -37,41 +43,37 @@ pub struct Group<'a> {
     context: &'a Context,
     congestion: &'a Congestion,
     now: Offset,
-    funds: &'a dyn Fn(&Account) -> Result<Funds, StoreError>,
+    funds: FundsOf<'a>,
+    pub proposed_at: Offset,
     pub members: Vec<Serial>,
     pub links: Vec<Serial>,
     /// These credits are not free, and were so many that they may have hidden one that is.
     pub in_the_way: Vec<Serial>,
     /// The first choice for some link had never been tried, whether or not it was taken.
     pub had_new_choice: bool,
-    positions: BTreeMap<&'a Account, Position>,
+    positions: BTreeMap<&'a Account, Position<'a>>,
 }
 
-#[derive(Clone, Copy)]
-struct Position {
+#[derive(Clone)]
+struct Position<'a> {
     funds: Funds,
     debit: u128,
     credit: u128,
-    /// One of its debits is of less than high priority.
-    gives_way: bool,
+    spenders: Vec<&'a Standing>,
 }
 
-impl Position {
-    fn with(mut self, Move { debit, credit, .. }: &Move, is_high: bool) -> Self {
-        match is_high {
-            true => self.funds.high_needs = self.funds.high_needs.saturating_sub(*debit),
-            false => self.gives_way |= *debit > 0,
+impl<'a> Position<'a> {
+    fn add(&mut self, of: &Move, standing: &'a Standing, funds: FundsOf) -> Result<(), StoreError> {
+        (self.debit, self.credit) = (self.debit + of.debit, self.credit + of.credit);
+        if of.debit > 0 && !self.funds.is_same_for_all {
+            self.spenders.push(standing);
+            self.funds = funds(&of.account, &self.spenders)?;
         }
-        Self { debit: self.debit + debit, credit: self.credit + credit, ..self }
+        Ok(())
     }
 
-    fn need(self) -> u128 {
-        self.debit.saturating_sub(self.credit)
-    }
-
-    fn shortfall(self) -> u128 {
-        let kept = if self.gives_way { self.funds.high_needs } else { 0 };
-        self.need().saturating_sub(self.funds.supply.saturating_sub(kept))
+    fn shortfall(&self) -> u128 {
+        self.debit.saturating_sub(self.credit + self.funds.available)
     }
 }
 
@@ -81,7 +83,7 @@ impl<'a> Group<'a> {
         context: &'a Context,
         congestion: &'a Congestion,
         now: Offset,
-        funds: &'a dyn Fn(&Account) -> Result<Funds, StoreError>,
+        funds: FundsOf<'a>,
     ) -> Self {
         let (members, links, in_the_way, had_new_choice, positions) = Default::default();
         Self {
@@ -89,6 +91,7 @@ impl<'a> Group<'a> {
             context,
             congestion,
             now,
+            proposed_at: now,
             funds,
             members,
             links,
@@ -106,8 +109,8 @@ impl<'a> Group<'a> {
                 self.members.push(part);
                 let entry = self.book.entry(part);
                 for of_account in &entry.moves {
-                    let position = self.position(&of_account.account)?;
-                    *position = position.with(of_account, entry.rank.blocks);
+                    let funds = self.funds;
+                    self.position(&of_account.account)?.add(of_account, &entry.standing, funds)?;
                 }
             }
         }
@@ -119,7 +122,7 @@ impl<'a> Group<'a> {
     }
 
     pub fn is_funded_gross(&self) -> bool {
-        self.positions.values().all(|it| Position { credit: 0, ..*it }.shortfall() == 0)
+        self.positions.values().all(|it| it.debit <= it.funds.available)
     }
 
     /// Adds links until the group is funded, and returns whether it is.
@@ -160,6 +163,14 @@ impl<'a> Group<'a> {
             }
         }
         self.had_new_choice |= near.first().is_some_and(|it| self.book.entry(*it).tries == 0);
+        if self.goes_by_age()
+            && let Some(oldest) = self.book.credits(account).oldest(shortfall)
+            && !self.members.contains(&oldest)
+            && self.parts_of_trade(oldest).is_some()
+            && !self.deepens_a_shortfall(oldest)?
+        {
+            return Ok(Some(oldest));
+        }
         if near.len() > 1 && rng.random_bool(RANDOM_LINKS) {
             return Ok(Some(near[rng.random_range(0..near.len())]));
         }
@@ -171,11 +182,22 @@ impl<'a> Group<'a> {
         Ok(near.first().copied())
     }
 
+    /// In a third of the log's seconds, every host funds what is not new with its oldest credit. So a ring
+    /// closes in one proposal, however many later receipts stand beside it.
+    fn goes_by_age(&self) -> bool {
+        let second = self.proposed_at.since(Offset::ZERO).as_secs();
+        let is_old = |it: &Serial| self.book.entry(*it).rests_until.plus(NEW_FOR) < self.now;
+        self.now < self.proposed_at.plus(NEW_FOR)
+            && self.members.iter().all(is_old)
+            && blake3::hash(&second.to_be_bytes()).as_bytes()[0].is_multiple_of(3)
+    }
+
     fn deepens_a_shortfall(&mut self, serial: Serial) -> Result<bool, StoreError> {
         let entry = self.book.entry(serial);
         for of_account in entry.moves.iter().filter(|it| it.credit < it.debit) {
-            let position = self.position(&of_account.account)?;
-            if position.with(of_account, entry.rank.blocks).shortfall() > 0 {
+            let mut position = self.position(&of_account.account)?.clone();
+            position.add(of_account, &entry.standing, self.funds)?;
+            if position.shortfall() > 0 {
                 return Ok(true);
             }
         }
@@ -198,13 +220,13 @@ impl<'a> Group<'a> {
         Some(parts)
     }
 
-    fn position(&mut self, account: &'a Account) -> Result<&mut Position, StoreError> {
+    fn position(&mut self, account: &'a Account) -> Result<&mut Position<'a>, StoreError> {
         use std::collections::btree_map::Entry::{Occupied, Vacant};
         Ok(match self.positions.entry(account) {
             Occupied(known) => known.into_mut(),
             Vacant(new) => {
-                let funds = (self.funds)(account)?;
-                new.insert(Position { funds, debit: 0, credit: 0, gives_way: false })
+                let funds = (self.funds)(account, &[])?;
+                new.insert(Position { funds, debit: 0, credit: 0, spenders: Vec::new() })
             }
         })
     }

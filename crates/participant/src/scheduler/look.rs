@@ -8,12 +8,12 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use base::version::Feature;
-use ledger::{Obstacle, Offset, Priority};
+use ledger::{Code, Obstacle, Offset, Outcome, Priority};
 use rand::CryptoRng;
 use store::{Read, StoreError};
 use stream::{AdmissionError, Congestion, MemberId, Submission, Work};
 
-use crate::matching::{Assessment, FollowUp, MatchState, needs_under};
+use crate::matching::{Assessment, FollowUp, MatchState};
 use crate::scheduler::deferred::Wait;
 use crate::scheduler::line::{Refusals, Ticket};
 use crate::scheduler::precedence::MAX_PRECEDENCE;
@@ -97,7 +97,7 @@ impl Queued {
             return None;
         }
         let (resource, place) = open.life.place(&open.case.1)?;
-        let first_half = open.life.filed_at..open.halfway(place.hours, context);
+        let first_half = open.life.since()..open.halfway(place.hours, context);
         Some(Self { resource, place, first_half })
     }
 }
@@ -186,35 +186,41 @@ impl Look {
         Ok(Report { look: self, finding, blocked, may_net, has_sent_attempt, waitlisted })
     }
 
-    /// A new instruction does not jump the queue, and makes no attempt for which its funds have already gone.
+    /// A new or postponed instruction does not jump the queue, and makes no attempt for which its funds have already gone.
     /// It waits like this for at most half of its time.
     fn wait_for_turn(
         &self,
-        match_state @ MatchState { case: (party, key), life, .. }: &MatchState,
+        match_state @ MatchState { case: (_, key), life, .. }: &MatchState,
         found: &Assessment,
         db: &dyn Read,
         snapshot: &LedgerSnapshot,
     ) -> Result<Option<Finding>, StoreError> {
-        let (now, filed_at) = (snapshot.offset(), life.filed_at);
-        let until = filed_at.plus(MAX_PRECEDENCE).min(found.halfway);
+        let (now, earmarks) = (snapshot.offset(), &snapshot.context().earmarks);
+        let came_at = match life.attempts.last().and_then(|it| it.outcome) {
+            Some((Outcome::Aborted(Code::Postponed), at)) => at,
+            _ => life.filed_at,
+        };
+        let until = came_at.plus(MAX_PRECEDENCE).min(found.halfway);
         let spends = |(due, it)| due <= now && matches!(it, FollowUp::Release | FollowUp::Assemble);
         if self.has_had_turn
             || until <= now
             || !found.next.is_some_and(spends)
             || !life.term.retries()
-            || life.allows_netting()
-            || found.rank.priority == Priority::High
+            || found.standing.rank.priority == Priority::High
         {
+            return Ok(None);
+        }
+        let saved = earmarks.saved_from(found.standing.rank.priority, match_state.needs());
+        if life.allows_netting() && saved.is_none() {
             return Ok(None);
         }
         if life.lack.is_some() {
             return Ok(Some(Finding::DueAt(until)));
         }
-        let needs = needs_under(life.controls(), party, match_state.legs());
-        let lack = found.lack.clone().or(snapshot.context().earmarks.clash(db, needs)?);
+        let lack = found.lack.clone().or(saved).or(earmarks.clash(db, match_state.needs())?);
         Ok(lack.map(|(resource, need)| {
-            let place = WaitKey::new(found.rank, filed_at, need, key.clone());
-            let first_half = filed_at..found.halfway;
+            let place = found.standing.place(need, key);
+            let first_half = found.standing.since..found.halfway;
             Finding::Queued(Queued { resource, place, first_half }.into(), until)
         }))
     }

@@ -14,6 +14,7 @@ use store::{Read, StoreError};
 
 use crate::state::head::Head;
 use crate::state::schema::{Lane, RANKED_WAITLISTS, Resource, WAITLISTS, WaitKey};
+use crate::state::standing::{Collected, Standing};
 
 /// Needs in random order leave about 14 marks in a million.
 const MAX_MARKS: usize = 32;
@@ -34,11 +35,11 @@ struct Cursor {
     served: BTreeSet<WaitKey>,
 }
 
-/// What the party holds, and how much of that its high priorities keep from the others.
+/// What the party holds, and what its high priorities collect of that.
 #[derive(Clone, Copy)]
-pub struct Funds {
+pub struct Funds<'a> {
     pub supply: u128,
-    pub high_needs: u128,
+    pub collected: Collected<'a>,
 }
 
 pub enum Next {
@@ -50,9 +51,17 @@ pub enum Next {
     Unfinished,
 }
 
-impl Funds {
-    fn available_to(self, priority: Priority) -> u128 {
-        self.supply.saturating_sub(if priority == Priority::High { 0 } else { self.high_needs })
+impl Funds<'_> {
+    /// For one that does not collect.
+    pub fn available_to(self, priority: Priority) -> Result<u128, StoreError> {
+        Ok(self
+            .supply
+            .saturating_sub(self.collected.kept_from(&[&Standing::with_priority(priority)])?))
+    }
+
+    fn cover(self, place: &WaitKey) -> Result<bool, StoreError> {
+        let is_spare = |kept| Ok(place.need <= self.supply.saturating_sub(kept));
+        self.collected.lets_spend(&[&Standing::at(place)], is_spare)
     }
 }
 
@@ -101,7 +110,7 @@ impl Waitlist {
         bypasses: &mut u32,
     ) -> Result<Next, StoreError> {
         for ((priority, _), cursor) in &mut self.lanes {
-            cursor.go_back(funds.available_to(*priority));
+            cursor.go_back(funds.available_to(*priority)?);
         }
         loop {
             let (mut best, mut next_date) = (None::<&WaitKey>, None::<Offset>);
@@ -110,7 +119,10 @@ impl Waitlist {
                     continue;
                 }
                 let Some(first) = cursor.first(db, resource, *lane)? else { continue };
-                let available = funds.available_to(lane.0);
+                let available = match lane.0 {
+                    Priority::High => funds.supply,
+                    lower => funds.available_to(lower)?,
+                };
                 let covers_none = available == 0 || *lane == Lane::default();
                 if now < first.from {
                     next_date = Some(next_date.map_or(first.from, |it| it.min(first.from)));
@@ -122,7 +134,7 @@ impl Waitlist {
             let cursor = self.cursor(best.lane());
             if cursor.served.contains(&best) {
                 cursor.head.take();
-            } else if best.need <= funds.available_to(best.priority) {
+            } else if funds.cover(&best)? {
                 return Ok(Next::Ready(best));
             } else if best.blocks {
                 return Ok(Next::Waiting(next_date));

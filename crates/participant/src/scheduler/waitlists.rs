@@ -18,24 +18,22 @@ use ledger::{Hours, Leg, Offset, Priority};
 use store::{Read, StoreError};
 
 use crate::Context;
-use crate::matching::largest_part;
+use crate::matching::{PATIENCE, largest_part};
 use crate::netting::{Book, Placing};
 use crate::scheduler::delay::Delay;
 use crate::scheduler::look::Queued;
 use crate::scheduler::netting_order::NettingOrder;
 use crate::scheduler::precedence::{GrossSupply, Precedence};
 use crate::scheduler::waitlist::{Funds, Next, Waitlist};
-use crate::state::earmarks::Earmarks;
-use crate::state::high_needs;
+use crate::state::earmarks::{Earmark, Earmarks};
 use crate::state::schema::{
     Account, InstructionKey, RANKED_WAITLISTS, Rank, Resource, Shortfall, WAITLISTS, WaitKey,
 };
+use crate::state::standing::Collected;
 
 /// A [`Delay`] within this long widens the window, and a longer one narrows it. The second is for dated
 /// instructions and those that allow netting, which fall due in great numbers and can give way to all others.
 const PROMPT: (Duration, Duration) = (Duration::from_millis(120), Duration::from_millis(80));
-/// After this long a turn holds up no other, since its counterparty may never be ready. Only an attempt keeps its funds.
-const PATIENCE: Duration = Duration::from_millis(250);
 /// A release that comes back later than this says nothing about the ledger's load.
 const FORGET_AFTER: Duration = Duration::from_secs(3);
 /// Turns that may be out at once: the fewest, at first, the most if none ends, and the most.
@@ -66,13 +64,15 @@ struct List {
     gross_supply: GrossSupply,
     precedence: Option<Precedence>,
     /// This is what [`Earmarks`] has for the list.
-    earmark: u128,
+    earmark: Earmark,
+    saved_for: Option<Priority>,
 }
 
 impl List {
     fn publish(&mut self, resource: &Resource, earmarks: &Earmarks) {
-        let earmark =
+        let amount =
             self.promised + self.unoffered + self.precedence.as_ref().map_or(0, |it| it.need);
+        let earmark = Earmark { amount, saved_for: self.saved_for };
         if std::mem::replace(&mut self.earmark, earmark) != earmark {
             earmarks.set(resource, earmark);
         }
@@ -151,10 +151,16 @@ impl List {
             }
         };
         let unpromised = funds.supply.saturating_mul(self.overbooking).checked_sub(self.promised);
-        let available = unpromised.map(|it| it.min(funds.supply).saturating_sub(funds.high_needs));
+        let available = unpromised.map(|it| Funds { supply: it.min(funds.supply), ..funds });
+        let available = available.map(|it| it.available_to(Priority::Normal)).transpose()?;
         let next_promotion = self.netting.promote(now).unwrap_or(Offset::MAX);
         let saves_until = saves_until.map(|end| end.min(next_promotion));
-        let netting = available.and_then(|it| self.netting.first(it, saves_until.is_some()));
+        let first = |is_saving| available.and_then(|it| self.netting.first(it, is_saving));
+        self.saved_for = saves_until.and(first(false)).map(|it| it.priority);
+        // Nothing is saved from a payment if one of lower priority would take it instead.
+        let outranks =
+            |it: &&WaitKey| matches!(&usual, Next::Ready(other) if it.priority < other.priority);
+        let netting = first(false).filter(outranks).or_else(|| first(saves_until.is_some()));
         let goes_first =
             |it: &&WaitKey| !matches!(&usual, Next::Ready(other) if other.priority <= it.priority);
         Ok(match (netting.filter(goes_first).cloned(), usual) {
@@ -476,7 +482,7 @@ impl Waitlists {
             let list = self.lists.get_mut(&resource).expect("a list stays while it is stirred");
             list.is_stirred = false;
             let supply = resource.stored_supply(db)?;
-            let funds = Funds { supply, high_needs: high_needs::sum(db, context, &resource, now)? };
+            let funds = Funds { supply, collected: Collected::of(db, context, &resource, now)? };
             let gross_supply = list.gross_supply.given(supply, list.precedence.as_ref(), now);
             if list.precedence.as_ref().is_some_and(|it| it.ends_at() <= now) {
                 list.end_precedence();

@@ -135,6 +135,16 @@ impl Context {
         found
     }
 
+    pub(crate) fn suspends_as(&self, other: &Self) -> bool {
+        let members = |context: &Self| {
+            let terms = context.keyring.roster().terms.iter();
+            Vec::from_iter(terms.filter(|(_, it)| it.is_suspended).map(|(member, _)| *member))
+        };
+        self.directory.suspended_parties == other.directory.suspended_parties
+            && self.directory.suspended_instruments == other.directory.suspended_instruments
+            && members(self) == members(other)
+    }
+
     pub fn calendar(&self) -> &Calendar {
         &self.directory.calendar
     }

@@ -41,9 +41,7 @@ pub fn add(
     let is_later = row.through < from;
     let mut sums =
         if is_later { LATER_HIGH_NEEDS.get(db, &key)?.unwrap_or_default() } else { row.due };
-    let never_counted = || StoreError::Damaged("a need was never counted".into());
-    sums[hours as usize] =
-        sums[hours as usize].checked_add_signed(need).ok_or_else(never_counted)?;
+    sums[hours as usize] = changed(sums[hours as usize], need)?;
     match (is_later, sums) {
         (false, _) => row.due = sums,
         (true, [0, 0, 0]) => LATER_HIGH_NEEDS.delete(db, &key),
@@ -57,6 +55,12 @@ pub fn add(
         _ => HIGH_NEEDS.put(db, resource, &row),
     }
     Ok(())
+}
+
+/// Each need is taken away exactly as its own row says that it was added, so only damage leaves too little.
+pub fn changed(sum: u128, need: i128) -> Result<u128, StoreError> {
+    sum.checked_add_signed(need)
+        .ok_or_else(|| StoreError::Damaged("a need was never counted".into()))
 }
 
 /// Moves the dates that have come into the resource's own row, so that no later reader passes them again.

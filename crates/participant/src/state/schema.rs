@@ -35,7 +35,10 @@ use store::{Read, StoreError, Transaction};
 use stream::{DedupKey, EpochHistory, MemberId, Position};
 
 pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
-pub use self::controls::{ControlRecord, HighNeeds, Lane, Rank, SumsByHours, Timing, WaitKey};
+pub use self::controls::{
+    Contention, ControlRecord, Demand, HighNeeds, Lane, Rank, Seniority, SumsByHours, Timing,
+    WaitKey,
+};
 pub use self::directory::{
     INSTRUMENT_TABLES, PARTY_TABLES, SectionTables, all_parties, hosted_parties, write_details,
 };
@@ -214,6 +217,13 @@ pub const RANKED_WAITLISTS: Table<(Resource, WaitKey), ()> = Table::new(b'-');
 pub const HIGH_NEEDS: Table<Resource, HighNeeds> = Table::new(b'.');
 /// What they will keep from each later date on.
 pub const LATER_HIGH_NEEDS: Table<(Resource, Offset), SumsByHours> = Table::new(b'_');
+/// The same needs in the order of their instructions, from format 6 on. See [`standing`](super::standing).
+pub const COLLECTORS: Table<(Resource, ledger::Hours, Seniority), u128> = Table::new(0x19);
+/// Where each matched instruction of less than high priority stands once it has had to wait, from format 6 on.
+pub const CONTENTIONS: Table<InstructionKey, Contention> = Table::new(0x1d);
+/// Those places in order, each with whether its instruction allows netting.
+pub const CONTENDERS: Table<(Resource, WaitKey), bool> = Table::new(0x1f);
+pub const DEMANDS: Table<Resource, Demand> = Table::new(0x7f);
 /// The latest spans of time in which the node met overload, by where it was.
 pub const OVERLOADS: Table<Bottleneck, VecDeque<Episode>> = Table::new(b'Q');
 /// The earlier ones, by their end, where they decide the code of a refusal. None is ever pruned.

@@ -5,7 +5,7 @@
 //! the log's time and never by a sweep, so that every replica has room for the same ones.
 
 use base::Bound;
-use ledger::{Leg, MAX_LEGS, Offset, Party, Term};
+use ledger::{Leg, MAX_LEGS, Obstacle, Offset, Party, Term};
 use store::StoreError;
 use stream::{Delivery, MemberId};
 
@@ -14,7 +14,7 @@ use crate::matching::MatchState;
 use crate::notice::SharedLegs;
 use crate::state::schema::{
     ALLEGED_AT, ALLEGEMENTS, ALLEGERS, Alleged, CHARGES, INSTRUCTION_RECORDS, InstructionKey,
-    LAST_ALLEGED_AT, TRADES, Timer, Timing, WITHDRAWAL_CHARGES, WITHDRAWALS,
+    InstructionRecord, LAST_ALLEGED_AT, TRADES, Timer, Timing, WITHDRAWAL_CHARGES, WITHDRAWALS,
 };
 use crate::state::table::{self, Table};
 
@@ -81,7 +81,40 @@ impl Step<'_> {
         let (names_sides, is_withdrawn, is_shown) = (*names_sides, false, true);
         let alleged =
             Alleged { at, legs, term, names_sides, asks, is_withdrawn, is_shown, charge, timing };
+        if !has_earlier {
+            self.repeat_time_limit(case)?;
+        }
         self.keep(&row, &alleged)
+    }
+
+    /// A side that cancels tells only the parties that it names. So a coordinator that has this among its
+    /// `obstacles` withdraws the trade from the other sides, in its own name.
+    pub(super) fn pass_on_cancellation(
+        &mut self,
+        case @ (coordinator, key): &InstructionKey,
+        life: &InstructionRecord,
+        obstacles: &[Obstacle],
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let Some(sides) = life.coordinates.as_ref().filter(|it| it.len() > 2) else {
+            return Ok(());
+        };
+        let has_cancelled = |side: &Party| obstacles.contains(&Obstacle::CancelledBy(side.clone()));
+        if !self.has_standings() || !sides.iter().any(has_cancelled) {
+            return Ok(());
+        }
+        let rest =
+            sides.iter().filter(|it| *it != coordinator && !has_cancelled(it)).cloned().collect();
+        self.owe_cancellation(case, life.term, &rest);
+        // The outbox serves other nodes only.
+        rest.into_iter().try_for_each(|side| {
+            self.file_withdrawal(
+                &(side, key.clone()),
+                coordinator,
+                life.term,
+                (self.context.me(), now),
+            )
+        })
     }
 
     /// It stays until it expires, whatever is decided meanwhile, as the coordinator's parcels do.

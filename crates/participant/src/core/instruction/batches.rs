@@ -7,7 +7,7 @@
 //! netting, and so has its coordinator, whose coordination is open and names the sides that endorsed it.
 
 use base::FlatSet;
-use ledger::{Coordination, InstructionState, Offset, Party, Priority};
+use ledger::{Coordination, InstructionState, Offset, Party};
 use store::StoreError;
 
 use crate::core::Step;
@@ -16,6 +16,7 @@ use crate::matching::needs_of;
 use crate::state::schema::{
     INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, LocalTrade, Needs,
 };
+use crate::state::standing::Standing;
 
 /// An instruction or a coordination that a batch would settle.
 type Batched = (InstructionKey, InstructionRecord);
@@ -46,8 +47,7 @@ impl Step<'_> {
         Ok(claims)
     }
 
-    /// Whether a batch with these net `needs` has a side of lower priority that would take what the
-    /// party's other instructions of high priority need.
+    /// Whether a batch with these net `needs` would take what is kept from one of its sides.
     pub(crate) fn must_postpone_batch(
         &mut self,
         trades: &[LocalTrade],
@@ -58,21 +58,15 @@ impl Step<'_> {
         if !self.context.may_have_high_needs {
             return Ok(false);
         }
-        let (mut served, mut contested) = (Needs::default(), FlatSet::new());
+        let mut sides = Vec::new();
         for ((party, key), life) in met {
-            let calendar = self.context.calendar();
-            let counted = life.control.iter().filter(|it| calendar.allows(it.rank.window, now));
-            for (resource, need) in counted.flat_map(|it| &it.high_needs) {
-                *served.or_default(resource.clone()) += need;
-            }
-            if life.controls().priority != Priority::High {
-                let legs = trades.iter().filter(|it| it.key == *key).flat_map(LocalTrade::legs);
-                contested.extend(needs_of(party, legs).into_iter().map(|(resource, _)| resource));
-            }
+            let legs = trades.iter().filter(|it| it.key == *key).flat_map(LocalTrade::legs);
+            sides.push((Standing::in_request(life), needs_of(party, legs)));
         }
-        for (resource, need) in needs.iter().filter(|(it, _)| contested.contains(it)) {
-            let served = served.get(resource).copied().unwrap_or_default();
-            if self.would_starve_high(resource, *need, served, now)? {
+        for (resource, need) in needs.iter() {
+            let spenders = sides.iter().filter(|(_, gross)| gross.get(resource).is_some());
+            let spenders = Vec::from_iter(spenders.map(|(standing, _)| standing));
+            if self.would_starve_high(resource, *need, &spenders, now)? {
                 return Ok(true);
             }
         }

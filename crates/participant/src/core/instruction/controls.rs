@@ -1,24 +1,19 @@
 //! Dates, holds and priorities in the core: filing them, amending them, and voting by them.
 //!
 //! **Invariant:** a node approves no attempt that is sequenced before its party's date, outside the
-//! calendar's hours or during its party's hold, and none that would take what the party's high
-//! priorities need. A release that is already out changes none of that, so it trusts no coordinator.
+//! calendar's hours or during its party's hold. A release that is already out changes none of that, so it
+//! trusts no coordinator.
 
 use base::version::Feature;
-use ledger::{Amendment, Controls, Instruction, InstructionState, Offset, Party, Priority, Term};
+use ledger::{Amendment, Controls, Instruction, InstructionState, Offset, Priority, Term};
 use store::StoreError;
 
 use crate::Topic;
 use crate::core::Step;
-use crate::core::consequence::Consequence;
-use crate::matching::{needs_under, window};
+use crate::matching::window;
 use crate::state::change_log::Changeable;
 use crate::state::cut_deadlines::{self, Subject};
-use crate::state::high_needs;
-use crate::state::schema::{
-    ControlRecord, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Lane, LocalTrade,
-    RANKED_WAITLISTS, Rank, Resource, Shortfall, Timer, Timing, WAITLISTS,
-};
+use crate::state::schema::{INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Timer, Timing};
 
 impl Step<'_> {
     /// A hold that the party has put on its coordination stays. So does a priority, unless it gives another.
@@ -143,95 +138,6 @@ impl Step<'_> {
     pub(super) fn is_restrained(&self, life: &InstructionRecord, now: Offset) -> bool {
         let calendar = self.context.calendar();
         life.control.iter().any(|it| it.controls.is_held || !calendar.allows(it.window, now))
-    }
-
-    /// Whether an attempt that is sequenced `now` would take what the party's high priorities need.
-    pub(super) fn must_give_way(
-        &mut self,
-        party: &Party,
-        life: &InstructionRecord,
-        trade: &LocalTrade,
-        now: Offset,
-    ) -> Result<bool, StoreError> {
-        let gives_way = life.term.retries() && life.controls().priority != Priority::High;
-        if !gives_way || !self.context.may_have_high_needs {
-            return Ok(false);
-        }
-        for (resource, need) in needs_under(life.controls(), party, trade.legs()) {
-            if self.would_starve_high(&resource, need, 0, now)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// `served` is how much of the high priorities' needs the request itself would settle.
-    pub(super) fn would_starve_high(
-        &mut self,
-        resource: &Resource,
-        need: u128,
-        served: u128,
-        now: Offset,
-    ) -> Result<bool, StoreError> {
-        high_needs::catch_up(&mut self.db, resource, now)?;
-        let kept = high_needs::sum(&self.db, self.context, resource, now)?.saturating_sub(served);
-        let supply = resource.supply(&self.db, &mut self.cache)?;
-        let taken = self.queues.granted(resource) + need;
-        Ok(kept > 0 && (supply < kept + taken || self.queues.has_waiters(resource)))
-    }
-
-    /// Moves an instruction to its place in the waitlists, if it has one.
-    pub(crate) fn move_in_waitlists(
-        &mut self,
-        (_, key): &InstructionKey,
-        life: &mut InstructionRecord,
-        lack: Option<Shortfall>,
-        (rank, high_needs): (Rank, Vec<Shortfall>),
-        halfway: Offset,
-        now: Offset,
-    ) -> Result<(), StoreError> {
-        if let Some((resource, place)) = life.place(key) {
-            self.in_order(Consequence::LeaveWaitlist(resource.clone(), place.clone()));
-            match place.lane() == Lane::default() {
-                true => WAITLISTS.delete(&mut self.db, &(resource, (place.need, place.key))),
-                false => RANKED_WAITLISTS.delete(&mut self.db, &(resource, place)),
-            }
-        }
-        life.lack = lack;
-        if let Some(control) = &mut life.control
-            && (control.rank, &control.high_needs) != (rank, &high_needs)
-        {
-            self.count_high_needs(control, -1, now)?;
-            (control.rank, control.high_needs) = (rank, high_needs);
-            self.count_high_needs(control, 1, now)?;
-        }
-        if let Some((resource, place)) = life.place(key) {
-            self.in_order(Consequence::JoinWaitlist(
-                resource.clone(),
-                place.clone(),
-                life.filed_at..halfway,
-            ));
-            match place.lane() == Lane::default() {
-                true => WAITLISTS.insert(&mut self.db, &(resource, (place.need, place.key)), &()),
-                false => RANKED_WAITLISTS.insert(&mut self.db, &(resource, place), &()),
-            }
-        }
-        Ok(())
-    }
-
-    fn count_high_needs(
-        &mut self,
-        control: &ControlRecord,
-        sign: i128,
-        now: Offset,
-    ) -> Result<(), StoreError> {
-        for (resource, need) in &control.high_needs {
-            let need = sign * need.cast_signed();
-            high_needs::add(&mut self.db, resource, control.rank.window, need, now)?;
-            self.context.may_have_high_needs = true;
-            self.scheduler.waitlists.stir(resource);
-        }
-        Ok(())
     }
 }
 

@@ -17,7 +17,7 @@ use base::FlatSet;
 use base::version::Feature;
 use ledger::{
     Attempt, Code, Controls, Coordination, Deadline, Instruction, InstructionChange,
-    InstructionState, MAX_ATTEMPTS, Offset, Outcome, Party, Term, TradeKey,
+    InstructionState, MAX_ATTEMPTS, Obstacle, Offset, Outcome, Party, Term, TradeKey,
 };
 use seal::{Authority, Release, SidesDigest};
 use store::StoreError;
@@ -35,6 +35,7 @@ use crate::state::schema::{
     DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, LocalTrade,
     OfferLink, REFUSALS, Role, Side, TIME_LIMITS, TRADES, Timer, Timing,
 };
+use crate::state::standing::Standing;
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
 
@@ -284,6 +285,14 @@ impl Step<'_> {
         Ok(())
     }
 
+    /// A side keeps a time limit only once it has instructed and may pause. So a coordinator tells it again then.
+    pub(super) fn repeat_time_limit(&mut self, case: &InstructionKey) -> Result<(), StoreError> {
+        if case.0 == case.1.submitter && TIME_LIMITS.get(&self.db, case)?.is_some() {
+            TIME_LIMITS.delete(&mut self.db, case);
+        }
+        Ok(())
+    }
+
     pub(crate) fn on_allegement(
         &mut self,
         from: &Party,
@@ -358,9 +367,10 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let side = INSTRUCTIONS.get(&self.db, case)?.flatten();
-        let (controls, end) = (life.controls(), life.term.end().min(now));
-        let is_funded =
-            |side| lacks(&self.db, self.context, side, controls, now).map(|it| it.is_empty());
+        let (standing, end) = (Standing::in_request(&life), life.term.end().min(now));
+        let is_funded = |side| {
+            lacks(&self.db, self.context, side, (&life, &standing), now).map(|it| it.is_empty())
+        };
         let is_overloaded = overload::may_have_stopped(&self.db, &life, now)?
             && life.control.iter().all(|it| self.context.calendar().allows(it.rank.window, end))
             && side.as_ref().map_or(Ok(true), is_funded)?;
@@ -385,7 +395,10 @@ impl Step<'_> {
             let Some(mut life) = INSTRUCTION_RECORDS.get(&self.db, &case)? else { continue };
             // An attempt that crosses a batch is rejected, but it has used up its releases all the same.
             if life.batch().is_some() || self.judge(&case, &mut life, trade, &mut claims, now)? {
-                claims.is_postponed |= self.must_give_way(party, &life, trade, now)?;
+                claims.is_postponed |= self.must_give_way(&case, &life, trade, now)?;
+                if life.attempts.is_empty() && life.may_pause() {
+                    self.repeat_time_limit(&case)?;
+                }
                 life.attempts.push(Attempt { requested_at: now, outcome: None });
                 life.released = None;
                 self.in_order(Consequence::Attempted(case.clone()));
@@ -560,7 +573,13 @@ impl Step<'_> {
         if self.context.protocol().allows(Feature::SuspensionObstacles) {
             found.name_suspensions();
         }
-        self.save(&match_state.case, match_state.life, found, now)
+        let MatchState { case, life, .. } = match_state;
+        let is_news = |it: &&Obstacle| {
+            matches!(it, Obstacle::CancelledBy(_)) && !life.waiting_for.contains(it)
+        };
+        let news = found.waiting_for.iter().find(is_news).map(|it| (life.clone(), [it.clone()]));
+        self.save(&case, life, found, now)?;
+        news.map_or(Ok(()), |(life, news)| self.pass_on_cancellation(&case, &life, &news, now))
     }
 
     /// For a state in which it waits for nothing.
@@ -591,7 +610,14 @@ impl Step<'_> {
             | USURPED => life = self.expect_latecomers(case, life)?,
             _ => {}
         }
-        self.save(case, life, Assessment::of(state), now)
+        let mut found = Assessment::of(state, &life);
+        let is_high = life.controls().priority == ledger::Priority::High;
+        if state == InstructionState::InFlight && is_high && self.has_standings() {
+            let side = INSTRUCTIONS.get(&self.db, case)?.flatten();
+            let in_flight = MatchState::of(&self.db, case.clone(), life.clone(), side)?;
+            found.standing = in_flight.standing_in_flight(&self.db, self.context, now)?;
+        }
+        self.save(case, life, found, now)
     }
 
     /// Every write of a life is made here, so that no change of state can go untold.
@@ -599,20 +625,21 @@ impl Step<'_> {
         &mut self,
         case @ (party, key): &InstructionKey,
         mut life: InstructionRecord,
-        Assessment {
+        found: Assessment,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        self.note_contention(case, &life, &found, now)?;
+        let Assessment {
             state,
             waiting_for,
             lack,
-            rank,
+            standing,
             halfway,
-            high_needs,
             next,
             others_are_ready,
             needed_members,
             ..
-        }: Assessment,
-        now: Offset,
-    ) -> Result<(), StoreError> {
+        } = found;
         if (state, &waiting_for) != (life.state, &life.waiting_for) {
             let change = InstructionChange { offset: now, key: key.clone(), state, waiting_for };
             self.add_change(party, &change)?;
@@ -624,7 +651,7 @@ impl Step<'_> {
             life.needed_members.clear();
         }
         self.in_order(Consequence::Due(case.clone(), next.map(|(due, _)| due.max(now))));
-        self.move_in_waitlists(case, &mut life, lack, (rank, high_needs), halfway, now)?;
+        self.move_in_waitlists(case, &mut life, lack, standing, halfway, now)?;
         INSTRUCTION_RECORDS.put(&mut self.db, case, &life);
         if Book::concerns(&life) {
             self.show_to_netting(case, &life, others_are_ready, now)?;

@@ -67,13 +67,36 @@ impl Step<'_> {
             self.allege_again(&key, now)?;
         }
         if let Some(key) = earlier {
-            let kept = self.alleged_offer(&key)?.advice;
-            if (Advice { revision: advice.revision, ..kept }) == *advice {
+            let alleged = self.alleged_offer(&key)?;
+            let kept = Advice { revision: advice.revision, ..alleged.advice.clone() };
+            if kept == *advice {
                 return Ok(());
+            }
+            if self.has_standings() && (Advice { disclosure: advice.disclosure, ..kept }) == *advice
+            {
+                return self.revise_alleged_offer(&key, alleged, advice, now);
             }
             self.remove_alleged_offer(&key, now)?;
         }
         self.keep_alleged_offer(advice, now)
+    }
+
+    /// It keeps its number, and so its age in the books. But it counts as one more that was filed today.
+    fn revise_alleged_offer(
+        &mut self,
+        key: &OfferKey,
+        before: AllegedOffer,
+        advice: &Advice,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if !self.count_filing(advice, 0, now)? {
+            return self.remove_alleged_offer(key, now).map(drop);
+        }
+        let timer_of = |it: &Advice| timer(it.settle_by(), &key.0, Timer::AllegedOffer(key.1));
+        self.clear_expiry(&timer_of(&before.advice));
+        self.set_expiry(timer_of(advice));
+        ALLEGED_OFFERS.put(&mut self.db, key, &AllegedOffer { advice: advice.clone(), ..before });
+        self.publish_offer(advice.status(key.1, now, false))
     }
 
     fn allege_again(&mut self, key: &OfferKey, now: Offset) -> Result<(), StoreError> {
@@ -213,23 +236,34 @@ impl Step<'_> {
         self.instruct_remainder(key, record, None, now)
     }
 
-    pub(super) fn keep_alleged_offer(
+    /// Returns whether the sender's allowance covers the advice, for which so many `more` offers are kept.
+    fn count_filing(
         &mut self,
         advice: &Advice,
+        more: u32,
         now: Offset,
-    ) -> Result<(), StoreError> {
+    ) -> Result<bool, StoreError> {
         let mut has_room = false;
         let is_own = self.context.hosts(&advice.terms.party);
         self.update_allowance(&advice.terms.party, |it| {
             let (day, filed) = unanswered_today(it, now);
             has_room = is_own
-                || it.kept < MAX_KEPT.get() as u32 && filed < MAX_UNANSWERED_A_DAY.get() as u32;
+                || it.kept + more <= MAX_KEPT.get() as u32
+                    && filed < MAX_UNANSWERED_A_DAY.get() as u32;
             match has_room {
-                true => (it.kept, it.unanswered) = (it.kept + 1, (day, filed.saturating_add(1))),
+                true => (it.kept, it.unanswered) = (it.kept + more, (day, filed.saturating_add(1))),
                 false => it.dropped_until = it.dropped_until.max(advice.settle_by()),
             }
         })?;
-        if !has_room {
+        Ok(has_room)
+    }
+
+    pub(super) fn keep_alleged_offer(
+        &mut self,
+        advice: &Advice,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if !self.count_filing(advice, 1, now)? {
             return Ok(());
         }
         let terms = advice.terms.mirrored();

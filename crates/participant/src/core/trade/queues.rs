@@ -74,6 +74,11 @@ impl Queues {
         self.0.get(resource).map_or(0, |queue| queue.granted)
     }
 
+    /// Each pending request with its need, whether or not that is granted.
+    pub fn needs(&self, resource: &Resource) -> impl Iterator<Item = (Offset, u128)> {
+        self.0.get(resource).into_iter().flat_map(|it| &it.needs).map(|(at, need)| (*at, *need))
+    }
+
     pub fn has_waiters(&self, resource: &Resource) -> bool {
         self.blocked_from(resource).is_some()
     }

@@ -204,7 +204,7 @@ impl LedgerSnapshot<'_> {
         found.name_suspensions();
         if found.waiting_for == [Obstacle::NextAttempt]
             && let Some(instrument) =
-                match_state.collected_ahead(self.db, self.context, self.offset)?
+                match_state.contested_instrument(self.db, self.context, self.offset)?
         {
             found.waiting_for = vec![Obstacle::Funds(instrument)];
         }

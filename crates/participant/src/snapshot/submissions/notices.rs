@@ -96,8 +96,12 @@ impl LedgerSnapshot<'_> {
     ) -> Answer<Submission> {
         let notices =
             self.to_hosts(parties, |to| Notice::ToSides { key: key.clone(), to, word })?;
-        let second = self.offset.since(Offset::ZERO).as_secs();
-        Ok(self.notices(notices, &("word", key, word, second), Offset::MAX)?)
+        let moment = match word {
+            // It is told again at once if a side instructs just after it.
+            CoordinatorSignal::TimeLimit(_) => self.offset.0,
+            _ => self.offset.since(Offset::ZERO).as_secs(),
+        };
+        Ok(self.notices(notices, &("word", key, word, moment), Offset::MAX)?)
     }
 
     /// A notice for each of these parties' hosts, made from its share of them, and one for this node.

@@ -7,7 +7,7 @@ use ledger::{Controls, Hours, Offset, Priority, TradeKey, Window};
 use serde::de::Visitor;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::state::schema::Shortfall;
+use crate::state::schema::{Resource, Shortfall};
 use crate::state::table::Key;
 
 /// What the record of an instruction also holds, once it has a control or has been amended.
@@ -31,6 +31,9 @@ pub struct ControlRecord {
     pub coordinates_netting: bool,
     /// This is the request of the netting batch that has it in flight.
     pub batch: Option<Offset>,
+    /// For the remainder of an offer, from format 6 on. This must stay the last field.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "trailing")]
+    pub first_filed_at: Option<Offset>,
 }
 
 /// What an allegement says of its sender's controls. A priority is never told.
@@ -52,11 +55,30 @@ pub struct Rank {
     pub blocks: bool,
 }
 
+/// Since when an instruction has been due, and since when it has been there. The least goes first.
+pub type Seniority = (Offset, Offset);
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contention {
+    /// There is one for all that the instruction needs, whether or not it lacks that.
+    pub places: Vec<(Resource, WaitKey)>,
+    /// When it last left a waitlist.
+    pub turn_at: Offset,
+}
+
+/// What all contenders need of one resource.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Demand {
+    pub sum: u128,
+    /// When the last contest opened.
+    pub contested_at: Option<Offset>,
+}
+
 /// A waitlist has one of these for each priority and each kind of hours.
 pub type Lane = (Priority, Hours);
 
 /// A place in a waitlist. Within a lane, and among the heads of lanes, the least goes first.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WaitKey {
     pub priority: Priority,
     /// It gets no turn before this.
@@ -135,7 +157,7 @@ pub struct HighNeeds {
 }
 
 /// Reads the last field of a row, which is written only if it is set. So a row without it has the
-/// form that it has in format 4. Such a row cannot be a part of another.
+/// form that it has in format 4. Such a row can be a part of another only at its end.
 pub fn trailing<'de, D, T>(deserializer: D) -> Result<Option<T>, D::Error>
 where
     D: Deserializer<'de>,

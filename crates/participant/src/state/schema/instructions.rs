@@ -160,11 +160,16 @@ impl InstructionRecord {
             || self.control.as_ref().is_some_and(|it| it.controls.netting || it.coordinates_netting)
     }
 
+    /// Its age counts from here. The remainder of an offer is as old as the first part.
+    pub fn since(&self) -> Offset {
+        self.control.as_ref().and_then(|it| it.first_filed_at).unwrap_or(self.filed_at)
+    }
+
     /// Its place in a waitlist, if it has one.
     pub fn place(&self, key: &TradeKey) -> Option<(Resource, WaitKey)> {
         let (resource, need) = self.lack.clone()?;
         let rank = self.control.as_ref().map(|it| it.rank).unwrap_or_default();
-        Some((resource, WaitKey::new(rank, self.filed_at, need, key.clone())))
+        Some((resource, WaitKey::new(rank, self.since(), need, key.clone())))
     }
 
     /// The state, if an attempt, a cancellation or the time decides it, for whoever has read through

@@ -198,6 +198,12 @@ impl OfferLink {
     pub const ID_PREFIX: &str = "offer-";
     const ID_DIGITS: usize = 24;
 
+    /// The trade of an offer's first part, if this is that of a later one.
+    pub fn first_part(key: &TradeKey) -> Option<TradeKey> {
+        let (id, _) = key.id.as_str().split_once('.')?;
+        Some(TradeKey { submitter: key.submitter.clone(), id: id.parse().ok()? })
+    }
+
     /// Whether [`OfferId::trade_key`] could give this id.
     pub fn is_reserved(id: &TradeId) -> bool {
         let Some(rest) = id.as_str().strip_prefix(Self::ID_PREFIX) else { return false };

@@ -1,0 +1,171 @@
+//! High priorities in the core: keeping each instruction's [`Standing`] true, and voting by it.
+//!
+//! **Invariant:** a node approves no request that would take what is [kept](Collected::kept_from) from its
+//! instructions. A release that is already out does not change that, so it trusts no coordinator.
+//!
+//! **Invariant:** a standing changes at the offset of its cause, be that a suspension or the upgrade.
+
+use base::version::Feature;
+use ledger::{Offset, Party, Priority};
+use store::StoreError;
+
+use crate::core::Step;
+use crate::core::consequence::Consequence;
+use crate::matching::{needs_under, offer_link};
+use crate::state::high_needs;
+use crate::state::schema::{
+    EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Lane, LocalTrade,
+    RANKED_WAITLISTS, Resource, Shortfall, Timer, WAITLISTS,
+};
+use crate::state::standing::{Collected, Standing};
+
+impl Step<'_> {
+    pub(crate) fn has_standings(&self) -> bool {
+        self.context.protocol().allows(Feature::Standing)
+    }
+
+    /// Whether an attempt that is sequenced `now` would take funds out of the party's order.
+    pub(super) fn must_give_way(
+        &mut self,
+        case: &InstructionKey,
+        life: &InstructionRecord,
+        trade: &LocalTrade,
+        now: Offset,
+    ) -> Result<bool, StoreError> {
+        if life.term.retries() && self.context.may_have_high_needs {
+            let standing = Standing::in_request(life);
+            for (resource, need) in needs_under(life.controls(), &case.0, trade.legs()) {
+                if self.would_starve_high(&resource, need, &[&standing], now)? {
+                    return Ok(true);
+                }
+            }
+        }
+        self.is_out_of_turn(case, life, trade, now)
+    }
+
+    /// The `spenders` would take `need` together.
+    pub(super) fn would_starve_high(
+        &mut self,
+        resource: &Resource,
+        need: u128,
+        spenders: &[&Standing],
+        now: Offset,
+    ) -> Result<bool, StoreError> {
+        if !spenders.iter().any(|it| it.may_have_to_give_way(self.context)) {
+            return Ok(false);
+        }
+        high_needs::catch_up(&mut self.db, resource, now)?;
+        let supply = resource.supply(&self.db, &mut self.cache)?;
+        let collected = Collected::of(&self.db, self.context, resource, now)?;
+        let taken = self.queues.granted(resource) + need;
+        let is_spare =
+            |kept| Ok(kept == 0 || kept + taken <= supply && !self.queues.has_waiters(resource));
+        if collected.lets_spend(spenders, is_spare)? {
+            return Ok(false);
+        }
+        let Some((party, _)) = resource.account().filter(|_| self.has_standings()) else {
+            return Ok(true);
+        };
+        // One that is in flight both collects and has reserved, and must count once.
+        let mut wanted = collected.kept_from(spenders)? + need;
+        for (requested_at, reserved) in self.queues.needs(resource) {
+            if supply < wanted {
+                break;
+            }
+            let keepers = self.standings_in(requested_at, party)?;
+            let kept = keepers.iter().map(|it| collected.kept_by(it, spenders)).sum();
+            wanted += reserved.saturating_sub(kept);
+        }
+        Ok(supply < wanted)
+    }
+
+    fn standings_in(&self, request: Offset, party: &Party) -> Result<Vec<Standing>, StoreError> {
+        let mut standings = Vec::new();
+        for trade in self.pending_requests.get(request).into_iter().flat_map(|it| it.shown().0) {
+            let life = INSTRUCTION_RECORDS.get(&self.db, &(party.clone(), trade.key.clone()))?;
+            standings.extend(life.as_ref().map(Standing::stored));
+        }
+        Ok(standings)
+    }
+
+    /// Gives an instruction its standing, and its place in the waitlists if it has one.
+    pub(crate) fn move_in_waitlists(
+        &mut self,
+        (_, key): &InstructionKey,
+        life: &mut InstructionRecord,
+        lack: Option<Shortfall>,
+        standing: Standing,
+        halfway: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if let Some((resource, place)) = life.place(key) {
+            self.in_order(Consequence::LeaveWaitlist(resource.clone(), place.clone()));
+            match place.lane() == Lane::default() {
+                true => WAITLISTS.delete(&mut self.db, &(resource, (place.need, place.key))),
+                false => RANKED_WAITLISTS.delete(&mut self.db, &(resource, place)),
+            }
+        }
+        life.lack = lack;
+        let before = Standing::stored(life);
+        if let Some(control) = life.control.as_mut().filter(|_| before != standing) {
+            for (it, sign) in [(&before, -1), (&standing, 1)] {
+                it.count(&mut self.db, self.context, sign, now)?;
+                self.context.may_have_high_needs |= !it.collects.is_empty();
+                it.collects.iter().for_each(|(it, _)| self.scheduler.waitlists.stir(it));
+            }
+            control.first_filed_at = Some(standing.since).filter(|it| *it != life.filed_at);
+            (control.rank, control.high_needs) = (standing.rank, standing.collects);
+        }
+        if let Some((resource, place)) = life.place(key) {
+            let first_half = life.since()..halfway;
+            self.in_order(Consequence::JoinWaitlist(resource.clone(), place.clone(), first_half));
+            match place.lane() == Lane::default() {
+                true => WAITLISTS.insert(&mut self.db, &(resource, (place.need, place.key)), &()),
+                false => RANKED_WAITLISTS.insert(&mut self.db, &(resource, place), &()),
+            }
+        }
+        Ok(())
+    }
+
+    /// For the offset of the upgrade, before anything else changes an instruction.
+    pub(crate) fn rank_earlier_collectors(&mut self) -> Result<(), StoreError> {
+        self.for_each_open(|step, _, life| {
+            Standing::stored(life).count_by_seniority(&mut step.db, step.context, 1)
+        })
+    }
+
+    /// For the same offset, once the registry has changed.
+    pub(crate) fn adopt_standings(&mut self, now: Offset) -> Result<(), StoreError> {
+        self.for_each_open(|step, case, life| {
+            step.pass_on_cancellation(case, life, &life.waiting_for, now)?;
+            let is_concerned = life.alleged_at.is_some()
+                || life.controls().priority == Priority::High
+                || offer_link(&step.db, case)?.is_some();
+            if is_concerned { step.reconsider(case, now) } else { Ok(()) }
+        })
+    }
+
+    /// A suspension has begun or ended.
+    pub(crate) fn review_collectors(&mut self, now: Offset) -> Result<(), StoreError> {
+        self.for_each_open(|step, case, life| match life.controls().priority {
+            Priority::High => step.reconsider(case, now),
+            _ => Ok(()),
+        })
+    }
+
+    fn for_each_open(
+        &mut self,
+        visit: impl Fn(&mut Self, &InstructionKey, &InstructionRecord) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let mut cases = Vec::new();
+        for row in EXPIRIES.with_prefix(&self.db, &()) {
+            let ((_, case, timer), ()) = row?;
+            cases.extend((timer == Timer::InstructionRecord).then_some(case));
+        }
+        for case in cases {
+            let life = INSTRUCTION_RECORDS.get(&self.db, &case)?.filter(|it| it.term.retries());
+            life.map_or(Ok(()), |life| visit(self, &case, &life))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,188 @@
+//! An instruction's standing among those of its party, and what that lets it spend.
+//!
+//! **Invariant:** no instruction takes what an earlier one of high priority *collects*, and one that does not
+//! collect comes after all that do. Votes, waitlists, netting and queries all ask [`Collected::kept_from`], so
+//! none of them offers what another refuses. It is a function of the log.
+
+use base::version::Feature;
+use ledger::{Hours, Offset, Priority, TradeKey, Window};
+use store::{Read, StoreError, Transaction};
+
+use crate::state::context::Context;
+use crate::state::high_needs;
+use crate::state::schema::{
+    COLLECTORS, InstructionRecord, Rank, Resource, Seniority, Shortfall, WaitKey,
+};
+
+const FIRST: Seniority = (Offset::ZERO, Offset::ZERO);
+const LAST: Seniority = (Offset::MAX, Offset::MAX);
+
+/// [`MatchState::standing`](crate::matching::MatchState::standing) works it out, and the core stores it.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Standing {
+    pub rank: Rank,
+    /// Its age counts from this offset.
+    pub since: Offset,
+    /// What it keeps from the others while its window is open.
+    pub collects: Vec<Shortfall>,
+}
+
+impl Standing {
+    pub fn stored(life: &InstructionRecord) -> Self {
+        let (rank, collects) =
+            life.control.as_ref().map(|it| (it.rank, it.high_needs.clone())).unwrap_or_default();
+        Self { rank, since: life.since(), collects }
+    }
+
+    /// A request shows the instruction to be matched, even if no allegement has yet.
+    pub fn in_request(life: &InstructionRecord) -> Self {
+        let (mut this, priority) = (Self::stored(life), life.controls().priority);
+        (this.rank.priority, this.rank.blocks) = (priority, priority == Priority::High);
+        this
+    }
+
+    /// A place in a waitlist tells all that decides what its instruction may spend.
+    pub fn at(&WaitKey { priority, from, filed_at, hours, blocks, .. }: &WaitKey) -> Self {
+        let rank = Rank { priority, window: Window { from, hours }, blocks };
+        Self { rank, since: filed_at, collects: Vec::new() }
+    }
+
+    /// For one that does not collect.
+    pub fn with_priority(priority: Priority) -> Self {
+        Self { rank: Rank { priority, ..Rank::default() }, ..Self::default() }
+    }
+
+    pub fn place(&self, need: u128, key: &TradeKey) -> WaitKey {
+        WaitKey::new(self.rank, self.since, need, key.clone())
+    }
+
+    /// Until format 6, high priorities keep nothing from each other.
+    fn seniority(&self, context: &Context) -> Seniority {
+        match context.protocol().allows(Feature::Standing) {
+            true if self.rank.blocks => (self.rank.window.from.max(self.since), self.since),
+            false if self.rank.priority == Priority::High => FIRST,
+            _ => LAST,
+        }
+    }
+
+    pub fn may_have_to_give_way(&self, context: &Context) -> bool {
+        self.seniority(context) != FIRST
+    }
+
+    /// Adds what it collects to the sums, or takes that away if the `sign` is negative.
+    pub fn count(
+        &self,
+        db: &mut Transaction,
+        context: &Context,
+        sign: i128,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        for (resource, need) in &self.collects {
+            high_needs::add(db, resource, self.rank.window, sign * need.cast_signed(), now)?;
+        }
+        self.count_by_seniority(db, context, sign)
+    }
+
+    pub fn count_by_seniority(
+        &self,
+        db: &mut Transaction,
+        context: &Context,
+        sign: i128,
+    ) -> Result<(), StoreError> {
+        let is_kept = context.protocol().allows(Feature::Standing);
+        for (resource, need) in self.collects.iter().filter(|_| is_kept) {
+            let row = (resource.clone(), self.rank.window.hours, self.seniority(context));
+            let before = COLLECTORS.get(db, &row)?.unwrap_or_default();
+            match high_needs::changed(before, sign * need.cast_signed())? {
+                0 => COLLECTORS.delete(db, &row),
+                sum => COLLECTORS.put(db, &row, &sum),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What a party's high priorities collect of one resource at one offset.
+#[derive(Clone, Copy)]
+pub struct Collected<'a> {
+    db: &'a dyn Read,
+    context: &'a Context,
+    resource: &'a Resource,
+    now: Offset,
+    pub in_all: u128,
+}
+
+impl<'a> Collected<'a> {
+    pub fn of(
+        db: &'a dyn Read,
+        context: &'a Context,
+        resource: &'a Resource,
+        now: Offset,
+    ) -> Result<Self, StoreError> {
+        let in_all = high_needs::sum(db, context, resource, now)?;
+        Ok(Self { db, context, resource, now, in_all })
+    }
+
+    /// What must be left after these have spent from the resource together.
+    pub fn kept_from(&self, spenders: &[&Standing]) -> Result<u128, StoreError> {
+        let ahead = match self.last_of(spenders) {
+            _ if self.in_all == 0 => return Ok(0),
+            FIRST => 0,
+            LAST => self.in_all,
+            seniority => self.ahead_of(seniority)?,
+        };
+        Ok(ahead.saturating_sub(spenders.iter().map(|it| self.kept_by(it, spenders)).sum()))
+    }
+
+    /// Whether what is [kept](Self::kept_from) from these is `spare`. It takes no scan if all that is collected is.
+    pub fn lets_spend(
+        &self,
+        spenders: &[&Standing],
+        is_spare: impl Fn(u128) -> Result<bool, StoreError>,
+    ) -> Result<bool, StoreError> {
+        Ok(is_spare(self.in_all)? || self.in_all > 0 && is_spare(self.kept_from(spenders)?)?)
+    }
+
+    /// What one instruction keeps from these.
+    pub fn kept_by(&self, keeper: &Standing, spenders: &[&Standing]) -> u128 {
+        let counts = || {
+            keeper.seniority(self.context) < self.last_of(spenders)
+                && self.context.calendar().allows(keeper.rank.window, self.now)
+        };
+        let need = keeper.collects.iter().find(|(it, _)| it == self.resource && counts());
+        need.map_or(0, |(_, need)| *need)
+    }
+
+    fn last_of(&self, spenders: &[&Standing]) -> Seniority {
+        spenders.iter().map(|it| it.seniority(self.context)).max().unwrap_or(FIRST)
+    }
+
+    /// It adds up those ahead and the rest in step, and stops with the shorter list. So neither the next to
+    /// settle nor the last to be filed costs a long scan.
+    fn ahead_of(&self, seniority: Seniority) -> Result<u128, StoreError> {
+        let due = (self.now, Offset::MAX);
+        let split = seniority.min(due);
+        let (mut ahead, mut rest) = (self.needs(FIRST, split), self.needs(split, due));
+        let (mut of_ahead, mut of_rest) = (0, 0);
+        while let Some(need) = ahead.next().transpose()? {
+            let Some(other) = rest.next().transpose()? else {
+                return Ok(self.in_all.saturating_sub(of_rest));
+            };
+            (of_ahead, of_rest) = (of_ahead + need, of_rest + other);
+        }
+        Ok(of_ahead)
+    }
+
+    fn needs(
+        &self,
+        first: Seniority,
+        end: Seniority,
+    ) -> impl Iterator<Item = Result<u128, StoreError>> {
+        let is_open =
+            move |it: &Hours| first < end && self.context.calendar().is_open(*it, self.now);
+        Hours::ALL.into_iter().filter(is_open).flat_map(move |hours| {
+            let [first, end] = [first, end].map(|it| (self.resource.clone(), hours, it));
+            COLLECTORS.scan(self.db, COLLECTORS.keys_before(&first, &end)).map(|row| Ok(row?.1))
+        })
+    }
+}

@@ -1,0 +1,301 @@
+//! Funds go in the order of priorities, whatever releases are out and whatever comes between.
+
+// Helpers may panic as freely as the tests that call them.
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use base::version::{Protocol, Version};
+use harbourline_simulator::stage::{Stage, key, legs, offer, party};
+use ledger::InstructionState::{self, InFlight, Pending, Settled, Unmatched};
+use ledger::Priority::{self, High, Low, Normal, Unspecified};
+use ledger::{Amendment, Amount, Controls, Instruction, Obstacle, Offer, Term};
+use seal::{Change, Subject};
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR: Duration = Duration::from_secs(3600);
+const PAYMENT: &str = "a pays b 100 EUR";
+
+fn holding(what: &str) -> Stage {
+    let mut stage = Stage::default();
+    stage.fund("a", what);
+    stage
+}
+
+fn pass(stage: &mut Stage, span: Duration) {
+    let end = stage.now().plus(span);
+    while stage.now() < end {
+        stage.pass_to(stage.now().plus(SECOND / 10));
+    }
+}
+
+fn with(priority: Priority) -> Controls {
+    Controls { priority, ..Controls::default() }
+}
+
+fn instruct(stage: &mut Stage, side: &str, (name, text): (&str, &str), controls: Controls) {
+    let legs = legs(text).into_iter().filter(|it| it.has_side(&party(side))).collect();
+    let side = Instruction { party: party(side), key: key(name), legs, sides: None };
+    stage.instruct_with(side, Term::SettleBy(stage.now().plus(HOUR)), controls).unwrap();
+}
+
+/// `a` gives the priority, and the others the controls.
+fn agree_with(stage: &mut Stage, name: &str, text: &str, priority: Priority, others: Controls) {
+    let is_side = |it: &&str| legs(text).iter().any(|leg| leg.has_side(&party(it)));
+    let sides = Vec::from_iter(["a", "b", "c"].into_iter().filter(is_side));
+    for &side in &sides {
+        instruct(stage, side, (name, text), if side == "a" { with(priority) } else { others });
+    }
+    stage.coordinate_within(Some(HOUR), name, &sides).unwrap();
+    pass(stage, SECOND);
+}
+
+fn agree(stage: &mut Stage, name: &str, text: &str, priority: Priority) {
+    agree_with(stage, name, text, priority, Controls::default());
+}
+
+fn states<const N: usize>(stage: &Stage, names: [&str; N]) -> [InstructionState; N] {
+    names.map(|it| stage.instruction("a", it).unwrap().state)
+}
+
+fn waits_for_cash(stage: &Stage, name: &str) -> bool {
+    stage.instruction("a", name).unwrap().waiting_for == [Obstacle::Funds("EUR".parse().unwrap())]
+}
+
+/// Both offers have the priority, and allow parts.
+fn sell(
+    stage: &mut Stage,
+    reference: &str,
+    [seller, buyer]: [&str; 2],
+    what: &str,
+    priority: Priority,
+) {
+    for text in
+        [format!("{seller} delivers {buyer} {what}"), format!("{buyer} receives {seller} {what}")]
+    {
+        let (controls, min_partial) = (with(priority), Amount::new(1).into_iter().next());
+        stage.make_offer(Offer { controls, min_partial, ..offer(reference, &text) }).unwrap();
+    }
+    pass(stage, 3 * SECOND);
+}
+
+#[test]
+fn a_later_high_priority_whose_release_is_out_leaves_what_an_earlier_one_collects() {
+    for version in [5, 6] {
+        let mut stage = Stage::founded_under(Protocol::of(Version(version)));
+        stage.fund("a", "60 EUR");
+        let trades = [("c/first", PAYMENT), ("c/second", "a pays b 50 EUR")];
+        for trade in trades {
+            instruct(&mut stage, "a", trade, with(High));
+            stage.coordinate_within(Some(HOUR), trade.0, &["a", "b"]).unwrap();
+        }
+        instruct(&mut stage, "b", trades[0], Controls::default());
+        pass(&mut stage, SECOND);
+        if version == 5 {
+            stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
+        }
+        stage.restart("a", stage.disk("a"));
+        instruct(&mut stage, "b", trades[1], Controls::default());
+        pass(&mut stage, 3 * SECOND);
+        assert!(waits_for_cash(&stage, "c/second"));
+        for (more, expected) in [("40 EUR", [Settled, Pending]), ("50 EUR", [Settled; 2])] {
+            stage.fund("a", more);
+            assert_eq!(states(&stage, ["c/first", "c/second"]), expected);
+        }
+    }
+}
+
+#[test]
+fn a_high_priority_that_waits_for_its_counterparty_keeps_its_funds_from_a_later_one_in_silence() {
+    let mut stage = holding("120 EUR");
+    agree(&mut stage, "c/first", "a pays b 100 EUR, b pays a 1 BOND", High);
+    agree(&mut stage, "c/second", "a pays b 50 EUR", High);
+    pass(&mut stage, 3 * SECOND);
+    let length = stage.log.len();
+    pass(&mut stage, 10 * SECOND);
+    assert!(waits_for_cash(&stage, "c/second"));
+    assert_eq!(stage.log.len(), length);
+    stage.fund("a", "30 EUR");
+    assert_eq!(states(&stage, ["c/first", "c/second"]), [Pending, Settled]);
+}
+
+#[test]
+fn a_high_priority_is_told_that_it_waits_for_funds_behind_any_number_of_unmatched_ones() {
+    for version in [5, 6] {
+        let mut stage = Stage::founded_under(Protocol::of(Version(version)));
+        stage.fund("a", "60 EUR");
+        (0..20).for_each(|it| instruct(&mut stage, "a", (&format!("c/{it}"), PAYMENT), with(High)));
+        agree(&mut stage, "c/large", PAYMENT, High);
+        agree(&mut stage, "c/small", "a pays b 10 EUR", High);
+        assert!(waits_for_cash(&stage, "c/small"));
+    }
+}
+
+#[test]
+fn a_high_priority_in_flight_keeps_what_it_needs_and_no_more() {
+    let mut stage = Stage::default();
+    agree(&mut stage, "c/high", PAYMENT, High);
+    stage.pause("b");
+    stage.fund("a", "110 EUR");
+    let deadline = stage.registry.roster.deadline(stage.now());
+    for trade in [("c/fits", "a pays c 10 EUR"), ("c/low", "a pays c 100 EUR")] {
+        ["a", "c"].into_iter().for_each(|side| instruct(&mut stage, side, trade, with(Low)));
+        stage.coordinate_within(Some(HOUR), trade.0, &["a", "c"]).unwrap();
+        stage.pass_to(stage.now().max(deadline.minus(SECOND / 10)));
+    }
+    assert_eq!(states(&stage, ["c/high", "c/fits"]), [InFlight, Settled]);
+    pass(&mut stage, SECOND);
+    stage.wake("b");
+    pass(&mut stage, 3 * SECOND);
+    assert_eq!(states(&stage, ["c/high", "c/low"]), [Settled, Pending]);
+}
+
+#[test]
+fn a_high_priority_collects_again_from_the_offset_at_which_a_suspension_ends() {
+    let mut stage = holding("100 EUR");
+    instruct(&mut stage, "a", ("c/low", PAYMENT), with(Low));
+    agree(&mut stage, "c/high", "a pays b 150 EUR", High);
+    stage
+        .govern(&Change::Suspend { subject: Subject::Party(party("a")), is_suspended: true })
+        .unwrap();
+    instruct(&mut stage, "b", ("c/low", PAYMENT), Controls::default());
+    stage.coordinate_within(Some(HOUR), "c/low", &["a", "b"]).unwrap();
+    pass(&mut stage, 3 * SECOND);
+    stage.delay("a");
+    stage
+        .govern(&Change::Suspend { subject: Subject::Party(party("a")), is_suspended: false })
+        .unwrap();
+    pass(&mut stage, SECOND / 2);
+    stage.let_through("a");
+    pass(&mut stage, SECOND);
+    stage.fund("a", "50 EUR");
+    assert_eq!(states(&stage, ["c/high", "c/low"]), [Settled, Pending]);
+}
+
+#[test]
+fn a_high_priority_that_was_funded_when_it_was_suspended_collects_nothing() {
+    let mut stage = holding("100 EUR");
+    let settle_from = Some(stage.now().plus(5 * SECOND));
+    for side in ["a", "b"] {
+        instruct(&mut stage, side, ("c/high", PAYMENT), Controls { settle_from, ..with(High) });
+    }
+    pass(&mut stage, SECOND);
+    stage
+        .govern(&Change::Suspend { subject: Subject::Party(party("b")), is_suspended: true })
+        .unwrap();
+    pass(&mut stage, SECOND);
+    agree(&mut stage, "c/before", "a pays c 40 EUR", Unspecified);
+    pass(&mut stage, 5 * SECOND);
+    agree(&mut stage, "c/after", "a pays c 10 EUR", Unspecified);
+    assert_eq!(states(&stage, ["c/before", "c/after"]), [Settled; 2]);
+}
+
+#[test]
+fn releases_that_wait_for_the_payees_date_or_a_nodes_return_settle_in_the_payers_order() {
+    for (first, second) in [(Low, Normal), (Unspecified, Normal), (Low, Unspecified)] {
+        for is_outage in [false, true] {
+            let mut stage = holding("100 EUR");
+            stage.silence("mint", is_outage);
+            let settle_from = (!is_outage).then(|| stage.now().plus(5 * SECOND));
+            for (name, priority) in [("b/lower", first), ("b/higher", second)] {
+                agree_with(
+                    &mut stage,
+                    name,
+                    PAYMENT,
+                    priority,
+                    Controls { settle_from, ..with(Normal) },
+                );
+            }
+            pass(&mut stage, 2 * SECOND);
+            stage.silence("mint", false);
+            pass(&mut stage, 3 * SECOND);
+            assert_eq!(states(&stage, ["b/higher", "b/lower"]), [Settled, Pending]);
+        }
+    }
+}
+
+#[test]
+fn a_normal_priority_whose_counterparty_is_short_holds_up_a_released_low_one_only_briefly() {
+    let mut stage = holding("100 EUR");
+    let date = stage.now().plus(5 * SECOND);
+    agree(&mut stage, "c/normal", "a pays b 100 EUR, b pays a 1 BOND", Normal);
+    agree_with(
+        &mut stage,
+        "c/low",
+        PAYMENT,
+        Low,
+        Controls { settle_from: Some(date), ..with(Low) },
+    );
+    stage.pass_to(date);
+    assert_eq!(states(&stage, ["c/low"]), [Pending]);
+    pass(&mut stage, SECOND / 2);
+    assert_eq!(states(&stage, ["c/low"]), [Settled]);
+}
+
+#[test]
+fn a_high_priority_collects_nothing_once_a_side_that_it_does_not_deal_with_has_cancelled() {
+    for name in ["b/chain", "mint/chain"] {
+        let mut stage = holding("100 EUR");
+        agree(&mut stage, name, "a pays b 500 EUR, b pays c 5 EUR", High);
+        assert!(stage.cancel("c", name).unwrap());
+        agree(&mut stage, "b/payment", PAYMENT, Unspecified);
+        assert_eq!(states(&stage, [name, "b/payment"]), [Unmatched, Settled]);
+    }
+}
+
+#[test]
+fn a_high_offer_goes_on_collecting_after_a_part_while_its_remainder_is_not_yet_alleged() {
+    let mut stage = holding("1000 EUR");
+    stage.fund("c", "1 BOND");
+    sell(&mut stage, "high", ["b", "a"], "10 BOND for 1000 EUR", High);
+    sell(&mut stage, "low", ["c", "a"], "1 BOND for 100 EUR", Low);
+    for more in ["3 BOND", "7 BOND"] {
+        stage.fund("b", more);
+        pass(&mut stage, SECOND);
+    }
+    assert_eq!(["high", "low"].map(|it| stage.offer("a", it).state), [Settled, Pending]);
+}
+
+#[test]
+fn the_remainder_of_an_offer_keeps_its_place_even_if_its_part_settled_before_the_upgrade() {
+    for version in [5, 6] {
+        let mut stage = Stage::founded_under(Protocol::of(Version(version)));
+        stage.fund("b", "1000 EUR");
+        sell(&mut stage, "old", ["a", "b"], "100 BOND for 100 EUR", Normal);
+        stage
+            .make_offer(Offer {
+                controls: with(Normal),
+                ..offer("new", "a delivers b 70 BOND for 70 EUR")
+            })
+            .unwrap();
+        stage.make_offer(offer("new", "b receives a 70 BOND for 70 EUR")).unwrap();
+        stage.fund("a", "30 BOND");
+        pass(&mut stage, SECOND);
+        if version == 5 {
+            stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
+        }
+        stage.restart("a", stage.disk("a"));
+        stage.fund("a", "70 BOND");
+        pass(&mut stage, SECOND);
+        assert_eq!(["old", "new"].map(|it| stage.offer("a", it).state), [Settled, Pending]);
+    }
+}
+
+#[test]
+fn an_amended_offer_keeps_its_age_in_matching() {
+    let mut stage = holding("1 BOND");
+    stage.fund("b", "9 EUR");
+    for reference in ["older", "newer"] {
+        let controls = Controls { is_held: true, ..with(Normal) };
+        stage
+            .make_offer(Offer { controls, ..offer(reference, "a delivers b 1 BOND for 9 EUR") })
+            .unwrap();
+    }
+    stage
+        .amend_offer("a", "older", Amendment { hold: Some(false), ..Amendment::default() })
+        .unwrap();
+    pass(&mut stage, SECOND);
+    stage.make_offer(offer("purchase", "b receives a 1 BOND for 9 EUR")).unwrap();
+    pass(&mut stage, SECOND);
+    assert_eq!(["older", "newer"].map(|it| stage.offer("a", it).state), [Settled, Unmatched]);
+}

@@ -1,0 +1,13 @@
+# 3204: a high instruction of a cancelled trade blocked payments
+
+**Who found it.** An independent test of netting and business dates.
+
+**How it showed.** In a chain, a high instruction went on collecting after a side that it did not deal with had cancelled.
+
+**The cause.** Nobody passed a cancellation on.
+
+**The fix.** From format 6, the coordinator's node of a trade with more than two sides withdraws it from the other sides. It does so in its own name, so that they learn of no party that they did not know.
+
+**Which test shows it.** `a_high_priority_collects_nothing_once_a_side_that_it_does_not_deal_with_has_cancelled`.
+
+**What it cost.** One message for each other side's node.
