@@ -678,9 +678,9 @@ class Client:
         }
 
     def _amend(self, path: str, amendment: Json, **name: str) -> Json:
-        """Every try has one id and, unless it is a hold, one revision, by which the log decides."""
+        """Every try has one id and, unless it is a hold without a deadline, one revision, by which the log decides."""
         name["party"] = self.party
-        if "if_revision" not in amendment and amendment["hold"] != "HOLD_ON":
+        if "if_revision" not in amendment and (amendment["hold"] != "HOLD_ON" or amendment["settle_by"]):
             try:
                 revision = self._call_tied(path.replace("amend-", ""), name, "before_change", True)["revision"]
             except Problem as problem:

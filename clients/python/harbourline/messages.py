@@ -287,6 +287,7 @@ class Offer:
     settlements: list[Settlement]
     near_misses: list[NearMiss]
     netting: bool = False
+    counterparty_settle_by: int = 0
 
 
 @dataclass(frozen=True)

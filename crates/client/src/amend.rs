@@ -6,12 +6,15 @@ pub fn new_change_id() -> String {
     rand::random::<u128>().to_string()
 }
 
-/// Ties an amendment to the present `revision`. A hold stays as it is, since nothing may delay or refuse it.
+/// Ties an amendment to the present `revision`. A hold that names no deadline stays as it is, since nothing may
+/// delay or refuse it.
 pub(crate) async fn tie(
     amendment: Amendment,
     revision: impl Future<Output = Result<u32, Problem>>,
 ) -> Result<Amendment, Problem> {
-    if amendment.if_revision.is_some() || amendment.hold == Some(true) {
+    if amendment.if_revision.is_some()
+        || amendment.hold == Some(true) && amendment.settle_by.is_none()
+    {
         return Ok(amendment);
     }
     let revision = match revision.await {

@@ -270,6 +270,9 @@ pub struct OfferStatus {
     pub settlements: Vec<TradeKey>,
     /// At most one for each field, while it is unmatched. A stream shows none.
     pub near_misses: Vec<NearMiss>,
+    /// While it is matched and waits. The earlier of the two times counts. A stream does not show it.
+    #[serde(skip)]
+    pub counterparty_settle_by: Option<Offset>,
 }
 
 /// Which of a party's offers to list. The default is all that are open or alleged.

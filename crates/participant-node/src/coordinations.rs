@@ -1,45 +1,44 @@
 //! The coordinations without a settle-by time that this replica is seeing through.
 //!
 //! Such a coordination is not in the log while it waits for its sides, so the ledger snapshot cannot compare a repeat
-//! with it. A repeat with an earlier expiry would be refused in time, and the first call could still commit.
+//! with it. Of two calls with different expiries, one would be refused in time while the other could still commit.
 //! Twins also tell each other through the log, which a replica that is alone is spared.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledger::{Coordination, Deadline, Party, TradeKey};
+use ledger::{Deadline, Offset, TradeKey};
 use parking_lot::Mutex;
 
-type Terms = (TradeKey, BTreeSet<Party>);
-
 #[derive(Clone, Default)]
-pub struct OpenCoordinations(Arc<Mutex<BTreeMap<Terms, Vec<Deadline>>>>);
+pub struct OpenCoordinations(Arc<Mutex<BTreeMap<TradeKey, Vec<Deadline>>>>);
 
 /// One call's entry, which goes when this is dropped.
 pub struct OpenCoordination {
     all: OpenCoordinations,
-    terms: Terms,
-    deadline: Deadline,
+    key: TradeKey,
+    /// That of the first call which is still open.
+    pub deadline: Deadline,
 }
 
 impl OpenCoordinations {
-    /// Also returns the latest deadline of the open calls with these terms, this one included.
-    pub fn enter(&self, it: &Coordination, deadline: Deadline) -> (OpenCoordination, Deadline) {
-        let (terms, mut all) = ((it.key.clone(), it.sides.clone()), self.0.lock());
-        let open = all.entry(terms.clone()).or_default();
-        let latest = open.iter().copied().fold(deadline, Deadline::max);
+    /// For a call with the `given` deadline, at a node that has read through that offset.
+    pub fn enter(&self, key: &TradeKey, given: Deadline, read_through: Offset) -> OpenCoordination {
+        let mut all = self.0.lock();
+        let open = all.entry(key.clone()).or_default();
+        let deadline = open.iter().copied().find(|it| read_through < it.at).unwrap_or(given);
         open.push(deadline);
-        (OpenCoordination { all: self.clone(), terms, deadline }, latest)
+        OpenCoordination { all: self.clone(), key: key.clone(), deadline }
     }
 }
 
 impl Drop for OpenCoordination {
     fn drop(&mut self) {
         let mut all = self.all.0.lock();
-        let open = all.get_mut(&self.terms).expect("its entry stays until now");
+        let open = all.get_mut(&self.key).expect("its entry stays until now");
         open.swap_remove(open.iter().position(|it| *it == self.deadline).expect("it was entered"));
         if open.is_empty() {
-            all.remove(&self.terms);
+            all.remove(&self.key);
         }
     }
 }

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use commit::codec::encode;
 use ledger::{
-    Amendment, Controls, Coordination, Instruction, Leg, Mandate, Offset, Party, Revocation, Term,
-    TradeKey,
+    Amendment, Controls, Coordination, Deadline, Instruction, Leg, Mandate, Offset, Party,
+    Revocation, Term, TradeKey,
 };
 use seal::{Contribution, Excerpt, Release};
 use serde::{Deserialize, Serialize};
@@ -108,6 +108,8 @@ pub enum Notice {
         release: Option<Release>,
         rider: Rider,
     },
+    /// From format 6, this takes back a [`Self::CoordinationHeld`] whose call has been turned away.
+    CoordinationDropped { key: TradeKey, held: Deadline },
 }
 
 /// What a coordination adds to its coordinator's own instruction, which has the same id and settle-by time.

@@ -305,8 +305,14 @@ mod tests {
         let add_ids = |db: &mut Transaction, first| {
             for id in (first..200).step_by(2).map(|it: u32| it.to_string().parse().unwrap()) {
                 let (requested_at, parties) = (Offset(1), Vec::new());
-                let record =
-                    TradeRecord { requested_at, decided: None, parties, terms: None, attempts: 1 };
+                let record = TradeRecord {
+                    requested_at,
+                    decided: None,
+                    parties,
+                    terms: None,
+                    attempts: 1,
+                    sides: None,
+                };
                 TRADES.put(db, &TradeKey { submitter: "a".parse().unwrap(), id }, &record);
             }
         };

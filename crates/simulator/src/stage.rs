@@ -581,7 +581,7 @@ impl Stage {
     }
 }
 
-/// A node as its commands see it. They take nobody to be silent.
+/// A node as its commands see it.
 struct Host<'a> {
     node: &'a Node,
     door: Door<'a>,
@@ -601,8 +601,8 @@ impl participant::Node for Host<'_> {
         self.door.admit(submission, work)
     }
 
-    fn hears(&mut self, _: &[MemberId]) -> Result<(), AdmissionError> {
-        Ok(())
+    fn hears(&mut self, members: &[MemberId]) -> Result<(), AdmissionError> {
+        self.door.hears(members)
     }
 
     fn is_sending(&mut self, tag: DedupKey) -> bool {

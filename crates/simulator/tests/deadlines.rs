@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, legs, member, party, trade};
 use ledger::InstructionState::{self, Expired, Settled};
-use ledger::{Code, Coordination, Instruction, Obstacle, Problem, Term, TradeState};
+use ledger::{Amendment, Code, Coordination, Instruction, Obstacle, Problem, Term, TradeState};
 use participant::{CallError, LedgerSnapshot, PendingCommand, Poll, SubmitCommand, TradeCommand};
 use seal::{Change, Subject};
 
@@ -112,26 +113,163 @@ fn a_repeat_with_another_time_is_refused_with_the_time_that_stands() {
     }
 }
 
+fn with_twin_coordinators(protocol: Protocol) -> Stage {
+    let mut stage = Stage::founded_under(protocol);
+    stage.registry.roster.certificates.insert(member("c"), vec![Default::default(); 2]);
+    stage.publish_registry();
+    stage
+}
+
 /// Each call here is made from the log alone, as a twin's is.
 #[test]
 fn a_twin_refuses_an_earlier_expiry_than_that_of_a_coordination_which_the_other_holds() {
-    let mut stage = Stage::default();
-    stage.registry.roster.certificates.insert(member("c"), vec![Default::default(); 2]);
-    stage.publish_registry();
+    let mut stage = with_twin_coordinators(Protocol::default());
     let [early, end, late] = [5, 10, 20].map(|it| stage.now().plus(it * SECOND));
-    for standing in [end, late] {
+    for (standing, seconds) in [(end, 10), (late, 5)] {
         for _ in 0..2 {
             assert_eq!(give(&mut stage, "c", Term::Once(standing)), Ok(TradeState::Pending));
         }
-        for other in [stage.now(), early] {
+        for other in [stage.now(), early, standing.plus(SECOND)] {
             let problem = give(&mut stage, "c", Term::Once(other)).unwrap_err();
             assert_eq!(problem.standing_deadline.map(|it| it.at), Some(standing), "{problem}");
         }
+        pass(&mut stage, seconds * SECOND);
     }
-    pass(&mut stage, 15 * SECOND);
     assert_eq!(give(&mut stage, "c", Term::Once(end)).unwrap_err().code, Code::IdConflict);
     pass(&mut stage, 6 * SECOND);
     assert_eq!(give(&mut stage, "c", Term::Once(end)), Ok(TradeState::Refused));
+}
+
+#[test]
+fn of_two_expiries_that_twins_take_at_once_the_first_in_the_log_stands() {
+    let mut stage = with_twin_coordinators(Protocol::default());
+    let terms = [10, 20].map(|it| Term::Once(stage.now().plus(it * SECOND)));
+    stage.pause("c");
+    terms.into_iter().for_each(|it| _ = give(&mut stage, "c", it).unwrap());
+    stage.wake("c");
+    let answers = terms.map(|it| give(&mut stage, "c", it).map_err(|it| it.code));
+    assert_eq!(answers, [Ok(TradeState::Pending), Err(Code::IdConflict)]);
+}
+
+fn waiting_coordination(stage: &Stage, span: Duration) -> SubmitCommand {
+    let term = Term::Once(stage.now().plus(span));
+    SubmitCommand::new(stage.ask(&party("c"), |it| trade_command(it, "c", term)).unwrap(), true)
+}
+
+/// Polls it each second, and returns its answer and its age.
+fn finish(
+    stage: &mut Stage,
+    mut call: PendingCommand<SubmitCommand>,
+) -> (Result<TradeState, Code>, u32) {
+    for age in 0..100 {
+        match stage.poll_at(member("c"), &mut call, age * SECOND) {
+            Ok(Poll::Ready(answer)) => return (Ok(answer.status.state), age),
+            Ok(Poll::Pending(_)) => pass(stage, SECOND),
+            Err(problem) => return (Err(problem.code), age),
+        }
+    }
+    panic!("the call is never answered");
+}
+
+#[test]
+fn a_repeat_without_a_time_takes_that_of_the_coordination_which_stands() {
+    for seconds in [5, 60] {
+        let mut stage = with_twin_coordinators(Protocol::default());
+        let term = Term::Once(stage.now().plus(seconds * SECOND));
+        give(&mut stage, "c", term).unwrap();
+        let repeat = waiting_coordination(&stage, 30 * SECOND).with_default_expiry();
+        let (answer, age) = finish(&mut stage, PendingCommand::new(repeat, Duration::ZERO));
+        assert_eq!(answer, Ok(TradeState::Refused));
+        assert!((seconds..seconds + 3).contains(&age), "{age} s in place of {seconds}");
+    }
+}
+
+#[test]
+fn a_coordination_that_is_turned_away_while_it_waits_leaves_no_expiry_standing() {
+    for (protocol, code) in
+        [(Protocol::default(), Code::NodeSilent), (Protocol::of(Version(5)), Code::Unavailable)]
+    {
+        let mut stage = with_twin_coordinators(protocol);
+        let mut call = PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO);
+        stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
+        pass(&mut stage, PERIOD);
+        stage.silence("b", true);
+        assert_eq!(finish(&mut stage, call).0, Err(code));
+        stage.silence("b", false);
+        let term = Term::Once(stage.now().plus(SECOND));
+        assert_eq!(give(&mut stage, "c", term).is_ok(), code == Code::NodeSilent);
+    }
+}
+
+#[test]
+fn a_conflict_names_the_amended_deadline_of_a_side_that_also_coordinates() {
+    for hours in [1, 3] {
+        let mut stage = Stage::default();
+        let [first, amended, other] = [2, hours, 4].map(|it| stage.now().plus(it * HOUR));
+        let legs = legs("c pays b 1 EUR");
+        let side = Instruction { party: party("c"), key: key("c/t"), legs, sides: None };
+        stage.instruct_until(side.clone(), Term::SettleBy(first)).unwrap();
+        give(&mut stage, "c", Term::SettleBy(first)).unwrap();
+        stage
+            .amend("c", "c/t", Amendment { settle_by: Some(amended), ..Amendment::default() })
+            .unwrap();
+        let other = Term::SettleBy(other);
+        for answer in [stage.instruct_until(side, other), give(&mut stage, "c", other)] {
+            assert_eq!(answer.unwrap_err().standing_deadline.unwrap().at, amended);
+        }
+        assert_eq!(give(&mut stage, "c", Term::SettleBy(first)), Ok(TradeState::Pending));
+    }
+}
+
+#[test]
+fn an_extension_that_is_confirmed_counts_however_close_to_the_deadline_it_came() {
+    for (name, is_funded) in [("a", false), ("a", true), ("b", false), ("c", false)] {
+        let mut confirmed = 0;
+        for micros in [0, 1, 2, 10, 999, 1000, 1001, 2000, 10_000] {
+            let mut stage = Stage::default();
+            let end = stage.now().plus(5 * SECOND);
+            let last = if name == "b" { "a" } else { "b" };
+            if is_funded {
+                stage.fund("a", "10 EUR");
+            }
+            for it in ["a", "b", "c"].into_iter().filter(|it| !is_funded || *it != last) {
+                give(&mut stage, it, Term::SettleBy(if it == name { end } else { end.plus(HOUR) }))
+                    .unwrap();
+            }
+            pass(&mut stage, 4 * SECOND);
+            stage.pass_to(end.minus(Duration::from_micros(micros)));
+            let extension = Amendment { settle_by: Some(end.plus(HOUR)), ..Amendment::default() };
+            if stage.amend(name, "c/t", extension) == Ok(true) {
+                pass(&mut stage, 2 * SECOND);
+                stage.fund("a", "10 EUR");
+                give(&mut stage, last, Term::SettleBy(end.plus(HOUR))).unwrap();
+                pass(&mut stage, 5 * SECOND);
+                assert_eq!(states(&stage), [Settled; 3], "{name}, {micros} µs before");
+                confirmed += 1;
+            }
+        }
+        assert!(confirmed > 0);
+    }
+}
+
+#[test]
+fn a_side_that_expires_first_is_no_longer_shown_the_allegement_that_has_ended_with_it() {
+    let mut stage = Stage::default();
+    give_within(&mut stage, "a", 5 * SECOND);
+    give_within(&mut stage, "b", HOUR);
+    for (seconds, shown) in [(1, 1), (5, 0)] {
+        pass(&mut stage, seconds * SECOND);
+        assert_eq!(stage.instruction("a", "c/t").unwrap().allegements.len(), shown);
+    }
+    assert_eq!(stage.instruction("b", "c/t").unwrap().state, Expired);
+}
+
+#[test]
+fn an_id_that_is_refused_for_good_reads_as_refused_without_an_expiry() {
+    let mut stage = Stage::default();
+    have_refused(&mut stage, "c");
+    let status = stage.ask(&party("c"), |it| it.status(&party("c"), &key("c/t"), None));
+    assert_eq!(status.unwrap().state, TradeState::Refused);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, legs, member, offer, party, trade};
 use ledger::{
     Amendment, Amount, BusinessDay, Code, Controls, Instruction, Mandate, MandateTerms, Offer,
-    Offset, Outcome, Rights, Term,
+    Offset, Outcome, Priority, Rights, Term,
 };
 use participant::{Amend, ChangeCall, ChangeMandates, ChangeOffer, Command, PendingCommand, Poll};
 
@@ -340,18 +340,66 @@ fn a_coordinator_that_instructs_on_hold_ends_a_release_that_was_given_up() {
     assert!(stage.instruction("a", "a/t").unwrap().controls.is_held);
 }
 
-#[test]
-fn a_lost_hold_is_made_again_even_if_the_release_before_it_was_lost_too() {
-    let mut stage = held(Protocol::default());
+/// The node of `a` reads these changes, and the log then goes on without them.
+fn lose(stage: &mut Stage, changes: &[Amendment]) {
     let mut abandoned = stage.fork();
-    for (id, to) in [("1", FIRST_RELEASE), ("2", HOLD)] {
-        assert_eq!(amend_both(&mut abandoned, id, to), [Ok(()); 2]);
+    for (id, to) in (1..).zip(changes) {
+        assert_eq!(amend_both(&mut abandoned, &id.to_string(), *to), [Ok(()); 2]);
     }
     stage.pass_to(abandoned.now().plus(MOMENT));
     stage.come_back_from(&abandoned, "a");
     (0..200).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
-    assert_eq!(amend_both(&mut stage, "1", FIRST_RELEASE), [Err(Code::IdConflict); 2]);
-    assert_eq!(standing(&stage), [(true, 1); 2]);
+}
+
+#[test]
+fn a_lost_hold_is_made_again_even_if_the_release_before_it_was_lost_too() {
+    for lost in [vec![FIRST_RELEASE, HOLD], vec![HOLD], [RELEASE, HOLD].repeat(10)] {
+        for mut stage in before_and_after_the_upgrade() {
+            lose(&mut stage, &lost);
+            for named in 0..lost.len() as u32 {
+                let late = Amendment { if_revision: Some(named), ..RELEASE };
+                assert_eq!(amend_both(&mut stage, "1", late), [Err(Code::IdConflict); 2]);
+            }
+            assert_eq!(standing(&stage), [(true, lost.len() as u32); 2]);
+        }
+    }
+}
+
+#[test]
+fn a_hold_in_a_resumed_log_takes_no_revision_that_was_lost() {
+    for mut stage in before_and_after_the_upgrade() {
+        lose(&mut stage, &[Amendment { priority: Some(Priority::Low), ..Amendment::default() }]);
+        assert_eq!(amend_both(&mut stage, "hold", HOLD), [Ok(()); 2]);
+        let late = Amendment { if_revision: Some(1), ..RELEASE };
+        assert_eq!(amend_both(&mut stage, "late", late), [Err(Code::IdConflict); 2]);
+    }
+}
+
+#[test]
+fn a_hold_without_an_id_ends_a_release_that_was_given_up_however_often_it_is_repeated() {
+    for mut stage in before_and_after_the_upgrade() {
+        for revision in 0..4 {
+            let hold = Amendment { if_revision: Some(0), ..HOLD };
+            assert_eq!(amend_both(&mut stage, "", hold), [Ok(()); 2]);
+            let late = Amendment { if_revision: Some(revision), ..RELEASE };
+            assert_eq!(amend_both(&mut stage, "late", late), [Err(Code::IdConflict); 2]);
+        }
+        let outdated = Amendment { if_revision: Some(1), ..HOLD };
+        assert_eq!(amend_both(&mut stage, "", outdated), [Err(Code::IdConflict); 2]);
+    }
+}
+
+#[test]
+fn a_late_hold_that_also_extends_does_not_undo_an_earlier_deadline() {
+    let mut stage = held(Protocol::default());
+    let [soon, later] = [60, 7200].map(|it| stage.now().plus(Duration::from_secs(it)));
+    let extending = Amendment { settle_by: Some(later), ..HOLD };
+    let first = Call::begin(&stage, of_instruction("", extending));
+    let second = Call::begin(&stage, of_offer("", extending));
+    let shortening = Amendment { settle_by: Some(soon), ..Amendment::default() };
+    assert_eq!(amend_both(&mut stage, "", shortening), [Ok(()); 2]);
+    let answers = [first.finish(&mut stage).err(), second.finish(&mut stage).err()];
+    assert_eq!((answers, stage.offer("a", "s").settle_by), ([Some(Code::IdConflict); 2], soon));
 }
 
 #[test]
@@ -375,4 +423,95 @@ fn a_bare_grant_has_seen_all_that_its_replica_had_read_when_it_arrived() {
         let afresh = grant(&mut stage, "b", 100).for_call(&call);
         assert_eq!((run(&mut stage, afresh), has_mandate(&stage)), (Ok(()), true));
     }
+}
+
+#[test]
+fn a_call_gives_way_to_what_came_while_its_node_s_clock_stood_still() {
+    fn finish<C: Command>(call: Call<C>, stage: &mut Stage) -> Option<Code> {
+        Call(call.0, stage.now()).finish(stage).err()
+    }
+    let mut stage = held(Protocol::default());
+    let now = stage.now();
+    let arrival = || ChangeCall { seen: now, reckoned: Some(now), ..ChangeCall::default() };
+    let granting = grant(&mut stage, "b", 100).for_call(&arrival());
+    let granting = Call::begin(&stage, granting);
+    let release = Call::begin(&stage, of_instruction("", RELEASE).for_call(arrival()));
+    stage.revoke("a", "b");
+    run(&mut stage, of_instruction("", HOLD)).unwrap();
+    assert_eq!(
+        [finish(granting, &mut stage), finish(release, &mut stage)],
+        [Some(Code::IdConflict); 2]
+    );
+}
+
+#[test]
+fn a_hold_outlasts_the_request_to_cancel_before_it_whatever_it_names_and_even_if_it_is_lost() {
+    for is_lost in [false, true] {
+        let mut stage = held(Protocol::default());
+        run(&mut stage, of_offer("", RELEASE)).unwrap();
+        stage.cancel_offer("a", "s").unwrap();
+        match is_lost {
+            true => lose(&mut stage, &[HOLD]),
+            false => {
+                run(&mut stage, of_offer("", Amendment { if_revision: Some(1), ..HOLD })).unwrap()
+            }
+        }
+        run(&mut stage, of_offer("", RELEASE).keeping_own_hold_if(true)).unwrap();
+        assert!(stage.offer("a", "s").controls.is_held);
+    }
+}
+
+#[test]
+fn a_late_extension_does_not_undo_an_earlier_deadline_that_was_lost_with_it() {
+    let mut stage = held(Protocol::default());
+    let first = stage.instruction("a", "c/t").unwrap().term.unwrap().end();
+    let [extension, back] = [(first.plus(MOMENT), 0), (first, 1)].map(|(at, revision)| Amendment {
+        settle_by: Some(at),
+        if_revision: Some(revision),
+        ..Amendment::default()
+    });
+    lose(&mut stage, &[extension, back]);
+    assert_eq!(amend_both(&mut stage, "1", extension), [Err(Code::IdConflict); 2]);
+}
+
+#[test]
+fn a_grant_that_was_decided_before_a_history_was_given_up_must_be_decided_again() {
+    for mut stage in before_and_after_the_upgrade() {
+        let listed_at = stage.now();
+        stage.pass_to(listed_at.plus(MOMENT));
+        stage.abandon(stream::Abandoned::between(listed_at, stage.now()));
+        for (as_of, answer) in [(listed_at, Err(Code::IdConflict)), (stage.now(), Ok(()))] {
+            let call = grant(&mut stage, "b", 100).as_of(Some(as_of));
+            assert_eq!((run(&mut stage, call), has_mandate(&stage)), (answer, answer.is_ok()));
+        }
+    }
+}
+
+#[test]
+fn a_matched_offer_shows_its_counterparty_s_present_deadline() {
+    let mut stage = held(Protocol::default());
+    let soon = stage.now().plus(Duration::from_secs(60));
+    run(&mut stage, of_offer("", Amendment { settle_by: Some(soon), ..Amendment::default() }))
+        .unwrap();
+    let [sale, purchase] = [("a", "s"), ("b", "p")].map(|(party, name)| stage.offer(party, name));
+    assert_eq!(sale.counterparty_settle_by, Some(purchase.settle_by));
+    assert_eq!(purchase.counterparty_settle_by, Some(soon));
+}
+
+#[test]
+fn an_extension_that_crosses_the_match_reaches_the_counterparty_with_no_later_message() {
+    let mut stage = Stage::default();
+    let [soon, later] = [2, 600].map(|it| stage.now().plus(Duration::from_secs(it)));
+    stage.make_offer(offer("s", "a delivers b 1 BOND")).unwrap();
+    stage.pause("b");
+    stage.make_offer(Offer { settle_by: soon, ..offer("p", "b receives a 1 BOND") }).unwrap();
+    stage.delay("b");
+    stage.wake("b");
+    stage
+        .amend_offer("b", "p", Amendment { settle_by: Some(later), ..Amendment::default() })
+        .unwrap();
+    stage.pause("b");
+    stage.let_through("b");
+    (0..200).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
+    assert_eq!(stage.offer("a", "s").state, ledger::InstructionState::Pending);
 }

@@ -140,6 +140,8 @@ fn a_near_miss_names_its_one_field_at_both_sides() {
         ),
         (offer("s", "c delivers b 10 BOND for 95 EUR"), Some(NearMiss::Counterparty(party("c")))),
         (dated, Some(NearMiss::SettleFrom(Some(Offset(7))))),
+        (offer("s", "a delivers b 10 BOND"), Some(NearMiss::Currency(None))),
+        (offer("s", "a delivers b 10 BOND for 96 JUNK"), None),
         (offer("s", "a delivers b 11 BOND for 96 EUR"), None),
     ] {
         let (mut stage, is_from_a) =

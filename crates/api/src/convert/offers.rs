@@ -94,7 +94,7 @@ impl TryFrom<v1::MakeOfferRequest> for Offer {
         Ok(Self {
             reference: request.reference.parse()?,
             terms: terms!(request),
-            tolerance: optional_amount(request.tolerance)?.map_or(0, Amount::get),
+            tolerance: request.tolerance,
             min_partial: optional_amount(request.min_partial)?,
             settle_by: given_offset(request.settle_by)
                 .ok_or_else(|| invalid("An offer needs `settle_by`"))?,
@@ -147,6 +147,7 @@ impl From<OfferStatus> for v1::Offer {
             settled_cash: status.settled_cash,
             settlements: settlements.collect(),
             near_misses: convert_all(status.near_misses),
+            counterparty_settle_by: status.counterparty_settle_by.unwrap_or_default().0,
             number: status.number,
             withdrawn: status.is_withdrawn,
         }
@@ -169,6 +170,7 @@ impl TryFrom<v1::Offer> for OfferStatus {
             tolerance: offer.tolerance,
             min_partial: optional_amount(offer.min_partial)?,
             settle_by: Offset(offer.settle_by),
+            counterparty_settle_by: given_offset(offer.counterparty_settle_by),
             controls: Controls {
                 settle_from: given_offset(offer.settle_from),
                 is_held: offer.hold,

@@ -55,6 +55,10 @@ pub enum Feature {
     GovernedSettings,
     /// Twins name an offer by what is the same at both.
     StableOffers,
+    /// The first expiry that twins log for a coordination stands, unless its call is turned away.
+    StandingCoordinations,
+    /// The record of an id that has committed under mandates keeps a hash of each side's legs.
+    DigestsOfSides,
     /// Two nodes come to agree on an instruction or an offer, whatever either has dropped or has read too late.
     AgreeingEnds,
     /// A coordinator tells the sides of a deadline or a date that they may not know of.
@@ -95,6 +99,8 @@ impl Feature {
             Self::StaleSignatures => Version(6),
             Self::GovernedSettings => Version(6),
             Self::StableOffers => Version(6),
+            Self::StandingCoordinations => Version(6),
+            Self::DigestsOfSides => Version(6),
             Self::AgreeingEnds => Version(6),
             Self::SharedTimeLimits => Version(6),
             Self::Standing => Version(6),

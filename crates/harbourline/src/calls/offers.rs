@@ -68,11 +68,19 @@ pub async fn status_text(status: &OfferStatus, client: &Client) -> String {
         let from = controls.settle_from.map(|it| format!("from {} ", date(it))).unwrap_or_default();
         let parts =
             status.min_partial.map(|it| format!(", in parts of at least {}", quantity(it.get())));
+        let earlier = status.counterparty_settle_by.filter(|it| *it < status.settle_by);
         lines.push(format!(
             "It can settle {from}until {}{}.",
-            date(status.settle_by),
+            date(earlier.unwrap_or(status.settle_by)),
             parts.unwrap_or_default()
         ));
+        lines.extend(earlier.map(|_| {
+            format!(
+                "That is the time of {}. Its own is {}.",
+                terms.counterparty,
+                date(status.settle_by)
+            )
+        }));
         lines.extend(controls.netting.then(|| "It may be netted.".into()));
         if controls.revision > 0 || controls.priority != Priority::Normal {
             lines.push(format!(

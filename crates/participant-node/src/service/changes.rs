@@ -17,17 +17,27 @@ const CHECK_QUOTA_EVERY: Duration = Duration::from_millis(250);
 /// When a change reached the node. It may have to wait, and must not count what comes meanwhile as seen.
 pub struct Arrival {
     offset: Offset,
+    reckoned: Offset,
     uptime: Duration,
 }
 
 impl Arrival {
     pub fn now(shared: &Shared) -> Result<Self, Problem> {
-        Ok(Self { offset: shared.ask(|it| Ok(it.offset()))?, uptime: shared.uptime() })
+        Ok(Self {
+            offset: shared.ask(|it| Ok(it.offset()))?,
+            reckoned: shared.now(),
+            uptime: shared.uptime(),
+        })
     }
 
     pub fn into_call(self, shared: &Shared, id: String, min_offset: u64) -> ChangeCall {
         let seen = self.offset.max(Offset(min_offset));
-        ChangeCall { id, seen, waited: shared.uptime() - self.uptime }
+        ChangeCall {
+            id,
+            seen,
+            reckoned: Some(self.reckoned),
+            waited: shared.uptime() - self.uptime,
+        }
     }
 }
 

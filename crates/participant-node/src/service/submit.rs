@@ -104,16 +104,14 @@ pub async fn coordinate(
     let mut entry = None;
     if let Term::Once(at) = term {
         let deadline = Deadline { at, given_at: shared.now() };
-        let (own, latest) = shared.coordinations.enter(&coordination, deadline);
-        if at < latest.at && given != (0, 0) {
-            return Err(Problem::other_deadline(&coordination.key, latest));
-        }
-        entry = Some(own);
+        let read_through = shared.ask(|it| Ok(it.offset()))?;
+        entry = Some(shared.coordinations.enter(&coordination.key, deadline, read_through));
     }
     let trade_command =
         shared.ask(|snapshot| snapshot.coordinate_with(coordination, term, netting))?;
     let rider = half.as_ref().and_then(|_| trade_command.as_rider());
     let mut command = command(shared, trade_command, waits, given == (0, 0))?.closing_if(closes);
+    command = command.beside(entry.as_ref().map(|it| it.deadline));
     if let (Some(Half::Coordination(carried)), Some(rider)) = (half, rider) {
         command = command.carried_if(carried.ride(rider, || caller.claims.check_live()).await?);
     }

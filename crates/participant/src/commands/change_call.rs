@@ -2,7 +2,9 @@
 //!
 //! A replica that lags reads them only after the call has begun, among others that came later. But if it reads
 //! the offset `O` when the call is `a` old, the log's time was at least `O - a` when the call began. That
-//! bound is never too late, and is too early only by the least delay of anything that the replica has read since.
+//! bound is too early only by the least delay of anything that the replica has read since. It is too late by any time
+//! that the node's clock has missed, as while its machine was suspended. [Dead reckoning](crate::LedgerClock) from what
+//! it had read before the call errs the other way, so the earlier of the two counts.
 
 use std::time::Duration;
 
@@ -23,6 +25,8 @@ pub struct ChangeCall {
     pub id: String,
     /// An offset that had been reached when the call arrived.
     pub seen: Offset,
+    /// What time it then was by the node's [`LedgerClock`](crate::LedgerClock), if it keeps one.
+    pub reckoned: Option<Offset>,
     /// How long the call had been at the node before its command's first step.
     pub waited: Duration,
 }
@@ -31,6 +35,7 @@ pub struct ChangeCall {
 pub(super) struct CallStart {
     /// The call began at this offset or later.
     at_least: Offset,
+    reckoned: Option<Offset>,
     waited: Duration,
     barrier: ReadBarrier,
     soundings: u8,
@@ -40,13 +45,19 @@ pub(super) struct CallStart {
 
 impl CallStart {
     pub fn of(call: &ChangeCall) -> Self {
-        Self { at_least: call.seen, waited: call.waited, ..Self::default() }
+        Self {
+            at_least: call.seen,
+            reckoned: call.reckoned,
+            waited: call.waited,
+            ..Self::default()
+        }
     }
 
     /// The last offset that is known to precede the call, which has read `offset` at this `age`.
     pub fn reckon(&mut self, offset: Offset, age: Duration) -> Offset {
         let age_us = u64::try_from((self.waited + age).as_micros()).unwrap_or(u64::MAX);
-        self.at_least = self.at_least.max(Offset(offset.0.saturating_sub(age_us)));
+        let in_hindsight = Offset(offset.0.saturating_sub(age_us));
+        self.at_least = self.at_least.max(in_hindsight.min(self.reckoned.unwrap_or(Offset::MAX)));
         self.at_least
     }
 

@@ -45,8 +45,8 @@ impl ChangeMandates {
             false => "nothing was changed",
         };
         let message = format!(
-            "A mandate that this call grants has been changed or revoked meanwhile, so {effect}. List \
-             the mandates again before you decide."
+            "A mandate that this call grants may have been changed or revoked meanwhile, so {effect}. \
+             List the mandates again before you decide."
         );
         Err(Problem { message, ..Code::IdConflict.into() })
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use ledger::{
-    Amendment, Code, Deadline, InstructionState, Offer, OfferStatus, Offset, Party, Problem,
-    Reference,
+    Amendment, Amount, Code, Deadline, InstructionState, Offer, OfferStatus, Offset, Party,
+    Problem, Reference,
 };
 use rand::CryptoRng;
 
@@ -23,11 +23,12 @@ pub struct MakeOffer {
     waits: bool,
     /// Until the node has read past this, what was last sent may yet be sequenced.
     sent_until: Option<Offset>,
+    barrier: ReadBarrier,
 }
 
 impl MakeOffer {
     pub fn new(offer: Offer, waits: bool) -> Self {
-        Self { offer: offer.as_filed(), waits, sent_until: None }
+        Self { offer: offer.as_filed(), waits, sent_until: None, barrier: ReadBarrier::default() }
     }
 
     /// A repeat gives the offer as it was made, or as it stands now.
@@ -74,6 +75,15 @@ impl Command for MakeOffer {
         rng: &mut impl CryptoRng,
     ) -> Result<Step<OfferStatus>, Problem> {
         let offer = &self.offer;
+        // Format 5 took any tolerance. So this may repeat an offer that stands, and that a twin has yet to read.
+        let bad_tolerance = Amount::new(offer.tolerance.max(1)).err();
+        if bad_tolerance.is_some() {
+            let (has_passed, offset) =
+                node.ask(|it| Ok((self.barrier.has_passed(it)?, it.offset())))?;
+            if !has_passed {
+                return self.barrier.wait(offset, node, rng);
+            }
+        }
         let (step, send) = node.ask(|snapshot| {
             let waiting = Step::WaitingAt(snapshot.offset());
             if let Some((key, record)) =
@@ -85,6 +95,7 @@ impl Command for MakeOffer {
                     false => (Step::Done(snapshot.describe_offer(&key, record, &|_| false)?), None),
                 });
             }
+            bad_tolerance.map_or(Ok(()), Err)?;
             snapshot.check_offer(offer)?;
             if offer.settle_by <= snapshot.offset() {
                 let message = "The offer was not in the log by its settle-by time. Make it again \

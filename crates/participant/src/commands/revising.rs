@@ -3,8 +3,8 @@
 //! **Invariant: a change takes effect at most once, never over one that its caller had not seen, and its answer
 //! says what it did.** Each notice is for one revision, and the log takes one for each. The core records its
 //! nonce, which all copies of a change share, so whichever replica reads the next revision knows whose it is.
-//! A change takes a revision even if it alters nothing, which ends all copies of earlier ones. Only a hold or a
-//! request to cancel is made again over a change that came after its call, since nothing may drop those.
+//! A change takes a revision even if it alters nothing, which ends all copies of earlier ones. Only a request
+//! to cancel, or a hold that names no deadline, is made again over a change that came after its call.
 //! `models::changes` checks the rule.
 //!
 //! Until format 6 the nonce is remembered only among the read barriers, and the time of a change not at all.
@@ -24,6 +24,8 @@ use crate::{CallError, LedgerSnapshot};
 
 /// Until format 6, a hold that is in force is sent for so many revisions at most, as its nonce may be forgotten each time.
 const MAX_UNRECORDED_SENDS: u32 = 3;
+/// These bits of a nonce are the same for all holds that have no id and name one revision.
+const LIKENESS: u64 = 0xffff_ffff;
 
 /// What a call finds at one snapshot.
 pub(super) enum Found<T> {
@@ -58,6 +60,8 @@ pub(super) struct Revising {
     start: CallStart,
     /// The last change may have come after the call began.
     is_overtaken: bool,
+    /// It is a hold without an id, and the last change was the very same request.
+    follows_its_like: bool,
     /// The revision for which it was last sent, and until when that may yet be sequenced.
     sent: Option<(u32, Offset)>,
     sends: u32,
@@ -78,6 +82,7 @@ impl Revising {
             id: String::new(),
             start: CallStart::default(),
             is_overtaken: false,
+            follows_its_like: false,
             sent: None,
             sends: 0,
             barrier,
@@ -99,6 +104,11 @@ impl Revising {
 
     pub fn stops(&self) -> bool {
         self.cancels || self.amendment.hold == Some(true)
+    }
+
+    /// Nothing may drop such a change. A deadline could undo an earlier one that its caller had not seen.
+    fn insists(&self) -> bool {
+        self.stops() && self.amendment.if_revision.is_none() && self.amendment.settle_by.is_none()
     }
 
     /// Until format 6, a notice that comes too late leaves its nonce all the same. So if what it changes
@@ -125,7 +135,7 @@ impl Revising {
         is_met: bool,
     ) -> Result<Next, Problem> {
         let passed = self.sent.map_or(0, |(sent_for, _)| revision.saturating_sub(sent_for));
-        let insists = self.stops() && self.amendment.if_revision.is_none();
+        let insists = self.insists();
         if passed > 0 && !change_log::is_kept(snapshot.context()) {
             if is_met && (!insists || self.sends >= MAX_UNRECORDED_SENDS) {
                 return Ok(Next::Answer);
@@ -142,11 +152,11 @@ impl Revising {
                 format!("{why}, so nothing was amended. Read the status again before you decide.");
             Err(Problem { message, ..Code::IdConflict.into() })
         };
-        // A retry may have no id, or a fresh one from a library. But a hold under a fresh id may also be a new one.
-        let may_be_retry = |named| is_met && revision.checked_sub(1) == Some(named);
-        let may_be_new_hold = self.stops() && !self.id.is_empty();
+        // A retry may have no id, or a fresh one from a library. A hold may also be a new one, so it takes a revision.
+        let may_be_retry =
+            |named| is_met && (revision.checked_sub(1) == Some(named) || self.follows_its_like);
         match self.amendment.if_revision {
-            Some(named) if may_be_retry(named) && !may_be_new_hold => Ok(Next::Answer),
+            Some(named) if may_be_retry(named) && !self.stops() => Ok(Next::Answer),
             Some(named) if named != revision && !may_be_retry(named) => {
                 conflict(&format!("The revision is {revision} and not {named}"))
             }
@@ -162,7 +172,7 @@ impl Revising {
     fn gives_way(&self) -> bool {
         self.is_overtaken
             && !self.is_logged
-            && !self.stops()
+            && !self.insists()
             && self.amendment.if_revision.is_none()
     }
 
@@ -174,10 +184,17 @@ impl Revising {
     ) -> Result<(), CallError> {
         let hold = self.amendment.hold.filter(|_| !self.keeps_own_hold);
         let asked = Amendment { hold, if_revision: None, ..self.amendment };
-        let nonce = *self.nonce.get_or_insert_with(|| match self.id.is_empty() {
-            true => rng.next_u64(),
-            false => snapshot.change_nonce(&(&self.id, self.subject, asked, self.cancels)),
+        let likeness = (self.id.is_empty() && self.stops() && self.amendment.if_revision.is_some())
+            .then(|| snapshot.change_nonce(&(self.subject, self.amendment)) & LIKENESS);
+        let nonce = *self.nonce.get_or_insert_with(|| match likeness {
+            Some(likeness) => rng.next_u64() & !LIKENESS | likeness,
+            None if self.id.is_empty() => rng.next_u64(),
+            None => snapshot.change_nonce(&(&self.id, self.subject, asked, self.cancels)),
         });
+        if let Some(likeness) = likeness {
+            let last = snapshot.possible_last_nonces(self.subject)?;
+            self.follows_its_like = last.iter().any(|it| it & LIKENESS == likeness);
+        }
         self.is_recorded |= snapshot.was_amended_by(self.subject, nonce)?;
         self.is_logged |= self.is_recorded || snapshot.has_old_nonce(nonce)?;
         self.is_overtaken =

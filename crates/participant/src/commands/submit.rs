@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use base::version::Feature;
-use ledger::{Code, Offset, Problem, TradeState, TradeStatus};
+use ledger::{Code, Deadline, Offset, Problem, TradeState, TradeStatus};
 use rand::CryptoRng;
 use stream::AdmissionError;
 
@@ -42,6 +42,10 @@ pub struct SubmitCommand {
     was_carried: bool,
     /// Its notice is in the log, so the core keeps its time.
     is_filed: bool,
+    /// It is a coordination that has sent its expiry to the log, for the replica's twin.
+    has_told_twin: bool,
+    /// Such a call that has been turned away gets this once the log is rid of its expiry.
+    turned_away: Option<Box<Problem>>,
 }
 
 /// How far the call goes before it answers, unless the outcome is final sooner.
@@ -76,6 +80,8 @@ impl SubmitCommand {
             held: None,
             was_carried: false,
             is_filed: false,
+            has_told_twin: false,
+            turned_away: None,
         }
     }
 
@@ -93,6 +99,12 @@ impl SubmitCommand {
     /// For a trade command whose expiry is [the node's default](Self::default_expiry).
     pub fn with_default_expiry(mut self) -> Self {
         self.trade_command.has_default_expiry = true;
+        self
+    }
+
+    /// For a coordination without a settle-by time: the expiry of the one that this replica is seeing through.
+    pub fn beside(mut self, standing: Option<Deadline>) -> Self {
+        self.trade_command.held_here = standing;
         self
     }
 
@@ -156,6 +168,12 @@ impl SubmitCommand {
         age: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<SubmitResult>, Problem> {
+        if let Some(problem) = &self.turned_away {
+            let (notice, offset) =
+                node.ask(|it| Ok((it.dropped_coordination(&self.trade_command)?, it.offset())))?;
+            node.send(notice.ok_or_else(|| Problem::clone(problem))?)?;
+            return Ok(Step::WaitingAt(offset));
+        }
         let trade_command = &mut self.trade_command;
         let advance = |snapshot: &LedgerSnapshot| {
             let progress = snapshot.advance(trade_command, rng)?;
@@ -175,8 +193,8 @@ impl SubmitCommand {
         };
         if let Some(closing) = closing {
             let offset = progress.status.offset;
-            let owed =
-                if trade_command.has_default_expiry { DEFAULT_EXPIRY } else { Duration::ZERO };
+            let has_chosen = trade_command.has_default_expiry && !trade_command.has_adopted_expiry;
+            let owed = if has_chosen { DEFAULT_EXPIRY } else { Duration::ZERO };
             if age + MAX_LAG < owed {
                 let what = "The node lagged, so the expiry that it chose has passed already";
                 return Err(Problem::new(Code::Unavailable, what));
@@ -189,6 +207,12 @@ impl SubmitCommand {
             return Ok(Step::WaitingAt(offset));
         }
         let admitted = match &progress.send {
+            // A refusal would not be true while an earlier copy is on its way.
+            Some(_) if progress.awaits_twin && self.has_told_twin => Ok(()),
+            Some(submission) if progress.awaits_twin => match node.hears(&progress.awaited) {
+                silent @ Err(AdmissionError::Silent(_)) => silent,
+                _ => node.admit(submission, trade_command.work()),
+            },
             Some(submission) => node.admit(submission, trade_command.work()),
             None if progress.awaited.is_empty() => Ok(()),
             None => match node.hears(&progress.awaited) {
@@ -203,11 +227,17 @@ impl SubmitCommand {
             } else {
                 trade_command.was_not_sent();
             }
+            // With no client listening, the node goes on trying.
+            if wait.is_none() && self.has_told_twin && !matches!(self.until, Until::Sequenced) {
+                self.turned_away = Some(refusal(shut, rng).into());
+                return Ok(Step::Held(Duration::ZERO));
+            }
             return wait.map(Step::Held).ok_or_else(|| refusal(shut, rng));
         }
         if let Some(submission) = progress.send {
             node.send(submission).inspect_err(|_| trade_command.was_not_sent())?;
         }
+        self.has_told_twin |= progress.awaits_twin;
         self.is_filed = progress.is_sequenced && trade_command.sends_notice();
         let is_final = progress.status.state.is_final();
         let is_complete = is_final || progress.is_sequenced;

@@ -32,6 +32,11 @@ impl OpenedNotices {
         {
             notices.clear();
         }
+        if !keyring.protocol().allows(Feature::StandingCoordinations)
+            && notices.iter().any(|it| matches!(it, Notice::CoordinationDropped { .. }))
+        {
+            notices.clear();
+        }
         notices.truncate(MAX_NOTICES);
         notices.retain(
             |it| !matches!(it, Notice::Contribution(it) if it.check(keyring, directory).is_err()),
@@ -149,6 +154,9 @@ impl Step<'_> {
                 }
                 Notice::CoordinationHeld { key, until } if is_own(&key.submitter) => {
                     self.on_coordination_held(key, *until, delivery.timestamp)?;
+                }
+                Notice::CoordinationDropped { key, held } if is_own(&key.submitter) => {
+                    self.on_coordination_dropped(key, *held)?;
                 }
                 Notice::Refusal { party, key, role, is_overloaded, named } if is_own(party) => {
                     let row = ((party.clone(), key.clone()), *role);

@@ -60,7 +60,7 @@ pub use self::requests::{
 };
 pub use self::resources::{Needs, Resource};
 pub use self::roster::{read_roster, write_roster};
-pub use self::trades::{Proof, TradeRecord};
+pub use self::trades::{LegsDigest, Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey, UpdatePlace};
 use crate::state::book::BookPage;
 use crate::state::directory::Renumbering;

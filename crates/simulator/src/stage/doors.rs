@@ -46,6 +46,10 @@ impl Door<'_> {
         self.0.admit(self.1, submission, work)
     }
 
+    pub fn hears(&mut self, members: &[MemberId]) -> Result<(), AdmissionError> {
+        self.0.hears(self.1, members)
+    }
+
     pub fn congestion(&self) -> stream::Congestion {
         self.0.congestion()
     }

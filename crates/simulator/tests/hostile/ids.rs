@@ -355,3 +355,17 @@ fn a_client_of_a_lost_branch_is_sent_back_for_what_the_log_has_kept_without_it()
     );
     assert_eq!(core.context().check_not_abandoned(kept), Ok(()));
 }
+
+#[test]
+fn an_instruction_after_a_commit_under_mandates_gets_the_same_answer_once_that_is_pruned() {
+    let mut stage = Scene::new().stage;
+    stage.submit(&trade("a/t1", PAYMENT)).unwrap();
+    for _ in 0..2 {
+        let same = stage.instruct("b", trade("a/t1", PAYMENT));
+        assert!(matches!(same, Ok(ledger::TradeState::Decided(_))), "{same:?}");
+        let other = stage.instruct("b", trade("a/t1", "a pays b 7 EUR"));
+        assert_eq!(other.unwrap_err().code, Code::IdConflict);
+        stage.pass_to(stage.now().plus(2 * HOUR));
+        prune(&mut stage, "b");
+    }
+}

@@ -92,9 +92,9 @@ impl Step<'_> {
             return Ok(());
         };
         let (old, old_end) = (life.controls(), life.term.end());
-        if let Some(restriction) = amendment.restriction(old, old_end) {
-            self.effects.note_restriction(case, restriction, now);
-        }
+        let restriction = amendment.restriction(old, old_end).unwrap_or_default();
+        let if_revision = Some(amendment.apply(old).revision);
+        self.effects.note_restriction(case, Amendment { if_revision, ..restriction }, now);
         if amendment.settle_by.is_some() {
             cut_deadlines::take(&mut self.db, &Subject::Instruction(case))?;
         }

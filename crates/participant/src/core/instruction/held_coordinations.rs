@@ -2,7 +2,8 @@
 //!
 //! Such a coordination waits for its sides in one replica's memory. A twin that took a repeat with an earlier
 //! expiry would refuse it at that time, although the first call could still commit. So a member that has
-//! twins logs the expiry of each call that has to wait. The latest stands, and no vote depends on it.
+//! twins logs the expiry of each call that has to wait. The first stands, or until format 6 the latest. No vote
+//! depends on it.
 
 use base::version::Feature;
 use ledger::{Deadline, Offset, TradeKey};
@@ -19,7 +20,10 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let standing = HELD_COORDINATIONS.get(&self.db, key)?;
-        if !self.context.protocol().allows(Feature::HeldCoordinations)
+        let protocol = self.context.protocol();
+        if !protocol.allows(Feature::HeldCoordinations)
+            || protocol.allows(Feature::StandingCoordinations)
+                && standing.is_some_and(|it| now < it.at)
             || until <= standing.map_or(now, |it| it.at)
         {
             return Ok(());
@@ -31,6 +35,19 @@ impl Step<'_> {
         HELD_COORDINATIONS.put(&mut self.db, key, &Deadline { at: until, given_at: now });
         self.set_expiry((until, case, Timer::HeldCoordination));
         self.effects.touched.push(Topic::Trade(key.clone()));
+        Ok(())
+    }
+
+    /// Any other call that still waits logs its expiry again.
+    pub(crate) fn on_coordination_dropped(
+        &mut self,
+        key: &TradeKey,
+        held: Deadline,
+    ) -> Result<(), StoreError> {
+        if HELD_COORDINATIONS.get(&self.db, key)? == Some(held) {
+            self.forget_held_coordination(&(key.submitter.clone(), key.clone()), held.at);
+            self.effects.touched.push(Topic::Trade(key.clone()));
+        }
         Ok(())
     }
 

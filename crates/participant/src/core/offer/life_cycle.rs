@@ -151,9 +151,9 @@ impl Step<'_> {
         if change.is_cancel_requested && !record.offer.controls.is_held && nonce.is_some() {
             subject.note_held_to_cancel(&mut self.db, self.context, change.controls.revision);
         }
-        if let Some(retraction) = change.retraction(record) {
-            self.effects.note_offer_change(&record.offer, retraction, now);
-        }
+        let (restriction, cancels) = change.retraction(record).unwrap_or_default();
+        let kept = Amendment { if_revision: Some(change.controls.revision), ..restriction };
+        self.effects.note_offer_change(&record.offer, (kept, cancels), now);
         OfferChange { settle_by: change.settle_by.max(now), ..change }.apply_to(record);
         match case_of(record) {
             Some(case) => self.on_controls_amended(&case, &change.amendment(), now),

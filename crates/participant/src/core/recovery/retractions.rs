@@ -5,6 +5,9 @@
 //! the log has each of them again, and then withholds its approval of whatever is in flight. That
 //! changes no vote, and so no state: those requests time out, as they do at a node that is down.
 //! `lost_history.rs` covers the retractions that a node has not read, or has forgotten.
+//!
+//! **Invariant: no revision of an instruction or an offer comes back once it has been passed.** Each amendment takes
+//! back the late copies of those that name an earlier revision, so each is kept, with the revision that it took.
 
 mod missed;
 mod repetition;
@@ -16,7 +19,7 @@ use std::time::Duration;
 use ledger::{Amendment, Instrument, MandateTerms, Offer, Offset, Party, Reference, TradeKey};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
-use stream::{Abandoned, Submission};
+use stream::{Abandoned, DedupKey, Submission};
 
 use self::repetition::{Repetition, Revocations};
 use crate::core::Effects;
@@ -53,6 +56,7 @@ enum Consent {
     Instruction(TradeKey),
     /// A hold or an earlier deadline. It is repeated even if the lost history went on to undo it.
     /// If the upgrade that allowed it was lost too, it is repeated as a cancellation.
+    /// `if_revision` is the revision that it took, which the resumed log must reach even if there is nothing else.
     Restricted(TradeKey, Amendment),
     /// The same for an offer, and whether it is a request to cancel. Or else [`OFFER_ENDED`].
     Offer(Reference, (Amendment, bool)),
@@ -151,8 +155,8 @@ fn allows_all(new: MandateTerms, old: MandateTerms) -> bool {
 
 #[derive(Default)]
 pub struct Repetitions {
-    /// Each with the time from which it may be sent.
-    pending: Vec<(Retraction, Offset)>,
+    /// Each with the time from which it may be sent again, and the tag under which it last was.
+    pending: Vec<(Retraction, Offset, Option<DedupKey>)>,
     /// No request up to here gets this node's approval.
     pub fence: Offset,
     accounting: Option<Accounting>,
@@ -179,7 +183,7 @@ impl Repetitions {
     }
 
     fn await_all(&mut self, lost: BTreeSet<Retraction>) {
-        self.pending = lost.into_iter().map(|it| (it, Offset::ZERO)).collect();
+        self.pending = lost.into_iter().map(|it| (it, Offset::ZERO, None)).collect();
     }
 
     pub fn note_busy_twin(&mut self, replica: u8) {
@@ -204,7 +208,7 @@ impl Repetitions {
     ) -> Result<(), StoreError> {
         if let Some(accounting) = &mut self.accounting {
             self.fence = self.fence.max(accounting.review(db)?);
-            self.pending.retain(|(it, _)| accounting.needs(it.at));
+            self.pending.retain(|(it, ..)| accounting.needs(it.at));
             if accounting.is_over() {
                 (self.accounting, self.has_accounted) = (None, true);
                 return Ok(());
@@ -236,9 +240,9 @@ impl Repetitions {
         now: Offset,
     ) -> Result<Vec<Submission>, StoreError> {
         let (mut sends, mut waiting, mut left) = (Vec::new(), 0, Vec::new());
-        let mut revocations = Revocations::default();
-        for (retraction, mut due_at) in std::mem::take(&mut self.pending) {
-            let is_due = due_at <= now;
+        let (mut revocations, mut tags) = (Revocations::default(), BTreeSet::new());
+        for (retraction, mut due_at, mut tag) in std::mem::take(&mut self.pending) {
+            let mut is_due = due_at <= now;
             let has_room = match &retraction.of {
                 Consent::Mandates { .. } => revocations.has_room_for(&retraction.party),
                 _ => waiting < MAX_AT_ONCE,
@@ -249,7 +253,9 @@ impl Repetitions {
                     Ok(Some(Repetition::Revoke(it))) => revocations.add(&retraction, it, is_due),
                     Ok(Some(Repetition::Send(withdrawal))) => {
                         waiting += 1;
-                        sends.extend(is_due.then_some(withdrawal));
+                        // The log takes one change for each revision, and the next may follow at once.
+                        is_due |= std::mem::replace(&mut tag, withdrawal.whole.once) != tag;
+                        sends.extend((is_due && tags.insert(tag)).then_some(withdrawal));
                     }
                     Err(CallError::Problem(_)) => {}
                     Err(CallError::Store(error)) => return Err(error),
@@ -258,7 +264,7 @@ impl Repetitions {
                     due_at = now.plus(SEND_AGAIN_AFTER);
                 }
             }
-            left.push((retraction, due_at));
+            left.push((retraction, due_at, tag));
         }
         sends.extend(revocations.due(db, context)?);
         (self.pending, self.fence) = (left, now);

@@ -173,8 +173,14 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         if decoy.waits() {
             let (parties, attempts) = (Vec::new(), decoy.attempt);
-            let record =
-                TradeRecord { requested_at, decided: None, parties, terms: None, attempts };
+            let record = TradeRecord {
+                requested_at,
+                decided: None,
+                parties,
+                terms: None,
+                attempts,
+                sides: None,
+            };
             TRADES.put(&mut self.db, &decoy.key, &record);
         } else {
             TRADES.delete(&mut self.db, &decoy.key);

@@ -19,8 +19,8 @@ use crate::core::trade::needs::{Movement, labels, movements};
 use crate::core::{Fault, Step, Topic};
 use crate::state::pool::Taken;
 use crate::state::schema::{
-    Account, HOLDERS, Holding, INSTRUCTION_RECORDS, LAST_BATCH, LOT_LABELS, LOTS, LocalTrade,
-    LocalVerdict, Lot, Move, Number, PENDING_REQUESTS, PendingRequest, Proof, Resource,
+    Account, HOLDERS, Holding, INSTRUCTION_RECORDS, LAST_BATCH, LOT_LABELS, LOTS, LegsDigest,
+    LocalTrade, LocalVerdict, Lot, Move, Number, PENDING_REQUESTS, PendingRequest, Proof, Resource,
     StoredUpdate, TRADES, TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
 };
 
@@ -217,7 +217,14 @@ impl Step<'_> {
             return self.publish(trade, outcome, details, requested_at, at);
         }
         let (parties, attempts) = (Vec::new(), trade.attempt);
-        let record = TradeRecord { requested_at, decided: None, parties, terms: None, attempts };
+        let record = TradeRecord {
+            requested_at,
+            decided: None,
+            parties,
+            terms: None,
+            attempts,
+            sides: None,
+        };
         TRADES.put(&mut self.db, &trade.key, &record);
         self.effects.outcomes.push((outcome, at.since(requested_at)));
         self.end_attempt(
@@ -385,12 +392,17 @@ impl Step<'_> {
             self.end_attempt(trade, parties, outcome, true, requested_at, at)?;
         }
         let decided = Some((outcome, at.0 - requested_at.0));
+        // The sides of an instructed trade have records of their own.
+        let keeps_sides = (outcome, trade.authority) == (Outcome::Committed, Authority::Mandates)
+            && self.context.protocol().allows(Feature::DigestsOfSides);
+        let sides = parties.iter().filter_map(|it| LegsDigest::of(it, trade.legs(), requested_at));
         let record = TradeRecord {
             requested_at,
             decided,
             parties: self.numbers(parties),
             terms: trade.terms,
             attempts: trade.attempt,
+            sides: keeps_sides.then(|| sides.collect()).filter(|it: &Vec<_>| !it.is_empty()),
         };
         TRADES.put(&mut self.db, &trade.key, &record);
         self.effects.touched.push(Topic::Trade(trade.key.clone()));

@@ -253,6 +253,7 @@ impl Step<'_> {
             parties: self.numbers(parties),
             terms: trade.terms,
             attempts: trade.attempt,
+            sides: None,
         };
         TRADES.put(&mut self.db, &trade.key, &record);
         if trade.authority == Authority::Instructions && request.sender == self.context.me() {

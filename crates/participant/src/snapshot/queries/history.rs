@@ -9,8 +9,8 @@ use store::StoreError;
 use crate::overload;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
-    INSTRUCTION_RECORDS, LATEST_UPDATES, PENDING_REQUESTS, PRUNED_THROUGH, StoredUpdate, TRADES,
-    TradeRecord, UPDATES, UpdatePlace, oldest_possible,
+    INSTRUCTION_RECORDS, LATEST_UPDATES, PENDING_REQUESTS, PRUNED_THROUGH, REFUSALS, Role,
+    StoredUpdate, TRADES, TradeRecord, UPDATES, UpdatePlace, oldest_possible,
 };
 
 /// A batch of updates ends once it has about this many bytes.
@@ -56,8 +56,12 @@ impl LedgerSnapshot<'_> {
                 let is_over = fate.is_some_and(InstructionState::is_final);
                 // An attempt that came after the end of the submitter's instruction has been rejected here.
                 let is_free = record.as_ref().is_none_or(|it| is_over && !it.is_conclusive());
+                let own_call = ((party.clone(), key.clone()), Role::Submitter);
+                let refusal = REFUSALS.get(self.db, &own_call)?.filter(|_| is_free);
                 match life.filter(|_| !is_over).map(|it| it.term) {
                     Some(Term::SettleBy(_)) => TradeState::Pending,
+                    None if refusal == Some(true) => TradeState::Overloaded,
+                    None if refusal == Some(false) => TradeState::Refused,
                     None if has_expired && *party == key.submitter && is_free => {
                         match (fate, expires_at) {
                             (Some(InstructionState::OVERLOADED), _) => TradeState::Overloaded,

@@ -134,7 +134,7 @@ impl LedgerSnapshot<'_> {
         let mut allegements = Vec::new();
         for from in ALLEGERS.get(self.db, &case)?.unwrap_or_default() {
             if let Some(alleged) = ALLEGEMENTS.get(self.db, &(case.clone(), from.clone()))? {
-                allegements.extend(self.shown_allegement(key.clone(), from, alleged)?);
+                allegements.extend(self.shown_allegement(case.clone(), from, alleged)?);
             }
         }
         let mut status = InstructionStatus {
@@ -184,13 +184,32 @@ impl LedgerSnapshot<'_> {
     /// A withdrawal that a commit has overtaken has withdrawn nothing, so it is not shown.
     pub(super) fn shown_allegement(
         &self,
-        key: TradeKey,
+        case: InstructionKey,
         from: Party,
         alleged: Alleged,
     ) -> Answer<Option<Allegement>> {
         let has_committed = |it: TradeRecord| matches!(it.decided, Some((Outcome::Committed, _)));
-        let is_void = alleged.is_withdrawn && TRADES.get(self.db, &key)?.is_some_and(has_committed);
-        Ok((alleged.is_shown && !is_void).then(|| allegement(key, from, alleged)))
+        let is_void = match alleged.is_withdrawn {
+            true => TRADES.get(self.db, &case.1)?.is_some_and(has_committed),
+            false => self.has_expired_with(&case, &from)?,
+        };
+        Ok((alleged.is_shown && !is_void).then(|| allegement(case.1, from, alleged)))
+    }
+
+    /// Whether the case's own expiry ends the instruction of `other`, which sends no word back.
+    fn has_expired_with(&self, case: &InstructionKey, other: &Party) -> Answer<bool> {
+        let has_expired = |it: &InstructionRecord| {
+            matches!(
+                it.fate(self.offset),
+                Some(InstructionState::Expired | InstructionState::OVERLOADED)
+            ) && self.context.protocol().allows(base::version::Feature::SharedExpiry)
+        };
+        let Some(life) = INSTRUCTION_RECORDS.get(self.db, case)?.filter(has_expired) else {
+            return Ok(false);
+        };
+        let own = MatchState::own_part(self.db, case, life)?;
+        let is_pruned = own.life.side.is_some() && own.side.is_none();
+        Ok(is_pruned || own.named().contains(other))
     }
 
     /// To what the log says, this adds the nodes that are silent.

@@ -82,9 +82,12 @@ impl LedgerSnapshot<'_> {
             return Ok(record.status(key.1, self.offset));
         }
         let case = record.trade_key().map(|trade| (key.0.clone(), trade));
+        let mut theirs = None;
         match case.map(|it| MatchState::read(self.db, &it)).transpose()?.flatten() {
             Some(found) if found.life.fate(self.offset).is_none() => {
                 let (state, waiting_for) = self.obstacles(&found, is_silent)?;
+                let alleged = found.heard.get(&record.offer.terms.counterparty);
+                theirs = alleged.filter(|it| !it.is_withdrawn).map(|it| it.term.end());
                 record.follow(state, waiting_for, self.context.protocol());
             }
             Some(found) => record.state = self.fate(&found.life)?.unwrap_or(record.state),
@@ -94,6 +97,7 @@ impl LedgerSnapshot<'_> {
             None => {}
         }
         let mut status = record.status(key.1, self.offset);
+        status.counterparty_settle_by = theirs;
         status.is_failing = !status.state.is_final() && self.is_failing(&record.offer);
         if record.seeks_match() {
             for field in MatchingField::ALL {
@@ -110,9 +114,22 @@ impl LedgerSnapshot<'_> {
     }
 
     fn near_miss(&self, offer: &Offer, field: MatchingField) -> Answer<Option<NearMiss>> {
+        match self.closest_miss(offer, field, offer.terms.cash_amount())? {
+            // One that is free of payment is in the book with the amount 0.
+            None if field == MatchingField::Currency => self.closest_miss(offer, field, 0),
+            found => Ok(found),
+        }
+    }
+
+    fn closest_miss(
+        &self,
+        offer: &Offer,
+        field: MatchingField,
+        cash: u64,
+    ) -> Answer<Option<NearMiss>> {
         let Offer { terms: own, tolerance, controls, .. } = offer;
         let book = |from| Book::of_alleged_offers(own, from, field);
-        let wanted = (controls.settle_from, own.cash_amount());
+        let wanted = (controls.settle_from, cash);
         let Some(found) = Book::closest_for_date(self.db, wanted, book)? else { return Ok(None) };
         let Some(alleged) = ALLEGED_OFFERS.get(self.db, &(own.party.clone(), found.serial))? else {
             return Ok(None);
@@ -123,7 +140,7 @@ impl LedgerSnapshot<'_> {
             MatchingField::Cash => {
                 terms.cash.filter(|_| gap > 0).map(|(_, amount)| NearMiss::CashAmount(amount))
             }
-            _ if gap > *tolerance => None,
+            _ if gap > *tolerance && terms.cash.is_some() && own.cash.is_some() => None,
             MatchingField::Counterparty => {
                 (terms.party != own.counterparty).then_some(NearMiss::Counterparty(terms.party))
             }

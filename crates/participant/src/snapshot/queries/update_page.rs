@@ -187,7 +187,7 @@ impl LedgerSnapshot<'_> {
                 ALLEGEMENTS.get(self.db, &((party.clone(), key.clone()), from.clone()))?;
             let alleged = alleged.ok_or(StoreError::Damaged("an allegement is gone".into()))?;
             (reached, bytes) = (at, bytes + rough_bytes(&alleged.legs));
-            found.extend(self.shown_allegement(key, from, alleged)?);
+            found.extend(self.shown_allegement((party.clone(), key), from, alleged)?);
         }
         Ok((found, through))
     }

@@ -66,7 +66,7 @@ impl LedgerSnapshot<'_> {
     }
 
     /// An extension takes its allegement along, or the others might end at the old deadline after all.
-    /// It is urgent only if it takes consent back.
+    /// It is urgent only if it takes consent back, or is for no call but for a lost history.
     pub(crate) fn amendment(
         &self,
         match_state: &MatchState,
@@ -85,7 +85,9 @@ impl LedgerSnapshot<'_> {
             notices.extend(self.allegement_notices(side, match_state, term, Some(timing))?);
         }
         let whole = self.notices(notices, &("amendment", party, key, controls.revision), end)?;
-        match amendment.hold == Some(true) || amendment.restriction(controls, end).is_some() {
+        let restricts =
+            amendment.hold == Some(true) || amendment.restriction(controls, end).is_some();
+        match restricts || barrier.is_none() {
             true => self.withdrawal(whole, own),
             false => Ok(Withdrawal { whole, alone: None }),
         }

@@ -1,12 +1,12 @@
 //! What a call asks of [the record of changes](crate::state::change_log).
 
-use ledger::{Amendment, Mandate, Offer, Offset};
+use ledger::{Mandate, Offer, Offset};
 use serde::Serialize;
 
 use crate::MandateChange;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::change_log::{Changeable, is_kept, nonce_of};
-use crate::state::schema::{BUDGETS, MANDATE_CHANGES, MANDATES};
+use crate::state::schema::{BARRIERS, BUDGETS, MANDATE_CHANGES, MANDATES};
 
 impl LedgerSnapshot<'_> {
     /// It is the same at both twins.
@@ -30,15 +30,12 @@ impl LedgerSnapshot<'_> {
         Ok(subject.last_change(self.db)?.map_or(Offset::ZERO, |(at, _)| at))
     }
 
-    /// Whether a hold that was lost `at` this offset has yet to take a revision, even of what is held already.
-    /// The release before it may have been lost too, and a copy of that names the revision that has come back.
-    pub(crate) fn owes_revision(
-        &self,
-        subject: Changeable,
-        lost: &Amendment,
-        at: Offset,
-    ) -> Answer<bool> {
-        Ok(lost.hold == Some(true) && is_kept(self.context) && self.last_changed_at(subject)? < at)
+    /// Until format 6 the store does not say which of the latest notices was about what.
+    pub(crate) fn possible_last_nonces(&self, subject: Changeable) -> Answer<Vec<u64>> {
+        Ok(match is_kept(self.context) {
+            true => Vec::from_iter(subject.last_change(self.db)?.and_then(|(_, nonce)| nonce)),
+            false => BARRIERS.get(self.db, &())?.unwrap_or_default().into(),
+        })
     }
 
     /// Any change after the request may have been meant as a hold.
@@ -47,10 +44,12 @@ impl LedgerSnapshot<'_> {
         Ok(subject.held_to_cancel_at(self.db)? == Some(offer.controls.revision))
     }
 
-    /// Whether one of these grants would undo another change, which was sequenced after `seen`.
+    /// Whether one of these grants would undo another change, which was sequenced after `seen`. Any history
+    /// that has been given up since then may have had one.
     pub(crate) fn grants_over_unseen(&self, change: &MandateChange, seen: Offset) -> Answer<bool> {
         let grantor = &change.grantor;
-        if self.last_mandate_change(grantor)? <= seen {
+        let may_be_lost = self.context.abandoned.iter().any(|it| seen < it.before);
+        if self.last_mandate_change(grantor)? <= seen && !may_be_lost {
             return Ok(false);
         }
         let own =
@@ -75,7 +74,9 @@ impl LedgerSnapshot<'_> {
                             && self.context.revocation_times.may_have_one_after(&key, seen, &own)
                     }
                 };
-                if has_changed && (on_file != Some(*terms) || !change.revoke.is_empty()) {
+                if (has_changed || may_be_lost)
+                    && (on_file != Some(*terms) || !change.revoke.is_empty())
+                {
                     return Ok(true);
                 }
             }

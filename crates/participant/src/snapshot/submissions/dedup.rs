@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use ledger::{
     Attempt, Code, Controls, Coordination, Deadline, Instruction, InstructionState, Offset,
-    Outcome, Problem, Term, TradeKey, TradeState,
+    Outcome, Problem, Term, TradeKey, TradeState, Update,
 };
 use seal::{Authority, CommandHash, SidesDigest};
 
 use crate::snapshot::{Answer, CallError, LedgerSnapshot};
 use crate::state::schema::{
-    DEADLINES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, REFUSALS, Role, Side,
-    TRADES, UpdatePlace,
+    DEADLINES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, LegsDigest, REFUSALS, Role,
+    Side, TRADES, UpdatePlace,
 };
 
 /// An instruction and a coordination that are given together have expiries that differ by less.
@@ -96,15 +96,23 @@ impl LedgerSnapshot<'_> {
         match &state {
             _ if term.retries() => Err(used_the_other_way(&side.key).into()),
             TradeState::Decided(update)
-                if update.outcome == Outcome::Committed
-                    && !side
-                        .matches(update.legs.iter().filter(|leg| leg.has_side(&side.party))) =>
+                if update.outcome == Outcome::Committed && !self.has_legs_of(side, update)? =>
             {
                 Err(if update.is_pruned { old_conflict(&side.key) } else { conflict(&side.key) }
                     .into())
             }
             _ => Ok(DedupStatus::Sequenced(state)),
         }
+    }
+
+    /// Whether the party's legs in a commit are those of its instruction.
+    fn has_legs_of(&self, side: &Instruction, update: &Update) -> Answer<bool> {
+        if !update.is_pruned {
+            return Ok(side.matches(update.legs.iter().filter(|leg| leg.has_side(&side.party))));
+        }
+        let given = LegsDigest::of(&side.party, side.legs.iter(), update.requested_at);
+        let kept = TRADES.get(self.db, &side.key)?.and_then(|it| it.sides).unwrap_or_default();
+        Ok(given.is_some_and(|it| kept.contains(&it)))
     }
 
     /// Of one that waits.
@@ -185,11 +193,15 @@ impl LedgerSnapshot<'_> {
         if self.same_deadline(former, life.term.end(), given)?.is_some() {
             return Ok(());
         }
+        let amended = life.control.as_ref().filter(|it| it.first_deadline.is_some());
+        let is_replaced = |own: Deadline| {
+            own.at != life.term.end() && amended.is_some_and(|it| own.given_at < it.retimed_at)
+        };
         let standing = match own {
-            Some(own) => own,
+            Some(own) if !is_replaced(own) => own,
             // It was filed by a build that kept only the earlier of the two times.
             None if life.has_both_roles() && life.term.end() < given => return Ok(()),
-            None => Deadline { at: life.term.end(), given_at: life.filed_at },
+            _ => Deadline { at: life.term.end(), given_at: life.filed_at },
         };
         Err(Problem::other_deadline(&case.1, standing).into())
     }

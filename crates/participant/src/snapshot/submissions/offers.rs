@@ -9,7 +9,6 @@ use crate::Notice;
 use crate::matching::{MatchState, deliverable, may_release_at_once};
 use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
-use crate::state::change_log::Changeable;
 use crate::state::schema::{OFFERS, OfferId, OfferKey, OfferName, OfferRecord, Timing};
 
 impl LedgerSnapshot<'_> {
@@ -82,11 +81,10 @@ impl LedgerSnapshot<'_> {
             None => OfferNotice::Changed { key: key.clone(), change, told, barrier }.into(),
         };
         let told = changed.owes_advice().then(|| changed.disclosure());
-        let others = match told {
-            Some(_) => vec![self.advice(&changed)?],
-            None if record.offer.settle_by < change.settle_by => self.extension(&changed)?,
-            None => Vec::new(),
-        };
+        let mut others = Vec::from_iter(told.map(|_| self.advice(&changed)).transpose()?);
+        if record.offer.settle_by < change.settle_by {
+            others.extend(self.extension(&changed)?);
+        }
         let whole = self.notices(
             [(self.context.me(), notice(told))].into_iter().chain(others),
             &("offer change", subject(key, &name), revision),
@@ -102,8 +100,10 @@ impl LedgerSnapshot<'_> {
     /// An extension takes its allegement along, or the counterparty might end at the old deadline after all.
     fn extension(&self, record: &OfferRecord) -> Answer<Vec<(MemberId, Notice)>> {
         let Offer { terms, controls, settle_by, .. } = &record.offer;
+        // A receiver alleges as soon as it has paired, so the old deadline may be on its way.
+        let may_have_alleged = record.is_bound() || !terms.delivers();
         let case =
-            record.trade_key().filter(|_| record.is_bound()).map(|it| (terms.party.clone(), it));
+            record.trade_key().filter(|_| may_have_alleged).map(|it| (terms.party.clone(), it));
         let found = case.map(|it| MatchState::read(self.db, &it)).transpose()?.flatten();
         let Some(found @ MatchState { side: Some(side), .. }) = &found else {
             return Ok(Vec::new());
@@ -122,14 +122,13 @@ impl LedgerSnapshot<'_> {
         party: &Party,
         reference: &Reference,
         (lost, cancels): (Amendment, bool),
-        at: Offset,
     ) -> Answer<Option<Withdrawal>> {
         let is_open = |it: &OfferRecord| !it.state.is_final() && self.offset < it.offer.settle_by;
         let found = self.find_offer(party, reference)?.filter(|(_, record)| is_open(record));
         let Some((key, record)) = found else { return Ok(None) };
         let owed =
             lost.restriction(record.offer.controls, record.offer.settle_by).unwrap_or_default();
-        let owes_revision = self.owes_revision(Changeable::offer(party, reference), &lost, at)?;
+        let owes_revision = Some(record.offer.controls.revision) < lost.if_revision;
         OfferChange::new(&record, &owed, cancels)
             .or_else(|| owes_revision.then(|| OfferChange::standing(&record)))
             .map(|it| self.offer_change(&key, &record, it, owed.settle_by.is_some(), true, None))

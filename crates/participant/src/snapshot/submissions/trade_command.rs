@@ -9,8 +9,8 @@ use std::time::Duration;
 use base::version::Feature;
 use envelope::Seed;
 use ledger::{
-    Code, Controls, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey,
-    TradeState, TradeStatus,
+    Code, Controls, Coordination, Deadline, Instruction, Offset, Party, Problem, Term, Trade,
+    TradeKey, TradeState, TradeStatus,
 };
 use rand::CryptoRng;
 use seal::{Authority, CommandHash, Draft, Opened, Sealed};
@@ -33,6 +33,10 @@ pub struct TradeCommand {
     expires_at: Offset,
     /// The caller named no time, so the node chose the expiry.
     pub(crate) has_default_expiry: bool,
+    /// That has given way to the expiry of a coordination which stood already.
+    pub(crate) has_adopted_expiry: bool,
+    /// The expiry of the coordination that this replica was seeing through when the call came.
+    pub(crate) held_here: Option<Deadline>,
     task: Task,
     /// Until the node has read past this, what the trade command last sent may yet be sequenced.
     sent_until: Option<Offset>,
@@ -152,11 +156,26 @@ impl TradeCommand {
         }
     }
 
+    /// A repeat of a coordination that stands cannot change its expiry.
+    fn keep_to(&mut self, standing: Deadline) -> Result<(), Problem> {
+        if let Task::Coordinate(_, Term::Once(until), _) = &mut self.task
+            && *until != standing.at
+        {
+            if !self.has_default_expiry {
+                return Err(Problem::other_deadline(&self.key, standing));
+            }
+            (*until, self.expires_at, self.has_adopted_expiry) = (standing.at, standing.at, true);
+        }
+        Ok(())
+    }
+
     fn new(key: &TradeKey, expires_at: Offset, task: Task) -> Self {
         Self {
             key: key.clone(),
             expires_at,
             has_default_expiry: false,
+            has_adopted_expiry: false,
+            held_here: None,
             task,
             sent_until: None,
             rider: None,
@@ -347,11 +366,10 @@ impl LedgerSnapshot<'_> {
             }
             _ => None,
         };
-        if let Some(later) = held.filter(|it| trade_command.expires_at < it.at)
-            && !trade_command.has_default_expiry
-            && !is_on_its_way
-        {
-            return Err(Problem::other_deadline(&trade_command.key, later).into());
+        let standing =
+            held.into_iter().chain(trade_command.held_here).find(|it| self.offset < it.at);
+        if let Some(standing) = standing.filter(|_| !is_on_its_way) {
+            trade_command.keep_to(standing)?;
         }
         if self.offset >= trade_command.expires_at {
             if trade_command.is_of_the_coordinator()
@@ -402,9 +420,10 @@ impl LedgerSnapshot<'_> {
                     let until = term.end();
                     if self.logs_held_coordinations() && held.is_none_or(|it| it.at < until) {
                         let notice = Notice::CoordinationHeld { key: it.key.clone(), until };
-                        let send = self.note_to_self(notice, &("held", &it.key, until), until)?;
+                        let subject = ("held", &it.key, until, self.offset);
+                        let send = self.note_to_self(notice, &subject, until)?;
                         return progress(TradeState::Pending, Some(send), false)
-                            .map(|progress| Progress { awaits_twin: true, ..progress });
+                            .map(|progress| Progress { awaited, awaits_twin: true, ..progress });
                     }
                     let lost =
                         may_be_dropped(self.db, self.context, &it.key, &it.sides, self.offset)?;
@@ -455,6 +474,20 @@ impl LedgerSnapshot<'_> {
         let named = trade_command.named().into_iter().filter(|it| **it != party).cloned().collect();
         let notice = Notice::Refusal { party, key, role, is_overloaded, named };
         Ok(Submission { once, ..self.note_to_self(notice, &(), Offset::MAX)? })
+    }
+
+    /// The notice that takes back the expiry which a coordination has logged. `None` once the log is rid of that.
+    pub(crate) fn dropped_coordination(&self, of: &TradeCommand) -> Answer<Option<Submission>> {
+        let held = HELD_COORDINATIONS.get(self.db, &of.key)?;
+        let Some(held) = held.filter(|it| it.at == of.expires_at && self.offset < it.at) else {
+            return Ok(None);
+        };
+        if !self.context.protocol().allows(Feature::StandingCoordinations) {
+            let what = "A side's node is silent or overloaded, and this call's expiry stands";
+            return Err(Problem::new(Code::Unavailable, what).into());
+        }
+        let notice = Notice::CoordinationDropped { key: of.key.clone(), held };
+        Ok(Some(self.note_to_self(notice, &("dropped", &of.key, held), held.at)?))
     }
 
     fn logs_held_coordinations(&self) -> bool {

@@ -396,6 +396,7 @@ impl OfferRecord {
             settled_cash: self.agreed_terms().cash_for(self.delivered()),
             settlements,
             near_misses: Vec::new(),
+            counterparty_settle_by: None,
         }
     }
 }
@@ -431,6 +432,7 @@ impl Advice {
             settled_cash: 0,
             settlements: Vec::new(),
             near_misses: Vec::new(),
+            counterparty_settle_by: None,
         }
     }
 }

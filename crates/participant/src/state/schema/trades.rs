@@ -1,14 +1,15 @@
 //! The rows of a trade that the node has met. Each party's update is in `updates.rs`.
 
 use commit::SealedVerdict;
+use commit::codec::encode;
 use envelope::Signature;
-use ledger::{Offset, Outcome, Party};
+use ledger::{Leg, Offset, Outcome, Party};
 use seal::{Authority, BatchPlace, CommandHash, TreeProof};
 use serde::{Deserialize, Serialize};
 use tree::{Blinding, Hash, Salt};
 
 use crate::state::schema::controls::trailing;
-use crate::state::schema::{Names, Number};
+use crate::state::schema::{Names, Number, Side};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TradeRecord {
@@ -21,6 +22,28 @@ pub struct TradeRecord {
     pub terms: Option<CommandHash>,
     /// How many attempts the node has met, if the trade's instructions wait, and otherwise 0.
     pub attempts: u8,
+    /// From format 6, after a commit under mandates: one for each side here. This must stay the last field.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "trailing")]
+    pub sides: Option<Vec<LegsDigest>>,
+}
+
+/// What a late instruction is compared with once the trade's legs have been pruned. No vote rests on it. It covers
+/// the offset of the request, so nobody can prepare a collision.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LegsDigest([u8; 8]);
+
+impl LegsDigest {
+    /// `None` if the party neither sends nor receives in these legs.
+    pub fn of<'a>(
+        party: &Party,
+        legs: impl Iterator<Item = &'a Leg>,
+        requested_at: Offset,
+    ) -> Option<Self> {
+        let mut own = legs.filter(|leg| leg.has_side(party)).peekable();
+        own.peek()?;
+        let hash = blake3::hash(&encode(&(party, Side::of(own, None).legs, requested_at)));
+        hash.as_bytes().first_chunk().copied().map(Self)
+    }
 }
 
 impl TradeRecord {

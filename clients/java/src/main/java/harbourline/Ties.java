@@ -29,11 +29,12 @@ final class Ties {
     return needsRevision(tied) ? Fields.with(tied, "if_revision", revision(calls, tied)) : tied;
   }
 
-  /** A hold needs none, since nothing may delay or refuse it. */
+  /** A hold that names no deadline needs none, since nothing may delay or refuse it. */
   static boolean needsRevision(Message request) {
     return Fields.has(request, "if_revision")
         && !Fields.isSet(request, "if_revision")
-        && !Fields.get(request, "hold").equals(Hold.HOLD_ON.getValueDescriptor());
+        && (Fields.isSet(request, "settle_by")
+            || !Fields.get(request, "hold").equals(Hold.HOLD_ON.getValueDescriptor()));
   }
 
   private static int revision(Calls calls, Message amendment) {

@@ -2,15 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{
-    Amendment, Code, Controls, Instrument, Offset, Party, Reference, Revocation, TradeKey,
-};
+use ledger::{Amendment, Code, Instrument, Offset, Party, Reference, Revocation, TradeKey};
 use store::{Read, StoreError};
 
 use super::{Consent, MAX_AT_ONCE, MAX_INSTRUMENTS, OFFER_ENDED, Retraction};
 use crate::matching::MatchState;
 use crate::snapshot::{Cancelling, Withdrawal};
-use crate::state::change_log::Changeable;
 use crate::state::schema::MANDATES;
 use crate::{CallError, Context, LedgerSnapshot, MandateChange};
 
@@ -33,7 +30,7 @@ impl Retraction {
         if !context.hosts(&self.party) {
             return Ok(context.check_directory().map(|()| None)?);
         }
-        let owed = Owed { db, snapshot, party: &self.party, at: self.at };
+        let owed = Owed { db, snapshot, party: &self.party };
         Ok(match &self.of {
             Consent::Mandates { grantee, instruments } => {
                 owed.revocation(grantee, instruments)?.map(Repetition::Revoke)
@@ -43,10 +40,9 @@ impl Retraction {
             Consent::Offer(reference, lost) if *lost == OFFER_ENDED => {
                 owed.end_of_offer(reference)?.map(Repetition::Send)
             }
-            Consent::Offer(reference, lost) => owed
-                .snapshot
-                .offer_retraction(&self.party, reference, *lost, self.at)?
-                .map(Repetition::Send),
+            Consent::Offer(reference, lost) => {
+                owed.snapshot.offer_retraction(&self.party, reference, *lost)?.map(Repetition::Send)
+            }
         })
     }
 }
@@ -55,7 +51,6 @@ struct Owed<'a> {
     db: &'a dyn Read,
     snapshot: LedgerSnapshot<'a>,
     party: &'a Party,
-    at: Offset,
 }
 
 impl Owed<'_> {
@@ -97,17 +92,16 @@ impl Owed<'_> {
         key: &TradeKey,
         lost: &Amendment,
     ) -> Result<Option<Withdrawal>, CallError> {
-        let life = self.own_instruction(key)?.map(|it| it.life);
-        let waits = life.as_ref().is_some_and(|it| it.term.retries() && !it.state.is_final());
-        let subject = Changeable::instruction(self.party, key);
-        let owes_revision = waits && self.snapshot.owes_revision(subject, lost, self.at)?;
-        let counted = |it: Controls| Controls { is_held: it.is_held && !owes_revision, ..it };
-        let Some(owed) =
-            life.and_then(|it| lost.restriction(counted(it.controls()), it.term.end()))
-        else {
-            return Ok(None);
+        let Some(MatchState { life, .. }) = self.own_instruction(key)? else { return Ok(None) };
+        let waits = life.term.retries() && !life.state.is_final();
+        let can_amend = self.snapshot.check_allows_controls().is_ok();
+        let Some(owed) = lost.restriction(life.controls(), life.term.end()) else {
+            return match waits && can_amend && Some(life.controls().revision) < lost.if_revision {
+                true => self.snapshot.restriction(self.party, key, &Amendment::default()),
+                false => Ok(None),
+            };
         };
-        if waits && self.snapshot.check_allows_controls().is_err() {
+        if waits && !can_amend {
             return self.snapshot.deferral(&(self.party.clone(), key.clone()), owed);
         }
         match self.snapshot.restriction(self.party, key, &owed) {
@@ -119,9 +113,8 @@ impl Owed<'_> {
     /// A request to cancel ends an offer that is unmatched. If the resumed log has matched it, its instruction
     /// is cancelled too, which frees the counterparty's offer.
     fn end_of_offer(&self, reference: &Reference) -> Result<Option<Withdrawal>, CallError> {
-        let Self { db, snapshot, party, at } = self;
-        let request =
-            snapshot.offer_retraction(party, reference, (Amendment::default(), true), *at)?;
+        let Self { db, snapshot, party } = self;
+        let request = snapshot.offer_retraction(party, reference, (Amendment::default(), true))?;
         if request.is_some() {
             return Ok(request);
         }

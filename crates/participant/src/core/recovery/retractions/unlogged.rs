@@ -3,7 +3,7 @@
 //! That end may rest on another party's word, and be lost with the log. So the node that answers the call
 //! keeps the retraction as if it had read it at that offset.
 
-use ledger::{Amendment, InstructionState, Party, Reference, TradeKey};
+use ledger::{Amendment, Controls, InstructionState, Party, Reference, TradeKey};
 
 use super::{Consent, OFFER_ENDED, Retraction};
 use crate::{CallError, LedgerSnapshot};
@@ -21,7 +21,9 @@ impl Retraction {
         let status = snapshot.instruction(party, key, &|_| false)?;
         let of = match amendment {
             None => Some(Consent::Instruction(key.clone())),
-            Some(it) => restrictive_part(it).map(|it| Consent::Restricted(key.clone(), it)),
+            Some(it) => {
+                restrictive_part(it, status.controls).map(|it| Consent::Restricted(key.clone(), it))
+            }
         };
         Ok(Self::unless_logged(snapshot, party, status.state, of))
     }
@@ -36,7 +38,7 @@ impl Retraction {
         let status = snapshot.offer(party, reference, &|_| false)?;
         let change = match amendment {
             None => Some(OFFER_ENDED),
-            Some(it) => restrictive_part(it).map(|it| (it, false)),
+            Some(it) => restrictive_part(it, status.controls).map(|it| (it, false)),
         };
         let of = change.map(|it| Consent::Offer(reference.clone(), it));
         Ok(Self::unless_logged(snapshot, party, status.state, of))
@@ -55,7 +57,11 @@ impl Retraction {
 }
 
 /// Whether its deadline is an earlier one is judged when it is repeated.
-fn restrictive_part(Amendment { hold, settle_by, .. }: Amendment) -> Option<Amendment> {
+fn restrictive_part(
+    Amendment { hold, settle_by, .. }: Amendment,
+    of: Controls,
+) -> Option<Amendment> {
     let part = Amendment { hold: hold.filter(|it| *it), settle_by, ..Amendment::default() };
-    (part != Amendment::default()).then_some(part)
+    let if_revision = Some(part.apply(of).revision);
+    (part != Amendment::default()).then_some(Amendment { if_revision, ..part })
 }
