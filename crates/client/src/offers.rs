@@ -152,8 +152,20 @@ impl Client {
         reference: &Reference,
         amendment: Amendment,
     ) -> Result<OfferStatus, Problem> {
+        self.amend_offer_withdrawing_if(false, change_id, party, reference, amendment).await
+    }
+
+    /// The same, and it may withdraw a request to cancel without lifting any other hold.
+    pub async fn amend_offer_withdrawing_if(
+        &self,
+        withdraw_cancellation: bool,
+        change_id: &str,
+        party: &Party,
+        reference: &Reference,
+        amendment: Amendment,
+    ) -> Result<OfferStatus, Problem> {
         let request = v1::AmendOfferRequest {
-            withdraw_cancellation: false,
+            withdraw_cancellation,
             party: party.to_string(),
             reference: reference.to_string(),
             min_offset: self.floor().unwrap_or_default().0,

@@ -45,7 +45,7 @@ impl Need {
             GetRegistryRequest { page_token }
         }
         since! { request, 6,
-            AmendOfferRequest { change_id }
+            AmendOfferRequest { withdraw_cancellation, change_id }
             CancelOfferRequest { change_id }
             SetMandatesRequest { as_of }
         }

@@ -5,6 +5,7 @@
 
 mod gaps;
 mod latecomers;
+mod undated;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -147,9 +148,7 @@ impl Tables<'_> {
             self.report(&about, (Report::Cancellation, place), document)?;
             note.decided.push((request, offer.offset));
         }
-        note.consent.is_withheld = offer.controls.is_held
-            || offer.is_cancel_requested
-            || offer.state == InstructionState::Cancelled;
+        note.consent.note_streamed(offer);
         (note.changed_at, note.is_void) = (offer.offset, false);
         self.notes.put(key, &note)
     }
@@ -179,6 +178,7 @@ impl Session {
     }
 
     async fn follow(&self) -> Result<Infallible, GatewayError> {
+        self.note_older_undated().await?;
         self.take_on_parties().await?;
         let after = self.state.place().offset;
         let batches = match self.gateway.party.clone() {

@@ -2,7 +2,7 @@
 //!
 //! Rows are JSON, so a later release can add fields to them.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::path::Path;
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::GatewayError;
+use crate::consent::Consent;
 use crate::read::{Particulars, PartyId};
 use crate::write::Outgoing;
 
@@ -52,6 +53,9 @@ pub struct Place {
     pub next_outgoing: u64,
     /// The last folder of files that has been taken from the inbox.
     pub claim: Option<u64>,
+    /// The allegements without a date have been noted that are from before this state followed the stream for them.
+    #[serde(default)]
+    pub has_older_undated: bool,
 }
 
 /// A request that has been accepted, and has not been answered.
@@ -105,16 +109,6 @@ pub struct Note {
     pub is_void: bool,
     #[serde(default)]
     pub consent: Consent,
-}
-
-/// What a party has asked about an offer, as far as that must outlast a history that is given up.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Consent {
-    /// The offer is held or cancelled.
-    pub is_withheld: bool,
-    /// The keys of the answers to its releases since the last hold or cancellation, and to those before.
-    pub releases: Vec<[u8; 32]>,
-    pub overruled_releases: Vec<[u8; 32]>,
 }
 
 /// An allegement without a date.
@@ -193,10 +187,8 @@ impl Tables<'_> {
     }
 
     /// A request whose answer is forgotten is carried out if it comes again.
-    pub fn forget_answers_after(&mut self, offset: Offset, kept: &HashSet<[u8; 32]>) -> Result<()> {
-        let stays = |key, row: &[u8]| {
-            kept.contains(&key) || decode::<Outgoing>(row).is_ok_and(|it| it.dated() <= offset)
-        };
+    pub fn forget_answers_after(&mut self, offset: Offset) -> Result<()> {
+        let stays = |_, row: &[u8]| decode::<Outgoing>(row).is_ok_and(|it| it.dated() <= offset);
         self.answers.0.retain(stays).map_err(broken)
     }
 
@@ -216,6 +208,20 @@ impl Tables<'_> {
         }
         let alleged_at = self.remove_undated(key)?.map_or(alleged.offset, |it| it.alleged_at);
         self.undated.put(key, &Undated { reported_date: date.to_string(), alleged_at })
+    }
+
+    /// The same for one that the stream has passed, and that is no older than `since`.
+    pub fn note_older_allegement(
+        &mut self,
+        alleged: &OfferStatus,
+        date: Date,
+        since: Offset,
+    ) -> Result<()> {
+        let key = (digest_of_terms(&alleged.terms), alleged.number);
+        if self.undated.get(key)?.is_some() || self.ended_undated.get(key)?.is_some() {
+            return Ok(());
+        }
+        self.undated.put(key, &Undated { reported_date: date.to_string(), alleged_at: since })
     }
 
     fn remove_undated(&mut self, key: (u64, u64)) -> Result<Option<Undated>> {

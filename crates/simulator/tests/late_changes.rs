@@ -515,3 +515,25 @@ fn an_extension_that_crosses_the_match_reaches_the_counterparty_with_no_later_me
     (0..200).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
     assert_eq!(stage.offer("a", "s").state, ledger::InstructionState::Pending);
 }
+
+/// Only a build of format 5 sends such an offer.
+#[test]
+fn an_offer_that_stands_can_be_repeated_with_a_tolerance_that_a_new_one_may_not_have() {
+    let mut stage = under_format_5();
+    let any_price =
+        |name| Offer { tolerance: u64::MAX, ..offer(name, "a receives b 1 BOND for 9 EUR") };
+    let id = participant::state::schema::OfferId([1; 16]);
+    let made =
+        participant::OfferNotice::Made { offer: any_price("old").as_filed(), id, release: None };
+    let (notices, keys) = ([(member("a"), made.into())], stage.keyring(member("a")));
+    let until = stage.now().plus(MOMENT);
+    let made = participant::Notice::submission(notices, stream::DedupKey([1; 16]), until, &keys);
+    stage.pause("a");
+    stage.send(member("a"), made.unwrap()).unwrap();
+    let mut repeat = Call::begin(&stage, participant::MakeOffer::new(any_price("old"), false));
+    stage.poll_at(member("a"), &mut repeat.0, Duration::ZERO).unwrap();
+    stage.wake("a");
+    assert_eq!(repeat.finish(&mut stage).unwrap().tolerance, u64::MAX);
+    let new = participant::MakeOffer::new(any_price("new"), false);
+    assert_eq!(run(&mut stage, new), Err(Code::InvalidAmount));
+}

@@ -258,6 +258,66 @@ async fn a_void_release_does_not_lift_a_later_hold_from_the_api() {
     assert_eq!(run(&test, "offers show 1 --as bank-b")["hold"], true);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_void_release_keeps_its_place_among_holds_and_cancellations_under_any_id() {
+    let test = market().await;
+    let [mut buyer, mut seller] =
+        ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, "--accept-gaps"));
+    for name in ["1", "2", "3"] {
+        buyer.send(&named(BUY, name));
+        seller.send(&named(SELL, name));
+        seller.expect("sese.024", &["<Mtchd>", &format!("<AcctOwnrTxId>{name}<")]).await;
+    }
+    begin_to_lose(&test).await;
+    let messages = |id: &str| {
+        [
+            modification(id, "1", RELEASE),
+            modification(&format!("after-{id}"), "1", HOLD),
+            cancellation("cancel", "2", "DELI"),
+            modification("withdraw", "2", RELEASE),
+            modification("hold", "2", HOLD),
+            modification("release", "3", RELEASE),
+        ]
+    };
+    messages("old").iter().for_each(|it| seller.send(it));
+    for id in ["old", "after-old", "withdraw", "hold", "release"] {
+        seller.expect("sese.031", &[&format!(">{id}<"), "<Cmpltd>"]).await;
+    }
+    seller.expect("sese.024", &["PREA"]).await;
+    resume_from_the_last_replica(&test).await;
+
+    seller.expect("admi.007", &["VOID"]).await;
+    run(&test, "offers amend 3 --hold --as bank-b");
+    messages("new").iter().for_each(|it| seller.send(it));
+    for (id, is_done) in [("new", false), ("withdraw", true), ("hold", true), ("release", false)] {
+        let answer = seller.expect("sese.031", &[&format!(">{id}<")]).await;
+        assert_eq!(answer.contains("<Cmpltd>"), is_done, "{answer}");
+    }
+    for name in 1..=3 {
+        let offer = run(&test, &format!("offers show {name} --as bank-b"));
+        assert!(offer["hold"] == true && offer["cancel_requested"] == false, "{offer}");
+    }
+    seller.send(&modification("meant", "1", RELEASE));
+    seller.expect("sese.031", &[">meant<", "<Cmpltd>"]).await;
+    assert_eq!(run(&test, "offers show 1 --as bank-b")["hold"], false);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offer_without_a_date_that_was_reported_before_this_state_began_can_be_matched() {
+    let test = market_with_history(1).await;
+    let mut buyer = Bank::start(&test, "bank-a", "--accept-gaps");
+    buyer.send(&named(BUY, "1"));
+    buyer.expect("sese.024", &[]).await;
+    let instruction = allege_without_a_date(&test, &mut buyer).await;
+    let alleged_by = test.client("bank-a").await.now().await.unwrap();
+    run(&test, "offers amend 1 --hold --as bank-a");
+    has_pruned(&test, alleged_by).await;
+    buyer.lose_state();
+    buyer.restart();
+    buyer.send(&instruction);
+    buyer.expect("sese.024", &["<Mtchd>"]).await;
+}
+
 /// Returns the instruction that answers the offer's allegement.
 async fn allege_without_a_date(test: &TestCluster, buyer: &mut Bank) -> String {
     run(

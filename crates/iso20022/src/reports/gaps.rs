@@ -1,6 +1,5 @@
 //! Goes on after history that the node has pruned, or that the ledger has given up, and says so.
 
-use std::collections::HashSet;
 use std::convert::Infallible;
 
 use client::ConsortiumKeys;
@@ -23,10 +22,7 @@ pub fn branch_at(keys: &ConsortiumKeys, at: Offset) -> usize {
 impl Note {
     /// Takes back what followed `shared`. By `now`, the node has made the offer's cancellation again.
     fn wind_back(&mut self, shared: Offset, now: Offset) {
-        // The hold may have come by another way than the gateway.
-        if self.consent.is_withheld {
-            self.consent.overruled_releases.append(&mut self.consent.releases);
-        }
+        self.consent.wind_back(shared);
         self.confirmed.retain(|it| it.0 <= shared);
         self.cancellations.extend(self.decided.extract_if(.., |it| shared < it.1));
         self.cancellations.iter_mut().filter(|it| shared < it.1).for_each(|it| it.1 = now);
@@ -36,11 +32,8 @@ impl Note {
 
 impl Tables<'_> {
     fn retract_after(&mut self, shared: Offset, now: Offset) -> Result<(), GatewayError> {
-        // A release that comes again must still not lift the hold that followed it.
-        let mut overruled = HashSet::new();
         for (party, reference, mut note) in self.notes_changed_after(shared)? {
             note.wind_back(shared, now);
-            overruled.extend(note.consent.overruled_releases.iter().copied());
             self.notes.put((party.as_str(), reference.as_str()), &note)?;
             let id = MessageId::new(now, format_args!("void {party} {reference}"), 0);
             let mut message =
@@ -48,7 +41,7 @@ impl Tables<'_> {
             message.to = Some(party);
             self.send(&message)?;
         }
-        self.forget_answers_after(shared, &overruled)?;
+        self.forget_answers_after(shared)?;
         self.wind_back_undated(shared)?;
         for (party, _) in self.all_parties()?.into_iter().filter(|it| Some(shared) < it.1) {
             self.parties.put(party.as_str(), &Some(shared))?;

@@ -2,10 +2,11 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use ledger::{Amendment, Code, InstructionState, OfferStatus, Problem};
+use ledger::{Amendment, Code, InstructionState, OfferStatus, Party, Problem, Reference};
 
 use super::{Case, Stop};
 use crate::GatewayError;
+use crate::consent::{Consent, Wish};
 use crate::directory::{Directory, Holder};
 use crate::read::{Action, Cancellation, Reason, Request};
 use crate::session::Session;
@@ -52,7 +53,7 @@ impl Session {
         meant: &Cancellation,
     ) -> Result<(), Stop> {
         let key = repeat_key(case, request, owner, "cancel");
-        if self.answer_again(case, owner, key).await? {
+        if self.answer_again(case, key).await? {
             return Ok(());
         }
         let (party, reference, name) = (&owner.party, &request.reference, case.name());
@@ -86,7 +87,9 @@ impl Session {
                     note.cancellations.push((name, as_of));
                     tables.notes.put(offer, &note)?;
                 }
-                tables.note_consent((party.as_str(), reference.as_str()), Some(true), key)?;
+                tables.change_consent(&party, &reference, |it| {
+                    it.note(Some(Wish::Cancel), key, &offer, as_of)
+                })?;
                 key.map_or(Ok(()), |key| tables.answers.put(key, &answer))?;
                 tables.send(&answer).and(tables.tasks.remove(number)).map(|()| true)
             });
@@ -106,27 +109,20 @@ impl Session {
     ) -> Result<(), Stop> {
         let asked = serde_json::json!([amendment.hold, amendment.priority]).to_string();
         let (key, reference) = (repeat_key(case, request, owner, &asked), &request.reference);
-        if self.answer_again(case, owner, key).await? {
+        if self.answer_again(case, key).await? {
             return Ok(());
         }
-        let noted = Amendment { if_revision: case.task.revision, ..amendment };
-        let tied =
-            self.persist(|| self.client.tie_to_offer(&owner.party, reference, noted)).await?;
-        self.note_revision(case, tied.if_revision).await?;
-        let id = change_id(case, key);
-        let client = self.client.with_optional_ties();
-        let send = || client.amend_offer_as(&id, &owner.party, reference, tied);
-        let verdict = match self.persist_in(case, send).await? {
-            Err(Problem { code: Code::TooLate, .. }) => {
-                too_late(self.latest(request, owner).await?.state)
-            }
-            answer => answer.map(|_| Verdict::Done)?,
+        let (verdict, offer) = match self.overrule(case, owner, amendment, key).await? {
+            Some(done) => done,
+            None => self.amend(case, owner, amendment, key).await?,
         };
         let document = modification_status(case.name(), reference.as_str(), amendment, &verdict);
-        let answer = case.answer(self.now().await?, Some(owner), document);
+        let now = self.now().await?;
+        let answer = case.answer(now, Some(owner), document);
         let (party, reference) = (owner.party.clone(), reference.clone());
         let finish = self.finish(case.number, move |tables| {
-            tables.note_consent((party.as_str(), reference.as_str()), amendment.hold, key)?;
+            let wish = amendment.hold.map(|it| if it { Wish::Hold } else { Wish::Release });
+            tables.change_consent(&party, &reference, |it| it.note(wish, key, &offer, now))?;
             key.map_or(Ok(()), |key| tables.answers.put(key, &answer))?;
             tables.send(&answer)
         });
@@ -157,16 +153,76 @@ impl Session {
         Ok(self.state.change(move |tables| tables.tasks.put(number, &task)).await?)
     }
 
-    /// If the request has been carried out before, and that is not void, this ends the task with the same answer.
-    async fn answer_again(
+    async fn amend(
         &self,
         case: &Case,
         owner: &Holder,
+        amendment: Amendment,
         key: Option<[u8; 32]>,
-    ) -> Result<bool, Stop> {
+    ) -> Result<(Verdict, OfferStatus), Stop> {
+        let reference = &case.request.reference;
+        let noted =
+            Amendment { if_revision: case.task.revision.or(amendment.if_revision), ..amendment };
+        let tied =
+            self.persist(|| self.client.tie_to_offer(&owner.party, reference, noted)).await?;
+        self.note_revision(case, tied.if_revision).await?;
+        let id = change_id(case, key);
+        let client = self.client.with_optional_ties();
+        let send = || client.amend_offer_as(&id, &owner.party, reference, tied);
+        match self.persist_in(case, send).await? {
+            Err(Problem { code: Code::TooLate, .. }) => {
+                let offer = self.latest(&case.request, owner).await?;
+                Ok((too_late(offer.state), offer))
+            }
+            answer => Ok((Verdict::Done, answer?)),
+        }
+    }
+
+    /// For a void release that a hold has followed, this does all that it asks but lift the hold.
+    async fn overrule(
+        &self,
+        case: &Case,
+        owner: &Holder,
+        amendment: Amendment,
+        key: Option<[u8; 32]>,
+    ) -> Result<Option<(Verdict, OfferStatus)>, Stop> {
+        let (party, reference) = (&owner.party, &case.request.reference);
+        let consent = self.state.note(party, reference)?.unwrap_or_default().consent;
+        if amendment.hold != Some(false) || !consent.knows_release(key) {
+            return Ok(None);
+        }
+        self.present().await?;
+        let mut offer = self.latest(&case.request, owner).await?;
+        let (seen, name) = (offer.clone(), reference.clone());
+        let overruled = self.state.change(move |tables| {
+            tables.change_consent(&seen.terms.party, &name, |it| {
+                it.note_others(&seen, 0);
+                it.overruling(key)
+            })
+        });
+        let if_revision = Some(offer.controls.revision);
+        let is_held = offer.controls.is_held && !offer.state.is_final();
+        let Some(overruled) = overruled.await?.filter(|_| is_held) else {
+            return self
+                .amend(case, owner, Amendment { if_revision, ..amendment }, key)
+                .await
+                .map(Some);
+        };
+        let withdraws = offer.is_cancel_requested && !overruled.by_cancellation;
+        if withdraws || amendment.priority.is_some() {
+            let (id, client) = (change_id(case, key), self.client.with_optional_ties());
+            let rest = Amendment { hold: None, if_revision, ..amendment };
+            let send = || client.amend_offer_withdrawing_if(withdraws, &id, party, reference, rest);
+            offer = self.persist(send).await?;
+        }
+        let why = "A hold has followed the release that is void, and stands. To lift it, send another release";
+        let denied = Verdict::Denied(Reason::new("OTHR", why));
+        Ok(Some((if overruled.is_known_to_sender { Verdict::Done } else { denied }, offer)))
+    }
+
+    /// If the request has been carried out before, and that is not void, this ends the task with the same answer.
+    async fn answer_again(&self, case: &Case, key: Option<[u8; 32]>) -> Result<bool, Stop> {
         let (Some(key), number) = (key, case.number) else { return Ok(false) };
-        let note = self.state.note(&owner.party, &case.request.reference)?.unwrap_or_default();
-        let is_overruled = note.consent.overruled_releases.contains(&key);
         let is_release =
             matches!(case.request.action, Action::Modify(Ok(Amendment { hold: Some(false), .. })));
         let abandoned = self.keys.abandoned.clone();
@@ -175,7 +231,7 @@ impl Session {
                 return Ok(Ok(false));
             };
             // A gateway of format 5 kept its void answers, and did not note which releases a hold had followed.
-            if !is_overruled && abandoned.iter().any(|it| it.contains(answer.dated())) {
+            if abandoned.iter().any(|it| it.contains(answer.dated())) {
                 let why = "The release under this BizMsgIdr is void. If it is still meant, give it a new one";
                 return Ok(if is_release { Err(Reason::new("OTHR", why)) } else { Ok(false) });
             }
@@ -228,21 +284,15 @@ impl Session {
 }
 
 impl Tables<'_> {
-    /// Notes a hold or cancellation, or a release, whose answer has this key.
-    fn note_consent(
+    fn change_consent<T>(
         &mut self,
-        offer: (&str, &str),
-        withholds: Option<bool>,
-        key: Option<[u8; 32]>,
-    ) -> Result<(), GatewayError> {
-        let Some(withholds) = withholds else { return Ok(()) };
+        party: &Party,
+        reference: &Reference,
+        change: impl FnOnce(&mut Consent) -> T,
+    ) -> Result<T, GatewayError> {
+        let offer = (party.as_str(), reference.as_str());
         let mut note = self.notes.get(offer)?.unwrap_or_default();
-        let consent = &mut note.consent;
-        consent.is_withheld = withholds;
-        match withholds {
-            true => consent.overruled_releases.append(&mut consent.releases),
-            false => consent.releases.extend(key),
-        }
-        self.notes.put(offer, &note)
+        let value = change(&mut note.consent);
+        self.notes.put(offer, &note).map(|()| value)
     }
 }

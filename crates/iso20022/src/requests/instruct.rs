@@ -58,10 +58,11 @@ impl Session {
         let instruction = Some(digest_of(instruction));
         let (party, reference) = (owner.party.clone(), request.reference.clone());
         // The note must be there before the stream can report the offer.
+        self.state.wait_until(|it| it.has_older_undated).await?;
         let noted = self.state.change(move |tables| {
             let key = (party.as_str(), reference.as_str());
             let mut note = tables.notes.get(key)?;
-            let consent = note.take_if(|_| is_lost).map(|it| it.consent).unwrap_or_default();
+            let consent = note.take_if(|_| is_lost).map(|it| it.consent.begun_again()).unwrap_or_default();
             let stands = |it: &Note| it.instruction == instruction && it.changed_at != Offset::ZERO;
             let mut offer = match offer {
                 _ if note.as_ref().is_some_and(stands) => return Ok(Noted::Repeat),

@@ -104,7 +104,7 @@ impl SubmitCommand {
 
     /// For a coordination without a settle-by time: the expiry of the one that this replica is seeing through.
     pub fn beside(mut self, standing: Option<Deadline>) -> Self {
-        self.trade_command.held_here = standing;
+        self.trade_command.held_here = standing.map(Box::new);
         self
     }
 

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use base::version::Feature;
 use ledger::{
-    Code, Coordination, InstructionState, Obstacle, Offer, OfferStatus, OfferTerms, Offset, Party,
-    Term, TradeKey,
+    Amendment, Code, Coordination, InstructionState, Obstacle, Offer, OfferStatus, OfferTerms,
+    Offset, Party, Term, TradeKey,
 };
 use seal::Release;
 use store::{Read, StoreError};

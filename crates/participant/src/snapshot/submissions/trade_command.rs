@@ -36,7 +36,7 @@ pub struct TradeCommand {
     /// That has given way to the expiry of a coordination which stood already.
     pub(crate) has_adopted_expiry: bool,
     /// The expiry of the coordination that this replica was seeing through when the call came.
-    pub(crate) held_here: Option<Deadline>,
+    pub(crate) held_here: Option<Box<Deadline>>,
     task: Task,
     /// Until the node has read past this, what the trade command last sent may yet be sequenced.
     sent_until: Option<Offset>,
@@ -366,8 +366,10 @@ impl LedgerSnapshot<'_> {
             }
             _ => None,
         };
-        let standing =
-            held.into_iter().chain(trade_command.held_here).find(|it| self.offset < it.at);
+        let standing = held
+            .into_iter()
+            .chain(trade_command.held_here.as_deref().copied())
+            .find(|it| self.offset < it.at);
         if let Some(standing) = standing.filter(|_| !is_on_its_way) {
             trade_command.keep_to(standing)?;
         }
