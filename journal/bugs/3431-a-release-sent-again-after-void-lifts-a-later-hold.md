@@ -10,5 +10,4 @@
 
 **Which test shows it.** `a_void_release_does_not_lift_a_later_hold_from_the_api`.
 
-**What is left.** A release under a new id cannot be told from a new release, so the script's `NEW_IDS=1` still settles, and the manual now asks for
-the old ids. A hold through the API that the gateway had not read before `VOID` does not count.
+**What was left.** A release under a new id still lifted the hold, as did one whose hold the gateway had not read. [3623](3623-a-void-release-lifted-a-hold-from-after-the-loss.md) replaced this fix.

@@ -11,3 +11,5 @@
 **Which tests show it.** `a_lost_hold_is_made_again_even_if_the_release_before_it_was_lost_too` in `simulator/tests/late_changes.rs`.
 
 **What it cost.** It needs the time of the last change, and so format 6. The revision moves on by one, not past all that were lost, so a release that names the next one can still match (argued).
+
+That case was later shown, and [3602](3602-a-hold-that-was-made-again-took-a-lost-revision.md) replaced this fix.

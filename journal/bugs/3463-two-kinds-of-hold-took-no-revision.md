@@ -11,3 +11,5 @@
 **Which tests show it.** `a_new_hold_that_names_the_revision_before_still_ends_a_release_that_was_given_up` and `a_coordinator_that_instructs_on_hold_ends_a_release_that_was_given_up` in `simulator/tests/late_changes.rs`.
 
 **What it cost.** The second changes a row, so it waits for format 6. A hold without a `change_id` that names the revision before is still taken for a retry.
+
+[3600](3600-a-confirmed-hold-went-with-a-request-to-cancel.md) has since closed that case.

@@ -604,13 +604,22 @@ class Client:
             return send(standing.at)
 
     def _persist(
-        self, path: str, request: Json, will_do: Callable[[Json], bool], *, waits_for_quota: bool = True
+        self,
+        path: str,
+        request: Json,
+        will_do: Callable[[Json], bool],
+        *,
+        waits_for_quota: bool = True,
+        optional: str = "",
     ) -> Json:
+        """The `optional` field is left out only at a replica that has said that it does not know it."""
+        reduced: dict[int, Json] = {}
         backoff, gives_up_at = Backoff(), time.monotonic() + self.patience.total_seconds()
         may_be_out, seen, twins_left = False, self._seen, self._transport.replica_count - 1
         while True:
+            replica = self._transport.replica
             try:
-                with closing(self._transport.lines(path, request)) as lines:
+                with closing(self._transport.lines(path, reduced.get(replica, request))) as lines:
                     answer = next(lines)
                 self._seen = max(self._seen, int(answer.get("offset", 0)))
                 if path in CHANGES and _is_behind(answer, seen):
@@ -621,6 +630,10 @@ class Client:
             except Problem as problem:
                 if path in CHANGES and not isinstance(problem, NotDialled):
                     may_be_out |= problem.code in ("UNAVAILABLE", "INTERNAL")
+                lacks_field = may_be_outdated(problem) and f"`{optional}`" in problem.message
+                if lacks_field and (reduced or not may_be_out) and replica not in reduced:
+                    reduced[replica] = {name: value for name, value in request.items() if name != optional}
+                    continue
                 if may_be_outdated(problem) and twins_left:
                     twins_left -= 1
                     continue
@@ -719,12 +732,7 @@ class Client:
 
     def _call_tied(self, path: str, request: Json, field: str, value: object) -> Json:
         """Adds a field by which the log orders changes. A node that does not know it is asked without."""
-        try:
-            return self.call(path, **request, **{field: value})
-        except Problem as problem:
-            if not (may_be_outdated(problem) and f"`{field}`" in problem.message):
-                raise
-            return self.call(path, **request)
+        return self._persist(path, request | {field: value}, lambda answer: True, optional=field)
 
     def _ask(self, path: str, at_least: int, **request: str) -> Json:
         return self.call(path, party=self.party, min_offset=max(at_least, self._seen), **request)

@@ -268,16 +268,25 @@ fn a_match_binds_and_shows_while_an_issuer_is_silent() {
     assert_eq!(states(&stage), [Pending; 2]);
 }
 
+/// The node of `b` sends it before it has read the `sale`, and alleges the old deadline before it has read it back.
+fn extend_unaware_of(stage: &mut Stage, sale: Offer) {
+    stage.pause("b");
+    make(stage, [sale]);
+    let offered_by = stage.now();
+    stage
+        .amend_offer("b", "p", Amendment { settle_by: Some(Offset::MAX), ..Amendment::default() })
+        .unwrap();
+    stage.delay("b");
+    stage.read("b", offered_by);
+}
+
 /// The extension is made while the first allegement is on its way, and its node is then away beyond the old deadline.
 #[test]
 fn an_offer_whose_extension_came_too_late_for_its_counterparty_is_told_of_the_expiry() {
     let mut stage = market("10 BOND", "95 EUR");
     let settle_by = stage.now().plus(Duration::from_secs(3));
     make(&mut stage, [Offer { settle_by, ..offer("p", PURCHASE) }]);
-    stage.delay("b");
-    make(&mut stage, [held(offer("s", SALE))]);
-    let extension = Amendment { settle_by: Some(Offset::MAX), ..Amendment::default() };
-    stage.amend_offer("b", "p", extension).unwrap();
+    extend_unaware_of(&mut stage, held(offer("s", SALE)));
     stage.pause("b");
     stage.let_through("b");
     pass(&mut stage, 4000);
@@ -728,9 +737,10 @@ fn an_extension_that_crosses_the_match_reaches_the_counterparty_while_an_issuer_
     let mut stage = market("10 BOND", "95 EUR");
     stage.silence("mint", true);
     let purchase = lasting(&stage, 3000, offer("p", PURCHASE));
-    stage.keep_back("b", "a");
-    make(&mut stage, [offer("s", SALE), purchase]);
-    stage.amend_offer("b", "p", extension()).unwrap().unwrap();
+    make(&mut stage, [purchase]);
+    extend_unaware_of(&mut stage, offer("s", SALE));
+    stage.wake("b");
+    assert_eq!(stage.offer("b", "p").settle_by, Offset::MAX);
     stage.let_through("b");
     pass(&mut stage, 5000);
     stage.silence("mint", false);

@@ -1,0 +1,18 @@
+# 2356: a span passes for a repeat of another deadline
+
+**Who found it.** An independent, model-run check of clients' records against the promises, on `85bf3a9d`.
+
+**How it showed.** A program instructed with an offset 10 s ahead. `--settle-within 35s` under that id succeeded, and the 10 s stood.
+
+**The cause.** A span is recorded in a deadline's last digits, and one offset in 64,000 has those digits by chance.
+
+**It is still open.** The script's first request is just what the Python client of format 5 sends for a span of 35 s, if it is 25 s on its way.
+The manual promises that the same span then passes for a repeat, and that it does not after a plain offset. No node and no later client can tell the
+two apart, so no fix keeps both promises while such clients are served.
+
+| fix, neither of which was built | why not |
+| --- | --- |
+| New clients say that they reckoned from a span, and the log keeps that | It refuses every honest repeat by a new client of an old client's call, to catch one slip in 64,000 |
+| New clients say that they gave a plain offset | The script's request is raw, and says nothing |
+
+Nobody else has checked this argument.
