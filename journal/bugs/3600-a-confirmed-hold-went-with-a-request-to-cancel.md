@@ -6,8 +6,10 @@
 
 **The cause.** A hold without an id that named the revision before was taken for a retry, and not logged. This was left of 3463.
 
-**The fix.** Such a hold always takes a revision. Half of its nonce is a hash of the request, so a second retry is known by the first and gets no conflict.
+**The fix.** Half of such a hold's nonce is a hash of the request. It is a retry only if the last change was that very request, and otherwise takes a revision.
 
-**Which test shows it.** `a_hold_without_an_id_ends_a_release_that_was_given_up_however_often_it_is_repeated`. It failed without the fix.
+**A failed attempt.** Giving every such hold a revision failed the simulator's clients, which count revisions and retry without an id.
 
-**What it cost.** Each retry of a hold without an id takes a revision.
+**Which test shows it.** `a_hold_without_an_id_ends_a_release_that_was_given_up_however_often_it_is_repeated`. Its first form, for that attempt, failed without a fix. The script holds.
+
+**What it cost.** It needs the record of the last change, and so format 6.

@@ -262,7 +262,7 @@ fn an_amendment_for_another_revision_changes_nothing_and_a_retry_is_safe() {
     assert_eq!(instruct(&mut stage, side, end, first), Ok(TradeState::Pending));
     assert_eq!(instruct(&mut stage, side, end, NONE).unwrap_err().code, Code::IdConflict);
     let status = stage.instruction("a", "c/t").unwrap();
-    assert_eq!(status.controls, Controls { is_held: true, revision: 2, ..first });
+    assert_eq!(status.controls, Controls { is_held: true, revision: 1, ..first });
     assert_eq!(status.term, both.settle_by.map(Term::SettleBy));
 }
 

@@ -377,15 +377,14 @@ fn a_hold_in_a_resumed_log_takes_no_revision_that_was_lost() {
 
 #[test]
 fn a_hold_without_an_id_ends_a_release_that_was_given_up_however_often_it_is_repeated() {
-    for mut stage in before_and_after_the_upgrade() {
-        for revision in 0..4 {
-            let hold = Amendment { if_revision: Some(0), ..HOLD };
-            assert_eq!(amend_both(&mut stage, "", hold), [Ok(()); 2]);
-            let late = Amendment { if_revision: Some(revision), ..RELEASE };
-            assert_eq!(amend_both(&mut stage, "late", late), [Err(Code::IdConflict); 2]);
-        }
-        let outdated = Amendment { if_revision: Some(1), ..HOLD };
-        assert_eq!(amend_both(&mut stage, "", outdated), [Err(Code::IdConflict); 2]);
+    let mut stage = held(Protocol::default());
+    assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
+    for _ in 0..3 {
+        let hold = Amendment { if_revision: Some(0), ..HOLD };
+        assert_eq!(amend_both(&mut stage, "", hold), [Ok(()); 2]);
+        let late = Amendment { if_revision: Some(1), ..RELEASE };
+        assert_eq!(amend_both(&mut stage, "late", late), [Err(Code::IdConflict); 2]);
+        assert_eq!(standing(&stage), [(true, 2); 2]);
     }
 }
 

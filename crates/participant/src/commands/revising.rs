@@ -60,8 +60,8 @@ pub(super) struct Revising {
     start: CallStart,
     /// The last change may have come after the call began.
     is_overtaken: bool,
-    /// It is a hold without an id, and the last change was the very same request.
-    follows_its_like: bool,
+    /// For a hold without an id: whether the last change was the very same request, if the store says.
+    follows_its_like: Option<bool>,
     /// The revision for which it was last sent, and until when that may yet be sequenced.
     sent: Option<(u32, Offset)>,
     sends: u32,
@@ -82,7 +82,7 @@ impl Revising {
             id: String::new(),
             start: CallStart::default(),
             is_overtaken: false,
-            follows_its_like: false,
+            follows_its_like: None,
             sent: None,
             sends: 0,
             barrier,
@@ -152,11 +152,13 @@ impl Revising {
                 format!("{why}, so nothing was amended. Read the status again before you decide.");
             Err(Problem { message, ..Code::IdConflict.into() })
         };
-        // A retry may have no id, or a fresh one from a library. A hold may also be a new one, so it takes a revision.
-        let may_be_retry =
-            |named| is_met && (revision.checked_sub(1) == Some(named) || self.follows_its_like);
+        // A retry may have no id, or a fresh one from a library. A hold that may be a new one takes a revision.
+        let may_be_retry = |named| is_met && revision.checked_sub(1) == Some(named);
+        let may_be_new_hold =
+            self.stops() && (!self.id.is_empty() || self.follows_its_like.is_some());
         match self.amendment.if_revision {
-            Some(named) if may_be_retry(named) && !self.stops() => Ok(Next::Answer),
+            Some(_) if is_met && self.follows_its_like == Some(true) => Ok(Next::Answer),
+            Some(named) if may_be_retry(named) && !may_be_new_hold => Ok(Next::Answer),
             Some(named) if named != revision && !may_be_retry(named) => {
                 conflict(&format!("The revision is {revision} and not {named}"))
             }
@@ -192,8 +194,9 @@ impl Revising {
             None => snapshot.change_nonce(&(&self.id, self.subject, asked, self.cancels)),
         });
         if let Some(likeness) = likeness {
-            let last = snapshot.possible_last_nonces(self.subject)?;
-            self.follows_its_like = last.iter().any(|it| it & LIKENESS == likeness);
+            let last = snapshot.last_change(self.subject)?;
+            self.follows_its_like =
+                last.map(|(_, by)| by.is_some_and(|it| it & LIKENESS == likeness));
         }
         self.is_recorded |= snapshot.was_amended_by(self.subject, nonce)?;
         self.is_logged |= self.is_recorded || snapshot.has_old_nonce(nonce)?;

@@ -6,7 +6,7 @@ use serde::Serialize;
 use crate::MandateChange;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::change_log::{Changeable, is_kept, nonce_of};
-use crate::state::schema::{BARRIERS, BUDGETS, MANDATE_CHANGES, MANDATES};
+use crate::state::schema::{BUDGETS, MANDATE_CHANGES, MANDATES};
 
 impl LedgerSnapshot<'_> {
     /// It is the same at both twins.
@@ -30,12 +30,8 @@ impl LedgerSnapshot<'_> {
         Ok(subject.last_change(self.db)?.map_or(Offset::ZERO, |(at, _)| at))
     }
 
-    /// Until format 6 the store does not say which of the latest notices was about what.
-    pub(crate) fn possible_last_nonces(&self, subject: Changeable) -> Answer<Vec<u64>> {
-        Ok(match is_kept(self.context) {
-            true => Vec::from_iter(subject.last_change(self.db)?.and_then(|(_, nonce)| nonce)),
-            false => BARRIERS.get(self.db, &())?.unwrap_or_default().into(),
-        })
+    pub(crate) fn last_change(&self, subject: Changeable) -> Answer<Option<(Offset, Option<u64>)>> {
+        Ok(subject.last_change(self.db)?)
     }
 
     /// Any change after the request may have been meant as a hold.
