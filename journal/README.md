@@ -954,3 +954,27 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3204: [a high instruction of a cancelled trade blocked payments](bugs/3204-a-high-instruction-of-a-cancelled-trade-blocked-payments.md)
 - 3501: [a side that instructed later saved past the coordinator's deadline](bugs/3501-a-side-that-instructed-later-saved-past-the-coordinators-deadline.md)
 - 3502: [a ring of five was not netted beside later fails](bugs/3502-a-ring-of-five-was-not-netted-beside-later-fails.md)
+- 2356: [a span passes for a repeat of another deadline](bugs/2356-a-span-passes-for-a-repeat-of-another-deadline.md)
+- 2464: [a refused coordination blocked its id at twins](bugs/2464-a-refused-coordination-blocked-its-id-at-twins.md)
+- 2707: [a forgotten price was no near miss](bugs/2707-a-forgotten-price-was-no-near-miss.md)
+- 2710: [a matched offer named a deadline that did not count](bugs/2710-a-matched-offer-named-a-deadline-that-did-not-count.md)
+- 3000: [a refused coordination committed at a lone node](bugs/3000-a-refused-coordination-committed-at-a-lone-node.md)
+- 3001: [a repeat without a time ended a coordination early](bugs/3001-a-repeat-without-a-time-ended-a-coordination-early.md)
+- 3002: [a conflict named a deadline that had been amended away](bugs/3002-a-conflict-named-a-deadline-that-had-been-amended-away.md)
+- 3009: [the same legs as a pruned trade were a conflict](bugs/3009-the-same-legs-as-a-pruned-trade-were-a-conflict.md)
+- 3205: [an allegement outlived its expired instruction](bugs/3205-an-allegement-outlived-its-expired-instruction.md)
+- 3225: [a repeated offer was refused after the upgrade, and settled](bugs/3225-a-repeated-offer-was-refused-after-the-upgrade-and-settled.md)
+- 3403: [a cancelled offer has expired after `resume-log`](bugs/3403-a-cancelled-offer-has-expired-after-resume-log.md)
+- 3432: [an allegement from before the upgrade could not be matched](bugs/3432-an-allegement-from-before-the-upgrade-could-not-be-matched.md)
+- 3434: [a withdrawn cancellation stood again after `VOID`](bugs/3434-a-withdrawn-cancellation-stood-again-after-void.md)
+- 3462: [a suspended replica granted over a later revocation](bugs/3462-a-suspended-replica-granted-over-a-later-revocation.md)
+- 3600: [a confirmed hold went with a request to cancel](bugs/3600-a-confirmed-hold-went-with-a-request-to-cancel.md)
+- 3601: [a hold on what was held was lost by `resume-log`](bugs/3601-a-hold-on-what-was-held-was-lost-by-resume-log.md)
+- 3602: [a hold that was made again took a lost revision](bugs/3602-a-hold-that-was-made-again-took-a-lost-revision.md)
+- 3603: [a retried extension undid an earlier deadline after `resume-log`](bugs/3603-a-retried-extension-undid-an-earlier-deadline-after-resume-log.md)
+- 3604: [a retried grant undid a revocation after `resume-log`](bugs/3604-a-retried-grant-undid-a-revocation-after-resume-log.md)
+- 3605: [an extension that crossed the match was not told](bugs/3605-an-extension-that-crossed-the-match-was-not-told.md)
+- 3623: [a void release lifted a hold from after the loss](bugs/3623-a-void-release-lifted-a-hold-from-after-the-loss.md)
+- 3700: [a late hold that also extended undid an earlier deadline](bugs/3700-a-late-hold-that-also-extended-undid-an-earlier-deadline.md)
+- 3701: [the Python client dropped a change's id for both twins](bugs/3701-the-python-client-dropped-a-changes-id-for-both-twins.md)
+- 3702: [an id that was refused for good read as unknown](bugs/3702-an-id-that-was-refused-for-good-read-as-unknown.md)
