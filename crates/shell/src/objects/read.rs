@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use http::StatusCode;
+use http::{Method, StatusCode};
 use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt};
@@ -75,14 +75,16 @@ async fn get(
 /// Makes a request, and turns the answers that the library would take for facts into failures.
 ///
 /// The library takes every 404 for a missing object, although its body may name a missing bucket or a gateway's
-/// missing route. And it takes any XML with status 200 for a whole listing, although that may be an error.
+/// missing route, or be empty. And it takes any XML with status 200 for a whole listing, although that may be an error.
 pub(super) async fn execute_strictly(
     client: &HttpClient,
     request: HttpRequest,
 ) -> Result<HttpResponse, HttpError> {
     let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
+    let is_get = request.method() == Method::GET;
     let answer = client.execute(request).await?;
     let is_genuine = match answer.status() {
+        StatusCode::NOT_FOUND if is_get => |body: &str| body.contains("NoSuchKey"),
         StatusCode::NOT_FOUND => |body: &str| body.is_empty() || body.contains("NoSuchKey"),
         status if status.is_success() && is_listing => is_page_of_a_listing,
         _ => return Ok(answer),
@@ -147,6 +149,7 @@ mod tests {
             answer_with("403 Forbidden", "<Error><Code>InvalidObjectState</Code></Error>"),
             answer_with("404 Not Found", "<Error><Code>NoSuchBucket</Code></Error>"),
             answer_with("404 Not Found", "<html>The gateway has no such route.</html>"),
+            answer_with("404 Not Found", ""),
             answer_with("416 Range Not Satisfiable", ""),
             answer_with(PARTIAL, "x"),
             answer_with(PARTIAL, "xy").replace("xy", "x"),
