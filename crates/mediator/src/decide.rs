@@ -20,10 +20,11 @@ use stream::{Batch, Delivery, MemberId, Position, Premise, Preview, Start, Submi
 
 use crate::lookahead::Lookahead;
 use crate::request::{Request, votes_in};
+use crate::stall::StallDetector;
 use crate::tally::Tally;
 
 /// How far back a starting replica looks. A request that it misses can only time out.
-const LOOKBACK: Duration = Duration::from_secs(5);
+pub(crate) const LOOKBACK: Duration = Duration::from_secs(5);
 /// A replica that is further than this from a deadline may just not have read a vote yet.
 const BLAME_WITHIN: Duration = Duration::from_millis(250);
 /// Bounds the previews that are kept while the committed stream is held up.
@@ -49,6 +50,7 @@ pub struct Mediator {
     head: Option<Timestamp>,
     /// The log is known to have come this far, read or not. No verdict can now be as early.
     log_time: Timestamp,
+    stall: StallDetector,
     counts: Counts,
 }
 
@@ -84,6 +86,7 @@ impl Mediator {
             position: Position::default(),
             head: None,
             log_time: Timestamp::ZERO,
+            stall: StallDetector::default(),
             counts: Counts::default(),
         }
     }
@@ -100,6 +103,11 @@ impl Mediator {
 
     pub fn is_caught_up(&self) -> bool {
         self.head.is_some_and(|head| self.offset() >= head)
+    }
+
+    /// Whether it should start afresh. Call it at every turn in which a sequencer is connected.
+    pub(crate) fn is_stalled(&mut self, log_time: Timestamp) -> bool {
+        self.stall.is_stalled(self.offset(), log_time.max(self.log_time))
     }
 
     pub(crate) fn in_flight(&self) -> usize {

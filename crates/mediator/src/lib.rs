@@ -8,6 +8,7 @@ mod lookahead;
 mod metrics;
 mod node;
 mod request;
+mod stall;
 mod tally;
 
 pub use decide::Mediator;

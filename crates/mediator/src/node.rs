@@ -55,6 +55,7 @@ pub async fn run(
         match shutdown.run_until_cancelled(turns).await {
             None => return Ok(()),
             Some(Stop::StartAfresh(error)) => tracing::warn!(%error, "starting afresh"),
+            Some(Stop::Stalled) => tracing::warn!("starting afresh, as its stream is stuck"),
             Some(Stop::Failed(error)) if error.code == MissingKey::CODE => {
                 drop(node);
                 health.send_modify(|health| {
@@ -81,6 +82,8 @@ enum Stop {
     /// The log is pruned past this replica, or what it has read has been abandoned. It begins again,
     /// as after a crash.
     StartAfresh(StreamError),
+    /// So it does if it is far behind, and is sent nothing.
+    Stalled,
     Failed(NodeError),
 }
 
@@ -115,6 +118,9 @@ impl<'a> Node<'a> {
         batch.map_or(Ok(()), |batch| self.on_batch(&batch, context)).map_err(Stop::Failed)?;
         event.map_or(Ok(()), |event| self.on_event(event))?;
         self.driver.flush(context);
+        if self.is_connected && self.core.is_stalled(self.sender.log_time()) {
+            return Err(Stop::Stalled);
+        }
         self.sender.take_previews().iter().for_each(|preview| self.core.on_preview(preview));
         for (premise, verdict) in self.core.early_verdicts() {
             // This asks for another turn, whose flush sends it.
