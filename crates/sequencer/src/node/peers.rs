@@ -10,9 +10,10 @@
 use std::io;
 use std::time::Duration;
 
+use serde::Serialize;
 use shell::tls::{Connection, Tls};
 use shell::{Addresses, frame};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -100,11 +101,11 @@ async fn send(
         frame::put(&mut buffer, &dialler.moved_to);
         frame::flush(&mut writer, &mut buffer).await?;
         while let Some(message) = queue.recv().await {
-            put(&mut buffer, message);
+            put(&mut writer, &mut buffer, message).await?;
             while buffer.len() < WRITE_BYTES
                 && let Ok(message) = queue.try_recv()
             {
-                put(&mut buffer, message);
+                put(&mut writer, &mut buffer, message).await?;
             }
             frame::flush(&mut writer, &mut buffer).await?;
         }
@@ -165,14 +166,35 @@ pub async fn listen(
 
 /// Each of a snapshot's changes to the registry follows it in a frame of its own, and so does each of
 /// its excerpts, so that no number of either makes a frame too long.
-fn put(buffer: &mut Vec<u8>, mut message: PeerMessage) {
+async fn put(
+    writer: &mut (impl AsyncWrite + Unpin),
+    buffer: &mut Vec<u8>,
+    mut message: PeerMessage,
+) -> io::Result<()> {
     let registry = message.snapshot_mut().map(|base| std::mem::take(&mut base.registry));
     frame::put(buffer, &message);
-    registry.iter().flatten().for_each(|change| frame::put(buffer, change));
-    if let Some(base) = message.snapshot_mut() {
+    if let Some((base, registry)) = message.snapshot_mut().zip(registry) {
+        put_each(writer, buffer, &registry).await?;
         frame::put(buffer, &base.spare.len());
-        base.spare.iter().for_each(|excerpt| frame::put(buffer, excerpt));
+        put_each(writer, buffer, &base.spare).await?;
     }
+    Ok(())
+}
+
+/// They may come to hundreds of megabytes, and the core may share this thread. So they leave a piece at a time.
+async fn put_each(
+    writer: &mut (impl AsyncWrite + Unpin),
+    buffer: &mut Vec<u8>,
+    items: &[impl Serialize],
+) -> io::Result<()> {
+    for item in items {
+        frame::put(buffer, item);
+        if buffer.len() >= WRITE_BYTES {
+            frame::flush(writer, buffer).await?;
+            tokio::task::yield_now().await;
+        }
+    }
+    Ok(())
 }
 
 async fn next(frames: &mut frame::Reader<impl AsyncRead + Unpin>) -> io::Result<PeerMessage> {
@@ -253,7 +275,9 @@ mod tests {
             for _ in 0..2 {
                 addresses.learn(1, "127.0.0.2:1");
                 while addresses.latest(1) != "127.0.0.3:1" {
-                    put(&mut buffer, PeerMessage::of_snapshot(Base::default()));
+                    put(&mut socket, &mut buffer, PeerMessage::of_snapshot(Base::default()))
+                        .await
+                        .unwrap();
                     frame::flush(&mut socket, &mut buffer).await.unwrap();
                     heard.recv().await.unwrap();
                 }
@@ -278,8 +302,22 @@ mod tests {
         let mut base = Base { registry, spare: vec![excerpt; 100], ..Base::default() };
         base.checkpoint.stamp.registry_count = 100;
         let (message, mut bytes) = (PeerMessage::of_snapshot(base), Vec::new());
-        put(&mut bytes, message.clone());
+        put(&mut tokio::io::sink(), &mut bytes, message.clone()).await.unwrap();
         let mut frames = frame::Reader::new(bytes.as_slice(), FRAME_BYTES);
         assert_eq!(next(&mut frames).await.unwrap(), message);
+    }
+
+    #[tokio::test]
+    async fn a_large_snapshot_gives_the_thread_back_after_each_piece() {
+        let excerpt = Excerpt { position: Position::default(), data: vec![7; 1 << 20].into() };
+        let base = Base { spare: vec![excerpt; 32], ..Base::default() };
+        let (mut sink, mut buffer, mut turns) = (tokio::io::sink(), Vec::new(), 0);
+        let mut sending = Box::pin(put(&mut sink, &mut buffer, PeerMessage::of_snapshot(base)));
+        let counting = std::future::poll_fn(|context| {
+            turns += 1;
+            sending.as_mut().poll(context)
+        });
+        counting.await.unwrap();
+        assert!(turns >= 32, "{turns}");
     }
 }
