@@ -978,3 +978,15 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3700: [a late hold that also extended undid an earlier deadline](bugs/3700-a-late-hold-that-also-extended-undid-an-earlier-deadline.md)
 - 3701: [the Python client dropped a change's id for both twins](bugs/3701-the-python-client-dropped-a-changes-id-for-both-twins.md)
 - 3702: [an id that was refused for good read as unknown](bugs/3702-an-id-that-was-refused-for-good-read-as-unknown.md)
+- 2002: [an upload that arrives after `resume-log`](bugs/2002-an-upload-that-arrives-after-resume-log.md)
+- 2003: [a hole in the middle of the archive raises no alarm](bugs/2003-a-hole-in-the-archive-raises-no-alarm.md)
+- 2004: [an empty 404 passed for a missing object](bugs/2004-an-empty-404-passed-for-a-missing-object.md)
+- 2017: [a standby counts as overloaded](bugs/2017-a-standby-counts-as-overloaded.md)
+- 2040: [three branches of one term](bugs/2040-three-branches-of-one-term.md)
+- 2104: [a mediator that was away needed the object store](bugs/2104-a-mediator-that-was-away-needed-the-store.md)
+- 2106: [a slow uplink was taken for silence](bugs/2106-a-slow-uplink-was-taken-for-silence.md)
+- 2107: [an outdated registry ended a member](bugs/2107-an-outdated-registry-ended-a-member.md)
+- 3440: [a long absent sequencer cannot come back empty](bugs/3440-a-long-absent-sequencer-cannot-come-back-empty.md)
+- 3680: [a snapshot held up the event loop](bugs/3680-a-snapshot-held-up-the-event-loop.md)
+- 3681: [an unanswered upload waited 17 minutes](bugs/3681-an-unanswered-upload-waited-17-minutes.md)
+- 3682: [a burst waited for idle entries](bugs/3682-a-burst-waited-for-idle-entries.md)

@@ -75,7 +75,7 @@ The first two attempts at a test of bug 1010 passed without its fix. The first a
 
 ## What is left
 
-A leader that is put back twice in one term can make three branches, of which none is ruled out. Nothing is lost then, but no leader is elected until an operator empties a disk.
+A leader that is put back twice in one term can make three branches, of which none is ruled out. Nothing is lost then, but no leader is elected until an operator empties a disk. A later trial [did not bear that out](bugs/2040-three-branches-of-one-term.md).
 The restart rule's model holds for four replicas. With one of four retired, its search did not end in two minutes, and it has no room for six, so only the storms and the simulator cover those.
 Two machines that are put back together, or one while another replica is being refilled, are beyond what four or six promise.
 

@@ -17,3 +17,4 @@ So each answer, and a leader that is being audited, names the term of such an el
 A later election can still commit such a tail, which was [bug 1381](1381-a-tail-was-passed-over-and-then-committed.md).
 
 **What is left.** The halt stays if the election that passed the tails over was itself in doubt, since that does look like old disks. `govern resume-log` ends it.
+`two_tails_that_an_election_in_doubt_has_passed_over_do_not_halt_the_log` is expected to fail.

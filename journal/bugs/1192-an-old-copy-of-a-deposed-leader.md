@@ -19,3 +19,4 @@ A copy that ends no later in the same epoch holds nothing that the seat has not 
 Beginning no run for a follower's stale doubt was the other option. It would not have covered a cold start that passes a tail over, and runs are how a fork is traced.
 
 **What is left.** The peers keep that in memory, and only for the latest tail. After they have all restarted, or if the tail went with a wiped disk, the copy is still turned away, as any disk is that may have missed a cold start.
+`an_old_copy_of_a_deposed_leaders_disk_is_refilled_after_all_have_restarted` is expected to fail.

@@ -55,3 +55,7 @@ That test now has a whole disk, and `on_an_empty_disk_it_waits_until_the_site_is
 
 **What is left.** A copy of the starter's disk that is newer than all that the vouchers know passes for whole. The same rule would catch it, but a restart on a whole disk would then need an operator whenever two of four had died together.
 `a_replaced_process_misleads_no_disk_that_was_copied_after_it_was_cut_off` is expected to fail. By reading, a snapshot that no clock shows also still misleads an empty disk if it was taken during an earlier absence of the same site.
+
+**An attempt at the rest.** The rule was applied to whole disks too, and the expected failure then passed. But a restart on a whole disk halted the ledger in four other tests,
+among them `the_replicas_can_be_patched_in_turn_while_one_is_dead`, which is bug 984, with a sound store. It was taken back.
+Asking for a witness in that case alone was not built. It would spare 984, but halt a ledger that loses the store's site while a replica is being patched and a participant is away.

@@ -11,3 +11,5 @@ It needs a majority of old disks and a stop before the last leader's first stamp
 **Which test shows it.** `real_disks_keep_a_tail_that_one_election_passed_over_and_the_next_committed`, in `sequencer/src/tests/put_back.rs`, went on without the tail before the fix.
 
 **What is left.** A disk that has the tail, but had no part in committing it, still gives way if every disk that had a part is lost. That is the stated limit on a real disk's last 24 entries.
+`a_real_disk_keeps_a_tail_that_was_committed_without_it` builds that with five replicas, and is expected to fail. It also checks that the tail is copied before it is overwritten.
+Its disks are byte for byte those that a loss of power just after the first election would leave, and the store has no later note. So a rule that halted here would make that ordinary restart need an operator.

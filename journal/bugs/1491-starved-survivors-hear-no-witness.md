@@ -16,4 +16,7 @@ for run in 1 2; do taskset -c 0 checks/promises/check target/debug/harbourline 1
 **What was tried.** On six cores, one follower was frozen, and the survivors were paused six times for about a second. Commits went on after 1 to 13 s in nine tries, and with the build of format 4 after 3 to 5 s in three.
 
 **A guess at the cause, from reading.** A candidate forgets who has shown a position whenever it begins to wait afresh. Members that find no leader dial ever more slowly, and spend up to 3.2 s on the replica that is cut off.
-So on a starved machine they may never all be heard within one wait. That has not been confirmed, and the bug has no test.
+So on a starved machine they may never all be heard within one wait. That has not been confirmed.
+
+**Which test shows it.** `three_replicas_go_on_when_one_is_cut_off_and_the_others_are_starved` is expected to fail. The survivors take turns to stand still for 1.1 s, and 8 of 30 spells of 2 s between had a commit, with every witness up.
+The forgetting cannot simply go, since a word from before a pause may be from before a snapshot.

@@ -4,6 +4,10 @@
 
 **How it shows.** The store's notes are stale, most sequencers restart, and a participant's node has an empty disk. Every node is up, but the ledger waits for `govern resume-log`. Nothing is lost.
 
-**What might fix it.** The node could show the position of its newest backup, or say that it has none. That was not tried.
+**Why it is left.** The node could show the position of its newest backup, or say that it has none. That was not built, since a backup is older than the disk that was lost.
+If the payment of 3441 came after it, the inputs would be those of this halt, and the log would go on without the payment and with nobody told.
+
+**The simulator's seed 155023350056** is this bug, at `85bf3a9d`. Its store is lost after 0.4 s, and labelled afresh at 4 s. At 4.5 s, before the next note, all four sequencers die, and `member-4` loses its only disk.
+The sequencers' real disks are put back. The store has no note, and `member-4` no position, so the leader names `govern resume-log`, which the simulated operator does not give once the disks are back. Nothing is lost.
 
 **Which tests show it.** `a_twin_that_has_lost_its_disk_holds_no_restart_up` and `a_member_that_has_lost_every_disk_holds_no_restart_up` are expected to fail.

@@ -73,3 +73,13 @@ The damaged segment itself is copied and then cut. Renaming it and writing its s
 `a_damaged_segment_is_kept_and_raises_an_alarm_until_an_operator_removes_it` checks the alarm on real files.
 
 **What it cost.** A damaged disk holds up to twice its log until an operator acts. Damage within the last unmarked moment was [bug 2352](2352-damage-passed-for-a-torn-write.md).
+
+## A replica that had kept running
+
+**How it was fixed.** Every replica now copies the submissions that a leader overwrites, whether or not it has caught up since its start.
+`a_replica_that_has_kept_running_also_copies_a_tail_before_it_is_overwritten` failed without that.
+
+**What it cost.** A failover under load can leave one such file at each replica that had the deposed leader's tail.
+
+**What is still open.** A real disk in whose seat no other has marked anything is refilled, where another would be turned away. The log has forked before that disk is back, so no rule for it could keep the commit in the log.
+Its entries are copied first. `a_real_disk_is_turned_away_although_no_other_has_marked_anything_in_its_seat` is expected to fail. Turning all such disks away would also end a deposed leader after an ordinary loss of power.

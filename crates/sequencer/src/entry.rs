@@ -189,6 +189,10 @@ impl Entry {
         postcard::from_bytes(&self.data).ok()
     }
 
+    pub fn holds_submissions(&self) -> bool {
+        postcard::take_from_bytes::<Stamp>(&self.data).is_ok_and(|(_, body)| !body.is_empty())
+    }
+
     pub fn records(&self) -> Option<Vec<Record<'_>>> {
         let (stamp, mut body) = postcard::take_from_bytes::<Stamp>(&self.data).ok()?;
         let mut records = Vec::<Record>::new();

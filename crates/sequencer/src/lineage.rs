@@ -295,9 +295,9 @@ pub fn time_run_since(epochs: &[Epoch], head: &Stamp, offset: Timestamp) -> Dura
         .sum()
 }
 
-/// For how long leaders have stamped in the latest run, unless only the founding came before it.
+/// For how long leaders have stamped in the latest run, if any has.
 pub fn time_since_restart(epochs: &[Epoch], head: &Stamp) -> Option<Duration> {
-    let first = epochs.iter().skip(2).rfind(|epoch| epoch.begins_run)?;
+    let first = epochs.iter().skip(1).rfind(|epoch| epoch.begins_run)?;
     Some(time_run_since(epochs, head, first.after))
 }
 

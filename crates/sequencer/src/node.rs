@@ -228,6 +228,9 @@ impl Node {
                     self.replica.handle(now, Input::Request { connection, request });
                 }
             }
+            FromMember::Receiving(connection) => {
+                self.replica.handle(now, Input::Receiving(connection));
+            }
             FromMember::Flushed { connection, weight } => {
                 self.replica.handle(now, Input::Flushed { connection, weight });
             }

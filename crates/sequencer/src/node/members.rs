@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use base::Fingerprint;
 use shell::frame;
@@ -20,6 +20,7 @@ use crate::ConnectionId;
 const REPORT_FLUSHED_WEIGHT: usize = 128 << 10;
 /// What one read brought goes to the core together, up to this many.
 const REQUESTS_PER_INPUT: usize = 32;
+const REPORT_RECEIVING_EVERY: Duration = Duration::from_millis(500);
 /// How long a closed connection has to write its last word.
 const LAST_WORD: Duration = Duration::from_millis(200);
 
@@ -31,6 +32,7 @@ pub enum FromMember {
         replies: ToMember,
     },
     Requests(ConnectionId, Vec<Request>),
+    Receiving(ConnectionId),
     Flushed {
         connection: ConnectionId,
         weight: usize,
@@ -105,8 +107,17 @@ async fn converse(
     let (reader, mut writer) = tokio::io::split(socket);
     let read = async {
         let mut requests = frame::Reader::new(reader, MAX_REQUEST_BYTES);
+        let mut heard_at = Instant::now();
         loop {
-            let mut arrived = vec![requests.next().await?];
+            let Some(first) = requests.buffered()? else {
+                requests.fill().await?;
+                if heard_at.elapsed() >= REPORT_RECEIVING_EVERY {
+                    heard_at = Instant::now();
+                    tell(FromMember::Receiving(connection)).await?;
+                }
+                continue;
+            };
+            let mut arrived = vec![first];
             while arrived.len() < REQUESTS_PER_INPUT
                 && let Some(request) = requests.buffered()?
             {

@@ -235,6 +235,8 @@ pub struct FlowControl {
     limits: BTreeMap<(MemberId, MemberId), SenderLimit>,
     /// By sender, how many and their weighted bytes. Never iterated.
     requests_in_entry: FxHashMap<MemberId, Share>,
+    /// The senders that have had their share of that entry, and have more.
+    held_for_next_entry: BTreeSet<MemberId>,
 }
 
 /// Verdicts answer requests, which are counted, and must never wait. Whatever goes to the mediator
@@ -401,12 +403,17 @@ impl FlowControl {
             let own_window = self.reader(sender).full_window();
             let taken = self.requests_in_entry.entry(sender).or_default();
             if taken.fills(Kind::Request, own_window / ENTRIES_PER_WINDOW) {
+                self.held_for_next_entry.insert(sender);
                 return Err(sender);
             }
             taken.count += 1;
             taken.bytes += (submission.cost_per_byte() * submission.payload_bytes()) as u32;
         }
         self.admit(time, sender, submission)
+    }
+
+    pub fn take_held_for_next_entry(&mut self) -> impl Iterator<Item = MemberId> {
+        std::mem::take(&mut self.held_for_next_entry).into_iter()
     }
 
     /// Counts the submission, or names a recipient that has no room for it.

@@ -6,7 +6,7 @@
 //! written over it, and recovery keeps only an unbroken run of entries from a whole base.
 //!
 //! A torn tail looks like damage, so each write is followed by a high-water mark in a file of its own. A loss of
-//! power may take the last marks, so each write also says how far the log was synced before it. A log that ends
+//! power may take those of empty entries, so each write also says how far the log was synced before it. A log that ends
 //! short of either, or has no mark, is known to be damaged or new, and stays so across restarts until
 //! it is marked again. A disk that is merely old looks intact, so the restart rule still treats every
 //! disk as one that may have forgotten something.
@@ -546,7 +546,8 @@ impl<D: Disk> Log<D> {
         }
     }
 
-    /// Most marks are not synced. One that is lost leaves an earlier one, which is true.
+    /// A mark of submissions is synced, or damage to them could pass for a torn write after a loss of power.
+    /// Most others are not. One that is lost leaves an earlier one, which is true.
     fn mark_after(&mut self, write: &Write) -> io::Result<()> {
         let last = write.entries.last().map(|entry| entry.id.index);
         let Some((index, marks)) = write.intact_through.or(last.and(self.marked)) else {
@@ -561,7 +562,9 @@ impl<D: Disk> Log<D> {
         files::put_mark(&mut buffer, self.protocol.version(), &mark);
         self.disk.append(INTACT, &buffer)?;
         self.unsynced_marks += usize::from(write.intact_through.is_some());
-        if self.unsynced_marks >= MARKS_PER_SYNC {
+        if self.unsynced_marks >= MARKS_PER_SYNC
+            || write.entries.iter().any(Entry::holds_submissions)
+        {
             self.disk.sync(INTACT)?;
             self.unsynced_marks = 0;
         }

@@ -93,6 +93,18 @@ fn a_replica_that_dies_just_after_the_store_was_labelled_again_does_not_take_it_
 }
 
 #[test]
+#[should_panic(expected = "known issue 2003")]
+fn a_segment_that_vanishes_from_the_middle_of_the_archive_raises_an_alarm() {
+    let mut world = World::new(3, SMALL, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    trade(&mut world, member, 12);
+    let lost = names(&world, "segments").swap_remove(3);
+    block_on(world.store.delete(&lost)).unwrap();
+    trade(&mut world, member, 12);
+    assert!(alarm(&mut world, "ARCHIVE_GAP").is_some(), "known issue 2003");
+}
+
+#[test]
 fn after_a_gap_only_a_member_that_needs_what_was_lost_stops_and_pruning_goes_on() {
     let mut world = World::new(3, SMALL, 0);
     let [active, idle] = [2, 4].map(|id| world.join_from_the_beginning(id, 0));

@@ -110,7 +110,6 @@ fn copies_from_before_a_start_are_noticed_however_soon_after_its_first_commit_al
 }
 
 #[test]
-#[should_panic(expected = "known issue 3341")]
 fn copies_from_before_the_very_first_start_are_noticed_too() {
     let mut world = World::new(4, Retention::default(), 0);
     let (copies, member) = (copy_disks(&world), world.join_from_the_beginning(2, 0));
@@ -118,8 +117,7 @@ fn copies_from_before_the_very_first_start_are_noticed_too() {
     world.members[member].is_frozen = true;
     roll_back(&mut world, &copies, 0..4);
     let latecomer = join_a_latecomer(&mut world);
-    world.run_ms(10_000);
-    assert!(!world.members[latecomer].has_read("forked"), "known issue 3341");
+    halts_before_anything_new(&mut world, latecomer);
 }
 
 #[test]

@@ -32,7 +32,8 @@ fn no_commit_is_lost_in_whatever_order_the_replicas_restart_into_a_larger_count(
         for replica in order {
             for _ in 0..world.rng.random_range(1..20) {
                 let text = format!("{:?} {}", world.now, "x".repeat(900));
-                world.send(member, submission(Class::NewWork, text, &[2]));
+                // It is refused if neither count has had a majority for some seconds.
+                _ = world.members[member].outbox.send(submission(Class::NewWork, text, &[2]));
                 world.run_ms(40);
             }
             world.restart(replica, |_, _| {});

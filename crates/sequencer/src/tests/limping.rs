@@ -276,6 +276,8 @@ fn a_leader_that_is_stopped_or_killed_is_replaced_without_a_timeout() {
                 world.until("it has handed over", |world| world.leader() != old);
             }
             world.lose_power(old);
+            // A connection closes behind its last message.
+            world.run_ms(world.max_delay_ms);
             world.close_connections_of(old);
             round_trip(&mut world);
             let limit = Duration::from_millis(if is_planned { 20 } else { 200 });

@@ -381,6 +381,39 @@ fn a_recent_reader_gets_the_whole_registry_and_only_the_recent_past() {
 }
 
 #[test]
+fn only_a_replica_that_has_caught_up_turns_a_node_away_for_good() {
+    let mut world = World::new(4, Retention::default(), 0);
+    let member = world.join_from_the_beginning(2, 0);
+    let [old, new] = [1, 2].map(|byte| base::Fingerprint([byte; 32]));
+    let pin = |world: &mut World, pin| {
+        let pins = [(MemberId(2), [Default::default()].into()), (MemberId(3), [pin].into())];
+        let governor = (MemberId::GOVERNANCE, [Default::default()].into());
+        let certificates = pins.into_iter().chain([governor]).collect();
+        world.members[member].read.clear();
+        super::old_disks::admit(
+            world,
+            member,
+            stream::Policy { certificates, ..Default::default() },
+        );
+        world.run_ms(500);
+    };
+    pin(&mut world, old);
+    let behind = (world.leader() + 1) % 4;
+    world.machines[behind].is_cut_off = true;
+    pin(&mut world, new);
+    let [current, outdated] = [new, old].map(|certificate| {
+        let node = world.join_from_the_beginning(3, behind);
+        (world.members[node].certificate, world.members[node].is_frozen) = (certificate, true);
+        node
+    });
+    world.members[current].is_frozen = false;
+    world.say(current, "with the new certificate");
+    world.members[outdated].is_frozen = false;
+    world.until("the old one is refused", |it| it.members[outdated].broken.is_some());
+    assert_eq!(world.members[outdated].broken, Some(stream::StreamError::NotPinned));
+}
+
+#[test]
 fn a_member_reads_every_change_to_the_registry_in_its_place_among_its_own_envelopes() {
     for retention in [SMALL, Retention { segment_bytes: 1 << 20, ..SMALL }] {
         let mut world = World::new(3, retention, 0);

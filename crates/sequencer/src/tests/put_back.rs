@@ -180,25 +180,37 @@ fn set_aside(disk: &mut FakeDisk) -> Vec<String> {
 
 /// The old disks go on while that replica is down, so no other disk makes a mark in its seat. The real one then
 /// looks just like a deposed leader's, and is refilled.
+fn fork_without_a_replica(retention: Retention) -> (World, usize, FakeDisk) {
+    let (mut world, member) = running(3, retention);
+    admit(&mut world, member, Policy::default());
+    world.run_ms(1500);
+    let (turns_up, copies, copy) = (world.leader(), copy_disks(&world), world.store.fork());
+    world.say(member, "lost");
+    let real = world.machines[turns_up].disk.copy();
+    (world.members[member].is_frozen, world.store, world.store_is_away) = (true, copy, true);
+    roll_back(&mut world, &copies, 0..3);
+    world.run_ms(3000);
+
+    // It is down for so long that, with the small segments, the leader sends a snapshot.
+    world.lose_power(turns_up);
+    world.store_is_away = false;
+    world.run_ms(15_000);
+    (world, turns_up, real)
+}
+
+#[test]
+#[should_panic(expected = "known issue 628")]
+fn a_real_disk_is_turned_away_although_no_other_has_marked_anything_in_its_seat() {
+    let (mut world, turns_up, real) = fork_without_a_replica(Retention::default());
+    assert!(turn_up(&mut world, turns_up, real).is_some(), "known issue 628");
+}
+
 #[test]
 fn a_commit_that_a_real_disk_has_yet_to_mark_is_set_aside_before_it_is_overwritten() {
     for (retention, is_full) in
         [Retention::default(), SMALL].map(|it| [(it, false), (it, true)]).concat()
     {
-        let (mut world, member) = running(3, retention);
-        admit(&mut world, member, Policy::default());
-        world.run_ms(1500);
-        let (turns_up, copies, copy) = (world.leader(), copy_disks(&world), world.store.fork());
-        world.say(member, "lost");
-        let real = world.machines[turns_up].disk.copy();
-        (world.members[member].is_frozen, world.store, world.store_is_away) = (true, copy, true);
-        roll_back(&mut world, &copies, 0..3);
-        world.run_ms(3000);
-
-        // It is down for so long that, with the small segments, the leader sends a snapshot.
-        world.lose_power(turns_up);
-        world.store_is_away = false;
-        world.run_ms(15_000);
+        let (mut world, turns_up, real) = fork_without_a_replica(retention);
         real.0.borrow_mut().room_bytes = is_full.then(|| real.all_bytes() + 200);
         assert_eq!(turn_up(&mut world, turns_up, real.clone()), None);
         real.0.borrow_mut().room_bytes = None;
@@ -284,6 +296,19 @@ fn a_deposed_leader_is_refilled_however_long_its_tail_and_deletes_no_copy_of_one
     assert_no_alarm(&mut world);
 }
 
+#[test]
+fn a_replica_that_has_kept_running_also_copies_a_tail_before_it_is_overwritten() {
+    for retention in [Retention::default(), SMALL] {
+        let (mut world, member) = running(3, retention);
+        let deposed = cut_off_with_a_tail(&mut world, member);
+        world.run_ms(15_000);
+        world.machines[deposed].is_cut_off = false;
+        world.all_ready();
+        assert_eq!(set_aside(&mut world.machines[deposed].disk), ["tail"]);
+        assert_no_alarm(&mut world);
+    }
+}
+
 fn assert_no_alarm(world: &mut World) {
     for machine in &mut world.machines {
         assert_eq!(files_set_aside(&mut machine.disk).unwrap(), [""; 0]);
@@ -347,8 +372,7 @@ fn a_deposed_leader_is_refilled_although_its_successor_has_begun_a_run() {
 }
 
 /// The copy ends beyond where a run began, and is behind its seat's mark, just as a real disk with a lost commit is.
-#[test]
-fn an_old_copy_of_a_deposed_leaders_disk_is_refilled_although_its_successor_has_begun_a_run() {
+fn with_an_old_copy_of_a_deposed_leaders_disk() -> (World, usize, FakeDisk) {
     let (mut world, member) = running(3, Retention::default());
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
     world.run_ms(100);
@@ -361,9 +385,24 @@ fn an_old_copy_of_a_deposed_leaders_disk_is_refilled_although_its_successor_has_
     world.machines[deposed].is_cut_off = false;
     world.all_ready();
     world.run_ms(2000);
-    let ended_with = turn_up(&mut world, deposed, copy);
-    assert_eq!(ended_with, None);
+    (world, deposed, copy)
+}
+
+#[test]
+fn an_old_copy_of_a_deposed_leaders_disk_is_refilled_although_its_successor_has_begun_a_run() {
+    let (mut world, deposed, copy) = with_an_old_copy_of_a_deposed_leaders_disk();
+    assert_eq!(turn_up(&mut world, deposed, copy), None);
     world.all_ready();
+}
+
+#[test]
+#[should_panic(expected = "known issue 1192")]
+fn an_old_copy_of_a_deposed_leaders_disk_is_refilled_after_all_have_restarted() {
+    let (mut world, deposed, copy) = with_an_old_copy_of_a_deposed_leaders_disk();
+    let disks = copy_disks(&world);
+    roll_back(&mut world, &disks, 0..3);
+    world.all_ready();
+    assert_eq!(turn_up(&mut world, deposed, copy), None, "known issue 1192");
 }
 
 /// All lose power when a successor has been elected, and has stamped nothing. The cold start goes on from its log.
@@ -437,14 +476,61 @@ fn real_disks_keep_a_tail_that_one_election_passed_over_and_the_next_committed()
     assert!(world.whole_log().contains(&"tail".to_owned()));
 }
 
-/// Of five, two have a deposed leader's last entry. The others have elected a successor, which has stamped nothing.
-/// All lose power, and one of those voters never comes back, and is retired.
-fn with_two_tails_beside_a_retired_replica() -> (World, usize) {
+/// The same with five, where the only real disk got the tail from its author, and was then cut off.
+#[test]
+#[should_panic(expected = "known issue 1381")]
+fn a_real_disk_keeps_a_tail_that_was_committed_without_it() {
     let (mut world, member) = running(5, Retention::default());
+    admit(&mut world, member, Policy::default());
+    world.run_ms(1500);
+    let (mut copies, author) = (copy_disks(&world), world.leader());
+    let [holder, others @ ..] = [1, 2, 3, 4].map(|turn| (author + turn) % 5);
+    let term = last_term(&world, author);
+    world.machines.iter_mut().for_each(|machine| machine.late_ms = 10);
+    for one in [author, holder] {
+        world.cuts.extend(others.iter().flat_map(|&other| [(one, other), (other, one)]));
+    }
+    world.store_is_away = true;
+    world.send(member, submission(Class::NewWork, "tail", &[2, 3]));
+    let winner = |world: &World| others.into_iter().find(|it| last_term(world, *it) > term);
+    others.iter().for_each(|it| world.machines[*it].bulk_bytes_per_ms = Some(1000));
+    others.iter().for_each(|it| world.machines[*it].bulk_ends_at = Duration::from_secs(3600));
+    world.until("an election", |world| winner(world).is_some());
+    let winner = winner(&world).unwrap();
+    copies[winner] = world.machines[winner].disk.copy();
+    copies[holder] = world.machines[holder].disk.copy();
+    [winner, holder].into_iter().for_each(|it| world.lose_power(it));
+    world.machines.iter_mut().for_each(|it| it.bulk_bytes_per_ms = None);
+    world.cuts.clear();
+    world.until("it is committed", |world| world.members[member].has_read("tail"));
+    world.members[member].is_frozen = true;
+    roll_back(&mut world, &copies, 0..5);
+    world.store_is_away = false;
+    world.run_ms(10_000);
+    if has_halted(&world) {
+        world.resume_log();
+    } else {
+        assert_eq!(set_aside(&mut world.machines[holder].disk), ["tail"]);
+    }
+    assert!(world.whole_log().contains(&"tail".to_owned()), "known issue 1381");
+}
+
+/// Of five, two have a deposed leader's last entry. The others have elected a successor, which has stamped nothing.
+/// All lose power, and one of those voters never comes back, and is retired. That election `is_in_doubt` if
+/// this voter had heard no leader since a cold start.
+fn with_two_tails_beside_a_retired_replica(is_in_doubt: bool) -> (World, usize) {
+    let (mut world, member) = running(5, Retention::default());
+    if is_in_doubt {
+        (0..5).for_each(|replica| world.restart(replica, |_, _| {}));
+        world.run_ms(100);
+        world.machines[4].is_cut_off = true;
+    }
     world.run_ms(1500);
     world.say(member, "paid");
     let deposed = world.leader();
-    let seats = [0, 1, 2, 3, 4].map(|turn| (deposed + turn) % 5);
+    let mut seats = [0, 1, 2, 3, 4].map(|turn| (deposed + turn) % 5);
+    seats.sort_by_key(|it| world.machines[*it].is_cut_off);
+    world.machines[4].is_cut_off = false;
     let (minority, majority) = seats.split_at(2);
     world.machines.iter_mut().for_each(|machine| machine.late_ms = 10);
     for &one in minority {
@@ -471,10 +557,16 @@ fn has_halted(world: &World) -> bool {
 
 #[test]
 fn two_uncommitted_tails_beside_a_retired_replica_do_not_halt_the_log() {
-    let (mut world, member) = with_two_tails_beside_a_retired_replica();
+    let (mut world, member) = with_two_tails_beside_a_retired_replica(false);
     assert!(!has_halted(&world));
     world.say(member, "end");
     assert!(world.whole_log().contains(&"paid".to_owned()));
+}
+
+#[test]
+#[should_panic(expected = "known issue 1190")]
+fn two_tails_that_an_election_in_doubt_has_passed_over_do_not_halt_the_log() {
+    assert!(!has_halted(&with_two_tails_beside_a_retired_replica(true).0), "known issue 1190");
 }
 
 /// Only the terms that the old disks have skipped tell this from two uncommitted tails.

@@ -296,11 +296,9 @@ fn after_a_loss_of_power_a_later_write_shows_that_a_bad_record_was_not_torn() {
     assert!(is_damage_noticed_after_a_loss_of_power(0));
 }
 
-/// Only a second sync for each commit could record that the first had ended.
 #[test]
-#[should_panic(expected = "known issue 3340")]
 fn after_a_loss_of_power_damage_to_the_very_last_write_is_noticed() {
-    assert!(is_damage_noticed_after_a_loss_of_power(1), "known issue 3340");
+    assert!(is_damage_noticed_after_a_loss_of_power(1));
 }
 
 #[test]

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::executor::block_on;
-use object_store::ObjectStore;
 use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
 use stream::wire::{Request, Resumption};
 use stream::{
     Class, ONCE_WINDOW, Policy, Route, Start, StreamError, Submission, Subscription, Timestamp,
@@ -106,6 +106,39 @@ fn no_offset_is_named_and_no_order_taken_by_what_the_archive_held_before_the_ope
         let keeps_it =
             matches!(told, Resumption::Proposed { lost_after, .. } if lost_after >= paid);
         assert!(keeps_it, "commits are given up that the archive has: {told:?}");
+    }
+}
+
+/// The uploads of processes that have died reach the store before the resumed log's own do, or long after.
+#[test]
+fn an_upload_that_arrives_after_the_order_harms_nothing_of_the_resumed_log() {
+    for late_ms in [0, 20_000] {
+        let (mut world, member) = running(4, SMALL);
+        fill_segments(&mut world, member);
+        let earlier = world.store.fork();
+        let paid = world.paid_at(member);
+        world.say(member, &"y".repeat(SMALL.segment_bytes));
+        world.run_ms(1500);
+        world.members[member].is_frozen = true;
+        let whole = std::mem::replace(&mut world.store, earlier);
+        let segments = |store: &InMemory| {
+            let listing = store.list(Some(&"segments".into()));
+            block_on(listing.map(|it| it.unwrap().location).collect::<Vec<_>>())
+        };
+        let late = segments(&whole).split_off(segments(&world.store).len());
+        assert!(!late.is_empty());
+        (0..4).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+        assert!(world.resume_log() < paid);
+        let payer = world.join_from_the_beginning(3, 0);
+        world.send(payer, submission(Class::NewWork, "repaid", &[2]));
+        world.run_ms(late_ms);
+        for path in late {
+            let bytes = block_on(async { whole.get(&path).await?.bytes().await }).unwrap();
+            block_on(world.store.put(&path, bytes.into())).unwrap();
+        }
+        world.run_ms(20_000);
+        let log = world.whole_log();
+        assert!(log.contains(&"repaid".to_owned()) && !log.contains(&"paid".to_owned()));
     }
 }
 

@@ -134,6 +134,22 @@ fn the_survivors_of_a_site_go_on_when_one_is_paused_or_its_clock_steps() {
     }
 }
 
+/// The survivors take turns to stand still, as on a machine that is short of processors. Every witness is up.
+#[test]
+#[should_panic(expected = "known issue 1491")]
+fn three_replicas_go_on_when_one_is_cut_off_and_the_others_are_starved() {
+    let mut survivors = Survivors::of(3, true);
+    let seats = survivors.seats();
+    survivors.world.store_is_away = false;
+    survivors.world.join_from_the_beginning(3, seats[0]);
+    survivors.world.run_ms(3000);
+    let commits = Vec::from_iter((0..30).map(|turn| {
+        survivors.suffer(seats[turn % 2], Mishap::Pause { ms: 1100 });
+        commits_within(&mut survivors.world, Duration::from_secs(2))
+    }));
+    assert!(commits.windows(4).all(|it| it.contains(&true)), "known issue 1491");
+}
+
 #[test]
 fn a_survivor_that_starts_with_its_clock_further_ahead_waits_only_until_that_is_set() {
     for (count, usual_error_s) in [(4, 0), (6, 0), (6, 600)] {
@@ -371,6 +387,11 @@ impl Survivors {
     }
 }
 
+fn halt_and_resume(world: &mut World) {
+    stays_halted(world);
+    world.resume_log();
+}
+
 /// Only one disk is old, no machine is put back, and every clock is right.
 #[test]
 fn a_replaced_survivor_that_still_runs_loses_no_commit_with_an_old_disk_of_the_other() {
@@ -390,10 +411,7 @@ fn a_replaced_survivor_that_still_runs_loses_no_commit_with_an_old_disk_of_the_o
     world.tell_of_running(moved);
     world.restart(kept, |disk, _| *disk = copy);
     // Two of the three disks are then known to be old.
-    assert!(survivors.is_repaid_kept(|world| {
-        stays_halted(world);
-        world.resume_log();
-    }));
+    assert!(survivors.is_repaid_kept(halt_and_resume));
 }
 
 #[test]
@@ -408,8 +426,8 @@ fn two_survivors_that_run_on_from_snapshots_lose_no_commit_if_the_clocks_of_one_
         world.until("a whole second", |world| (world.now - taken_at).subsec_millis() == 0);
         seats.iter().for_each(|it| world.revert(*it, &mut earlier.world));
         Wakes::WithClocksBehind.after(&mut world.machines[seats[unaware]], world.now - taken_at);
-        // The replica that is back has the longest log, and is elected with no operator.
-        assert!(survivors.is_repaid_kept(World::all_ready), "{unaware}");
+        // The marks of the replica that is back show that two of the three are old.
+        assert!(survivors.is_repaid_kept(halt_and_resume), "{unaware}");
     }
 }
 

@@ -349,3 +349,63 @@ fn a_late_acknowledgement_of_a_forgotten_entry_commits_no_other_with_its_id() {
         }
     }
 }
+
+/// The followers are shared out among three branches of one term, of which none has a majority.
+#[test]
+fn a_leader_is_elected_although_the_last_one_was_put_back_twice() {
+    let lengths = [[2, 8, 16], [16, 8, 2], [8, 16, 2], [2, 16, 8], [8, 8, 8]];
+    for (count, lengths) in [4, 6].into_iter().flat_map(|count| lengths.map(|it| (count, it))) {
+        let (mut world, earlier, member) = with_snapshots(count);
+        let (leader, mut snapshots) = (world.leader(), vec![earlier, with_snapshots(count).0]);
+        (world.members[member].is_frozen, world.store_is_away) = (true, true);
+        for (branch, length) in lengths.into_iter().enumerate() {
+            for turn in 1..count {
+                world.machines[(leader + turn) % count].is_cut_off = turn % 3 != branch;
+            }
+            let sender = world.join_from_the_beginning(2, leader);
+            for _ in 0..length {
+                world.send(sender, submission(Class::NewWork, "filler", &[3]));
+                world.run_ms(3);
+            }
+            world.members[sender].is_frozen = true;
+            snapshots.pop().iter_mut().for_each(|earlier| world.revert(leader, earlier));
+        }
+        world.lose_power(leader);
+        world.machines.iter_mut().for_each(|it| it.is_cut_off = false);
+        let goes_on = super::sites::commits_within(&mut world, Duration::from_secs(10));
+        assert!(goes_on, "{count} replicas, {lengths:?}");
+    }
+}
+
+/// The two that vouch have seen just what they would if that replica had stayed away until it came back empty.
+#[test]
+fn a_snapshot_from_an_earlier_absence_of_a_replica_does_not_mislead_its_empty_disk() {
+    let [(mut world, member, seats), (mut earlier, ..)] = [(); 2].map(|()| {
+        let (mut world, _, member) = with_snapshots(4);
+        let leader = world.leader();
+        let seats = [0, 1, 2, 3].map(|turn| (leader + turn) % 4);
+        world.lose_power(seats[2]);
+        world.run_ms(10_000);
+        (world, member, seats)
+    });
+    let ([leader, victim, starter, behind], taken_at) = (seats, world.now);
+    (world.machines[behind].is_frozen, world.machines[behind].is_cut_off) = (true, true);
+    world.start(starter);
+    world.say(member, "paid");
+    world.until("a whole second", |world| (world.now - taken_at).subsec_millis() == 0);
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
+    world.lose_power(leader);
+    world.revert(victim, &mut earlier);
+    for replica in [behind, victim] {
+        Wakes::WithClocksBehind.after(&mut world.machines[replica], world.now - taken_at);
+        (world.machines[replica].is_frozen, world.machines[replica].is_cut_off) = (false, false);
+    }
+    wipe_with_a_slow_clock(&mut world, starter);
+    world.run_ms(5000);
+    assert!(world.is_waiting_for(starter, "sequencer-"), "it has gone on without the commit");
+    world.start(leader);
+    world.store_is_away = false;
+    let reader = world.join_from_the_beginning(2, victim);
+    world.say(reader, "later");
+    assert!(world.members[reader].has_read("paid"));
+}

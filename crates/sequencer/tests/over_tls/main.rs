@@ -348,3 +348,37 @@ async fn a_busy_member_does_not_hang_up_on_a_leader_whose_word_it_has_yet_to_rea
     long_turn();
     tokio::select! { () = run_until(2) => {}, _ = listener.accept() => panic!("it has dialled again") }
 }
+
+#[tokio::test]
+async fn a_submission_that_takes_seconds_to_arrive_is_ordered() {
+    let consortium = Consortium::started(3, Retention::default()).await;
+    let (tls, text) = (Tls::load(&consortium.tls(3)).unwrap(), "x".repeat(4000));
+    let attempt = async || -> std::io::Result<()> {
+        let leader = consortium.leader().await;
+        let address = &consortium.configs[leader].listen;
+        let socket = tls.connect(address, Identity::Sequencer(leader as u8)).await?;
+        let (mut line, mut bytes) = (frame::Reader::new(socket, MAX_REPLY_BYTES), Vec::new());
+        frame::put(&mut bytes, &Request::OpenOutbox { outbox: 1 });
+        frame::flush(line.source(), &mut bytes).await?;
+        line.next::<Reply>().await?;
+        let submission = submission(Class::Completion, text.clone(), &[2]);
+        frame::put(&mut bytes, &Request::HasRead(Timestamp(1)));
+        frame::put(&mut bytes, &Request::Submit { number: 1, submission });
+        let mut pace = tokio::time::interval(Duration::from_millis(100));
+        for piece in bytes.chunks(100) {
+            pace.tick().await;
+            frame::flush(line.source(), &mut piece.to_vec()).await?;
+        }
+        loop {
+            line.next::<Reply>().await?;
+        }
+    };
+    let send = async {
+        loop {
+            _ = attempt().await;
+        }
+    };
+    let mut member = consortium.member_from_the_beginning(2);
+    let read = eventually("it is ordered", member.read_until(&text));
+    tokio::select! { read = read => read.unwrap(), never = send => never }
+}

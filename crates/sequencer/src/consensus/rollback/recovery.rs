@@ -36,10 +36,6 @@ const ANSWER_LASTS: Duration = Duration::from_millis(300);
 /// In case the clocks are slow.
 const LEAST_TERMS_SKIPPED: u64 = 64;
 
-fn holds_submissions(entry: &Entry) -> bool {
-    entry.records().is_some_and(|it| !it.is_empty())
-}
-
 impl Consensus {
     fn report(&self, now: Now) -> Report {
         let is_restarting = self.restart.waiting_for().is_some();
@@ -289,7 +285,13 @@ impl Consensus {
     fn loss_among_old_disks(&self) -> Option<Loss> {
         let has_submissions_after = |offset| {
             let is_later = |it: &&Entry| it.stamp().is_none_or(|it| it.position.offset > offset);
-            self.node.store().entries.iter().rev().take_while(is_later).any(holds_submissions)
+            self.node
+                .store()
+                .entries
+                .iter()
+                .rev()
+                .take_while(is_later)
+                .any(Entry::holds_submissions)
         };
         let (committed, own) = (self.committed_before_start, self.seat.replica);
         self.restart.survey()?.loss_among_old_disks(committed, own, has_submissions_after)
@@ -400,10 +402,11 @@ impl Consensus {
         }
     }
 
-    /// The submissions at the end of its log that this write will destroy, unless it has caught up since its start.
-    /// They look like a deposed leader's, but may be the last copy of commits that old disks have gone on without.
+    /// The submissions at the end of its log that this write will destroy.
+    /// They look like a deposed leader's, but may be the last copy of commits that the others have forgotten.
     pub(crate) fn overwritten_by(&self, snapshot: Option<&Base>, entries: &[Entry]) -> Vec<Entry> {
-        if self.doubt.is_confirmed() {
+        let log = self.node.store();
+        if snapshot.is_none() && entries.first().is_none_or(|it| it.id.index > log.last().index) {
             return Vec::new();
         }
         let is_lost = |entry: &&Entry| match snapshot {
@@ -412,10 +415,9 @@ impl Consensus {
             }),
             None => entries.first().is_some_and(|first| first.id.index <= entry.id.index),
         };
-        let log = self.node.store();
         let known = self.last_known_from_log().index - log.base.index;
         let tail = log.entries.range(known as usize..).filter(is_lost);
-        tail.filter(|entry| holds_submissions(entry)).cloned().collect()
+        tail.filter(|entry| entry.holds_submissions()).cloned().collect()
     }
 
     /// Whether what replaces the `overwritten` entries may be the work of old disks, which no order has accepted.

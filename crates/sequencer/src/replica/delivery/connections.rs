@@ -1,7 +1,7 @@
 //! Members' connections, and the two bounds on what they can make a replica hold: how many a member
 //! may have, and how much may be waiting to be written to each.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base::Fingerprint;
 use rustc_hash::FxHashMap;
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use stream::wire::{MAX_REPLAY_WEIGHT, Refusal, Reply};
 use stream::{
     Approval, Delivery, MAX_PASSES, MemberId, Policy, Position, RotationHash, RotationHashes,
-    RotationSecret, Submission,
+    RotationSecret, StreamError, Submission,
 };
 
 use crate::Output;
@@ -39,6 +39,8 @@ pub struct Connections {
     /// Never iterated.
     open: FxHashMap<ConnectionId, Connection>,
     by_member: BTreeSet<(MemberId, ConnectionId)>,
+    /// Those that the registry shuts out, each with the question about the head that will show whether it is up to date.
+    shut_out: BTreeMap<ConnectionId, u64>,
     /// For the other parts of the replica to forget.
     pub closed: Vec<ConnectionId>,
     pub outputs: Vec<Output>,
@@ -159,6 +161,30 @@ impl Connections {
         self.open.get(&connection).is_some_and(lacks)
     }
 
+    /// Why the registry does not let this connection in, if it does not.
+    pub fn objection(&self, connection: ConnectionId, policy: &Policy) -> Option<StreamError> {
+        match self.is_pinned(connection, policy) {
+            Some(false) => Some(StreamError::NotPinned),
+            _ => self.lacks_pass(connection, &policy.passes).then_some(StreamError::KeysRetired),
+        }
+    }
+
+    /// A node ends for an [objection](Self::objection), so it is told only once this replica has reached `question`.
+    pub fn shut_out(&mut self, connection: ConnectionId, question: u64) {
+        self.shut_out.entry(connection).or_insert(question);
+    }
+
+    /// The registry is up to date for the questions that have been `reached`.
+    pub fn close_those_shut_out(&mut self, reached: u64, policy: &Policy) {
+        let due = self.shut_out.extract_if(.., |_, question| *question <= reached);
+        for (connection, _) in Vec::from_iter(due) {
+            match self.objection(connection, policy) {
+                Some(error) => self.close_with(connection, Reply::Broken(error)),
+                None => self.close(connection),
+            }
+        }
+    }
+
     /// A member that has its new keys shows their pass when it dials again.
     pub fn close_those_without_pass(&mut self, wanted: &RotationHashes) {
         let rotated = wanted.keys().flat_map(|member| self.of(*member));
@@ -204,6 +230,7 @@ impl Connections {
     pub fn close(&mut self, connection: ConnectionId) {
         if let Some(open) = self.open.remove(&connection) {
             self.by_member.remove(&(open.member, connection));
+            self.shut_out.remove(&connection);
             self.closed.push(connection);
             self.outputs.push(Output::Close(connection));
         }

@@ -15,7 +15,7 @@
 //!   may be copies from just after an order that was given long ago.
 //!
 //! Disks are most often copied while the ledger is stopped, and the store would vouch for such copies until it had a note
-//! of the next run. So after a restart a leader takes no submission until it has stored one, unless the store is away.
+//! of the next run. So after a cold start a leader takes no submission until it has stored one, unless the store is away.
 //!
 //! The `models` crate shows what this leaves unnoticed. A position is judged only against a head that
 //! a majority has confirmed since the position arrived, so a replica that is merely behind proves
@@ -362,7 +362,6 @@ impl Replica {
         };
         self.leader.is_some()
             && matches!(audit.found, Some(Ok(_)))
-            && head.epoch_count > 1
             && (audit.has_doubted(head.position.run)
                 || (audit.noted != Some(head.position.run) && is_young()))
     }

@@ -92,7 +92,7 @@ struct MemberSession {
     unreported_weight: usize,
     unreported_new_work: usize,
     reported_at: Duration,
-    /// When the member last said how far it has read.
+    /// When the member was last heard, once it has said how far it has read.
     heard_at: Option<Duration>,
     /// How far behind the head that was.
     lag: Duration,
@@ -308,6 +308,13 @@ impl Leader {
     /// Once for each of its nodes that has a session.
     pub fn members(&self) -> impl Iterator<Item = MemberId> {
         self.member_sessions.values().map(|session| session.member)
+    }
+
+    /// On a slow line, a member's reports wait behind its submissions.
+    pub fn note_bytes(&mut self, now: Duration, connection: ConnectionId) {
+        if let Some(member_session) = self.member_sessions.get_mut(&connection) {
+            member_session.heard_at = member_session.heard_at.and(Some(now));
+        }
     }
 
     /// The queues of a replica that is behind hold up no trade, since its twin votes and sends.
@@ -648,6 +655,7 @@ impl Leader {
         let data;
         (self.tip, data) = draft.finish(closes_segment);
         self.batching.note_entry(now, data.len());
+        self.unread.take_held_for_next_entry().for_each(|it| self.queue.release(Some(it)));
         data
     }
 
