@@ -990,3 +990,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3680: [a snapshot held up the event loop](bugs/3680-a-snapshot-held-up-the-event-loop.md)
 - 3681: [an unanswered upload waited 17 minutes](bugs/3681-an-unanswered-upload-waited-17-minutes.md)
 - 3682: [a burst waited for idle entries](bugs/3682-a-burst-waited-for-idle-entries.md)
+- 2031: [a renumbered name made an honest trade malformed](bugs/2031-a-renumbered-name-made-an-honest-trade-malformed.md)
+- 3606: [an amendment conflicts with one that was answered before it](bugs/3606-an-amendment-conflicts-with-one-that-was-answered-before-it.md)

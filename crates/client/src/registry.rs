@@ -22,9 +22,9 @@ const NAMES_PER_PAGE: u32 = 10_000;
 
 /// The roster and the whole directory.
 pub(crate) struct KnownNames {
-    registry: Registry,
+    pub registry: Registry,
     /// A number can come to mean another name only when the log is resumed.
-    resumptions: u32,
+    pub resumptions: u32,
     checked_at: Instant,
 }
 
@@ -54,7 +54,7 @@ impl Client {
 
     /// Who issues an instrument. The node does not learn which one was meant, so it may be that of a hidden leg.
     pub async fn issuer_of(&self, instrument: &Instrument) -> Result<Party, Problem> {
-        self.with_names(|registry| registry.directory.issuer(instrument)).await
+        self.with_names(|it| it.registry.directory.issuer(instrument)).await
     }
 
     /// The registry with one page of its names after another: the parties in alphabetical order, and then the instruments.
@@ -106,12 +106,12 @@ impl Client {
     /// Calls `work` with a registry that has the names which it needs, if the ledger has them.
     pub(crate) async fn with_names<T>(
         &self,
-        work: impl Fn(&Registry) -> Result<T, Problem>,
+        work: impl Fn(&KnownNames) -> Result<T, Problem>,
     ) -> Result<T, Problem> {
         let mut known = self.known_names().await?;
         // The first refresh may join a fetch that began before the name was added.
         for _ in 0..2 {
-            let done = work(&known.read().registry);
+            let done = work(&known.read());
             if !matches!(
                 done,
                 Err(Problem { code: Code::UnknownParty | Code::UnknownInstrument, .. })
@@ -124,7 +124,7 @@ impl Client {
             }
             known = self.shared.registry.refresh(self.clone().fetch_names(true)).await?;
         }
-        work(&known.read().registry)
+        work(&known.read())
     }
 
     async fn known_names(&self) -> Result<Arc<RwLock<KnownNames>>, Problem> {

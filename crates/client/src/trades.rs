@@ -10,10 +10,11 @@ use ledger::{
     TradeKey, TradeState, TradeStatus,
 };
 use parking_lot::Mutex;
-use seal::{Draft, Registry};
+use seal::{Draft, Sealed};
 
 use crate::client::rpc;
 use crate::doubt::Doubt;
+use crate::registry::KnownNames;
 use crate::retry::Backoff;
 use crate::span::{has_span, mark};
 use crate::{Client, DEFAULT_LIFETIME};
@@ -338,13 +339,15 @@ impl Client {
     ) -> Result<Bytes, Problem> {
         let (key, channels) = (&self.sealing_key_of(&trade.key.submitter)?, &self.shared.channels);
         channels.enter_period(self.shared.created_at.elapsed().as_secs() / KEY_PERIOD.as_secs());
-        let seal = |registry: &Registry| {
+        let seal = |KnownNames { registry, resumptions, .. }: &KnownNames| {
             let rng = &mut rand::rng();
             let mut draft = Draft::of_trade(trade, expires_at, &registry.directory, key, rng)?;
             if net_funding {
                 draft.fund_net(registry.roster.protocol())?;
             }
-            draft.encrypt(registry, channels, rng).map(|it| it.encode())
+            draft
+                .encrypt(registry, channels, rng)
+                .map(|it| Sealed { resumptions: Some(*resumptions), ..it }.encode())
         };
         self.with_names(seal).await.map(Bytes::from)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use base::version::{Feature, Frozen, Protocol, Version};
 use bytes::Bytes;
-use commit::codec::encode;
+use commit::codec::{decode, encode};
 use commit::{BlindLeaf, BlindTree, Keyring, LeafSet, Preamble, Root, Roster, SealedPart};
 use envelope::{Channels, Purpose, Seed};
 use ledger::{Code, Offset, Party, Problem, Trade};
@@ -206,6 +206,10 @@ pub struct Sealed {
     pub preamble: Bytes,
     /// A client gives this, so that its node notices if their directories number the names differently.
     pub root: Option<Root>,
+    /// How often the log had been resumed when a client read the directory. That may renumber the names in legs
+    /// which its node cannot see. It is written after all else, where a node of format 5 passes over it.
+    #[serde(skip)]
+    pub resumptions: Option<u32>,
 }
 
 /// Which keys each part was sealed for. The edition cannot tell, since after the log has been resumed
@@ -257,7 +261,10 @@ impl Sealed {
     pub fn encode(&self) -> Vec<u8> {
         let version =
             if self.preamble.is_empty() { v4::Sealed::LAST } else { Version::OF_SEALED_TRADES };
-        version.marked(&v4::Sealed::encode(version, self))
+        let mut bytes = v4::Sealed::encode(version, self);
+        bytes
+            .extend(self.resumptions.iter().filter(|_| !self.preamble.is_empty()).flat_map(encode));
+        version.marked(&bytes)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Problem> {
@@ -269,6 +276,11 @@ impl Sealed {
         };
         let (Some(version), rest) = Version::split(bytes) else { return Err(not_sealed()) };
         version.check("The sealed trade").map_err(crate::version_problem)?;
+        if version > v4::Sealed::LAST
+            && let Ok((sealed, resumptions)) = decode::<(Self, u32)>(rest)
+        {
+            return Ok(Self { resumptions: Some(resumptions), ..sealed });
+        }
         v4::Sealed::decode(version, rest).ok_or_else(not_sealed)
     }
 }

@@ -536,3 +536,23 @@ fn an_offer_that_stands_can_be_repeated_with_a_tolerance_that_a_new_one_may_not_
     let new = participant::MakeOffer::new(any_price("new"), false);
     assert_eq!(run(&mut stage, new), Err(Code::InvalidAmount));
 }
+
+#[test]
+fn a_trade_that_was_sealed_with_the_names_of_a_lost_history_is_sealed_again() {
+    let mut stage = Stage::default();
+    let (now, keys, rng) = (stage.now(), stage.keyring(member("a")), &mut rand::rng());
+    let (payment, secret) = (trade("a/t", "a pays b 1 EUR"), seal::SealingKey::random(rng));
+    let sealed =
+        seal::seal(&payment, Offset::MAX, &stage.registry, &secret, keys.channels(), rng).unwrap();
+    stage.pass_to(now.plus(MOMENT));
+    stage.abandon(stream::Abandoned::between(now, stage.now()));
+    for (resumptions, refusal) in
+        [(Some(0), Some(Code::StaleRegistry)), (Some(1), None), (None, None)]
+    {
+        let bytes = seal::Sealed { resumptions, ..sealed.clone() }.encode();
+        let progress = stage.ask(&party("a"), |it| {
+            it.advance(&mut it.submit_sealed(&party("a"), seal::Sealed::decode(&bytes)?)?, rng)
+        });
+        assert_eq!(progress.err().map(|it| it.code), refusal);
+    }
+}

@@ -54,6 +54,8 @@ enum Task {
         terms: CommandHash,
         edition: u64,
         key_ids: seal::KeyIds,
+        /// The log has been resumed since its client read the directory.
+        may_be_renumbered: bool,
         /// If the node has sealed it, and so can again: the trade, and whether it is funded net.
         plain: Option<(Trade, bool)>,
     },
@@ -229,6 +231,8 @@ impl LedgerSnapshot<'_> {
         self.check_hosts(submitter)?;
         let (edition, key_ids) = (sealed.edition, sealed.key_ids.clone());
         let is_current = sealed.is_current(self.context.keyring.roster(), &self.context.directory);
+        let may_be_renumbered =
+            sealed.resumptions.is_some_and(|it| it as usize != self.context.abandoned.len());
         let vouched = self.vouch(sealed).map_err(|it| if is_current { it } else { stale() });
         let (request, Opened { header, terms, .. }) = vouched?;
         if header.key.submitter != *submitter {
@@ -240,7 +244,7 @@ impl LedgerSnapshot<'_> {
         Ok(TradeCommand::new(
             &header.key,
             header.expires_at,
-            Task::Submit { request, terms, edition, key_ids, plain: None },
+            Task::Submit { request, terms, edition, key_ids, may_be_renumbered, plain: None },
         ))
     }
 
@@ -396,6 +400,7 @@ impl LedgerSnapshot<'_> {
                 self.submit_with(trade, trade_command.expires_at, *is_net, rng)?.task;
         }
         let mut send = match &trade_command.task {
+            Task::Submit { may_be_renumbered: true, .. } => return Err(stale().into()),
             Task::Submit { request, edition, key_ids, .. } => {
                 self.check_keys_are_current(request, *edition, key_ids)?;
                 Some(request.clone())
