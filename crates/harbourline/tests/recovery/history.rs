@@ -145,7 +145,9 @@ async fn an_instruction_that_can_no_longer_be_compared_is_not_advised_to_take_a_
     let client = test.client("bank-c").await;
     pruned(&client, "bank-c", commit(test.cluster(), paid.clone()).await.offset).await;
     let side = Instruction { party: party("bank-c"), key: paid.key, legs: paid.legs, sides: None };
-    let problem = client.settle(side).await.unwrap_err();
+    assert_eq!(decide(&client, side.clone()).await.unwrap().outcome, ledger::Outcome::Committed);
+    let other = Instruction { legs: vec![leg("bank-a", "bank-c", "EUR", 101)], ..side };
+    let problem = client.settle(other).await.unwrap_err();
     assert_eq!(problem.code, Code::IdConflict);
     assert!(problem.message.contains("Ask for its outcome"), "{problem}");
 }
