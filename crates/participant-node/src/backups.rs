@@ -24,7 +24,7 @@ use stream::Timestamp;
 use crate::merger::MAX_REST;
 use crate::metrics::METRICS;
 use crate::shared::{Serving, Shared};
-use crate::{Config, STORE_DIRECTORY, store_version};
+use crate::{Config, STORE_DIRECTORY, earlier_stores, store_version};
 
 /// An object store that hangs takes minutes to fail a call.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
@@ -213,6 +213,13 @@ async fn back_up(
         let Context { keyring, abandoned, .. } = Context::clone(&serving.state.context());
         if !keeper.is_midway() {
             decided_through = reports.send()?;
+            if let Err(error) = earlier_stores::advance(
+                &config.data_dir,
+                &serving.store,
+                serving.link.archived_through(),
+            ) {
+                tracing::debug!(%error, "cannot keep an earlier store this time");
+            }
             if keyring.protocol() > named {
                 named = keyring.protocol();
                 store_version::name(&config.data_dir.join(STORE_DIRECTORY), named.version())?;

@@ -22,6 +22,7 @@ mod certificates;
 mod coordinations;
 mod cursors;
 mod deferred_calls;
+mod earlier_stores;
 mod exchange;
 mod feed;
 mod fetcher;

@@ -26,7 +26,7 @@ use crate::fetcher::Fetcher;
 use crate::reader::Stop;
 use crate::shared::Shared;
 use crate::threads::block_until;
-use crate::{Config, STORE_DIRECTORY, reserve, store_version};
+use crate::{Config, STORE_DIRECTORY, earlier_stores, reserve, store_version};
 
 const RESTORING_DIRECTORY: &str = "restoring";
 const OUTDATED_DIRECTORY: &str = "outdated";
@@ -76,7 +76,14 @@ pub fn open_store(
         Finding::Abandoned(lost_after) => Some(place_for_evidence(&config.data_dir, lost_after)?),
         _ => None,
     };
+    let is_unfit = |offset| match findings.store {
+        Finding::Abandoned(lost_after) => lost_after < offset,
+        // They share its files.
+        Finding::Damaged => true,
+        _ => false,
+    };
     if let Some(aside) = aside {
+        earlier_stores::remove_if(&config.data_dir, is_unfit).map_err(unavailable)?;
         replace(&aside, &directory)?;
         findings.store = Finding::Nothing;
     }
@@ -95,6 +102,9 @@ pub fn open_store(
     }
     for leftover in [RESTORING_DIRECTORY, OUTDATED_DIRECTORY] {
         remove(&config.data_dir.join(leftover))?;
+    }
+    if findings.lacks_room && findings.abandoned.ranges().is_empty() {
+        earlier_stores::remove_if(&config.data_dir, |_| true).map_err(unavailable)?;
     }
     let open = || store_version::open(&directory, Arc::new(Fetcher::new(config, keys, stop)));
     let mut store = open()?;
@@ -203,10 +213,7 @@ async fn restore(
     }
     match backup {
         Some((_, offset)) => {
-            // The old store leaves in one step, as half of one could pass for a store.
-            let directory = config.data_dir.join(STORE_DIRECTORY);
-            replace(&config.data_dir.join(OUTDATED_DIRECTORY), &directory)?;
-            replace(&directory, &restoring)?;
+            adopt(config, &restoring)?;
             findings.is_partial = true;
             // If this backup proves older than the log, the next restore meets the damaged one again.
             // That may be a last resort, which this restore has not looked at.
@@ -220,6 +227,17 @@ async fn restore(
             Ok(())
         }
         None => {
+            for folder in earlier_stores::list(&config.data_dir).into_values().rev() {
+                let disk = Arc::new(Folder::create(&folder).map_err(unavailable)?);
+                if let Ok(position) = position_on(disk, Fetcher::new(config, keys, stop))
+                    && let offset = position.0.offset
+                    && at_least <= offset
+                    && is_on_the_log(config, position).await?
+                {
+                    tracing::info!(%offset, "no backup will do, so it goes back to an earlier store");
+                    return adopt(config, &folder);
+                }
+            }
             let why = damage.into_iter().next().unwrap_or(Damage::NoneReaches(at_least));
             let what = format!("neither the log nor a backup has its envelopes up to {at_least}");
             shared.set_alarm(Alarm::ArchiveGap, Some(what));
@@ -228,6 +246,13 @@ async fn restore(
             )))
         }
     }
+}
+
+/// The old store leaves in one step, as half of one could pass for a store.
+fn adopt(config: &Config, folder: &Path) -> Result<(), Stop> {
+    let directory = config.data_dir.join(STORE_DIRECTORY);
+    replace(&config.data_dir.join(OUTDATED_DIRECTORY), &directory)?;
+    Ok(replace(&directory, folder)?)
 }
 
 fn position_on(

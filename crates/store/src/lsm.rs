@@ -17,6 +17,7 @@ mod buffer;
 mod cursor;
 mod discard;
 mod files;
+mod linking;
 mod listing;
 mod manifest;
 mod merge;

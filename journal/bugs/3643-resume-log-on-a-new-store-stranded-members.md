@@ -1,0 +1,15 @@
+# 3643: `resume-log` on a new store stranded members that had kept their disks
+
+**Who found it.** An independent, model-run test of recovery.
+
+**How it showed.** Most sequencers' disks and the object store were lost, and `resume-log` gave up one second. Every participant set its store aside, found no backup, and waited for good.
+
+**The cause.** A node could go back only by its anchor, which the object store alone had.
+
+**The fix.** A node keeps two earlier states of its store as hard links: the latest that the archive has reached, and the next. If no backup will do, it takes one whose position the resumed log has.
+
+**Which test shows it.** `members_go_back_on_their_own_disks_if_the_object_store_was_lost_with_the_log`. The tester's script holds, with `LATER=1` too.
+
+**What it cost.** A link for each table, at most once in a backup interval. Tables that were merged or pruned stay until the archive has moved on twice. While the object store is away, that can come to two more copies of the store. A full disk gives them up. No format changed.
+
+**What is left.** The log from that state on must still be on a sequencer's disk or in the new store. Under a load that outruns `local_bytes` within two backup intervals it may not be, and that was not tried. A node whose disk had just filled or been found damaged has no such state, and nor has one on a file system without hard links. `resume-log` does not warn of these.
