@@ -992,3 +992,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3682: [a burst waited for idle entries](bugs/3682-a-burst-waited-for-idle-entries.md)
 - 2031: [a renumbered name made an honest trade malformed](bugs/2031-a-renumbered-name-made-an-honest-trade-malformed.md)
 - 3606: [an amendment conflicts with one that was answered before it](bugs/3606-an-amendment-conflicts-with-one-that-was-answered-before-it.md)
+- 3643: [`resume-log` on a new store stranded members that had kept their disks](bugs/3643-resume-log-on-a-new-store-stranded-members.md)

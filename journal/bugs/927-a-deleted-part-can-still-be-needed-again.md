@@ -38,4 +38,4 @@ It was left out: format 4 is frozen, and `tests/formats` requires its backups to
 Recording which deletions are in doubt was rejected. The S3 client repeats a request by itself, so even an answered deletion may have a twin on its way.
 
 From that sign until `govern upgrade`, new parts take twice the room, and a full store needs room for one more part before an altered one is replaced. A build of format 4 neither reads nor deletes spares, and one of format 5 reads them but tidies them away.
-The two tests in `keeping.rs` whose names begin with `a_backup_of_format_4_outlasts` failed without it. No late deletion has been staged on real processes.
+The two tests in `keeping.rs` whose names begin with `a_backup_of_format_4_outlasts` show it. No late deletion has been staged on real processes.
