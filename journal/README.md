@@ -993,3 +993,23 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 2031: [a renumbered name made an honest trade malformed](bugs/2031-a-renumbered-name-made-an-honest-trade-malformed.md)
 - 3606: [an amendment conflicts with one that was answered before it](bugs/3606-an-amendment-conflicts-with-one-that-was-answered-before-it.md)
 - 3643: [`resume-log` on a new store stranded members that had kept their disks](bugs/3643-resume-log-on-a-new-store-stranded-members.md)
+- 2016: [two users who sent one deal at once got no warning](bugs/2016-two-users-who-sent-one-deal-at-once-got-no-warning.md)
+- 2956: [an offer showed a deadline that did not count](bugs/2956-an-offer-showed-a-deadline-that-did-not-count.md)
+- 3030: [an older feed ends when others net](bugs/3030-an-older-feed-ends-when-others-net.md)
+- 3426: [a party that came back after the upgrade got all again](bugs/3426-a-party-that-came-back-after-the-upgrade-got-all-again.md)
+- 3427: [a new state repeats the last release's statements under new ids](bugs/3427-a-new-state-repeats-the-last-releases-statements-under-new-ids.md)
+- 3435: [a party that a token added got no statements](bugs/3435-a-party-that-a-token-added-got-no-statements.md)
+- 3620: [an instruction before the opening never matched an undated offer](bugs/3620-an-instruction-before-the-opening-never-matched-an-undated-offer.md)
+- 3621: [no statements came after a rehearsal](bugs/3621-no-statements-came-after-a-rehearsal.md)
+- 3622: [`VOID` sorted after the confirmations that stand](bugs/3622-void-sorted-after-the-confirmations-that-stand.md)
+- 3624: [the console extended an offer to the old close](bugs/3624-the-console-extended-an-offer-to-the-old-close.md)
+- 3625: [a payment after the last listed day got a closed date](bugs/3625-a-payment-after-the-last-listed-day-got-a-closed-date.md)
+- 3626: [a resumed stream gave an offset that it called abandoned](bugs/3626-a-resumed-stream-gave-an-offset-that-it-called-abandoned.md)
+- 3627: [a cancelled trade was a fail after `resume-log`](bugs/3627-a-cancelled-trade-was-a-fail-after-resume-log.md)
+- 3628: [a repeated allegement lost its date when the opening moved](bugs/3628-a-repeated-allegement-lost-its-date-when-the-opening-moved.md)
+- 3629: [a new state rejected a repeat whose date was a holiday](bugs/3629-a-new-state-rejected-a-repeat-whose-date-was-a-holiday.md)
+- 3630: [a token's quota blocked a revocation in the console](bugs/3630-a-tokens-quota-blocked-a-revocation-in-the-console.md)
+- 3631: [a token's quota blocked an earlier deadline given as a date](bugs/3631-a-tokens-quota-blocked-an-earlier-deadline-given-as-a-date.md)
+- 3632: [a lost instruction forgot a hold that the gateway had not read](bugs/3632-a-lost-instruction-forgot-a-hold-that-the-gateway-had-not-read.md)
+- 3820: [an instruction that precedes an undated offer does not match it](bugs/3820-an-instruction-that-precedes-an-undated-offer-does-not-match-it.md)
+- 3821: [a feed did not wait for the restore of its offers](bugs/3821-a-feed-did-not-wait-for-the-restore-of-its-offers.md)

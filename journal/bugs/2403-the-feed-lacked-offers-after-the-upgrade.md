@@ -14,3 +14,5 @@ records a gap where the node's listing or its own `trades` show an offer that it
 **Which test shows it.** `offers_that_a_feed_of_format_4_passed_over_are_filled_in`, and `offers_that_were_passed_over_and_then_pruned_are_a_gap`.
 
 **What it cost.** A new table, and one reading of the node's history at the first start.
+
+**Why that stays.** The tables and the node are then the same as if that offer had never been made. A gap for all pruned time would be recorded for every party that had no offers too (argued). No balance depends on it.

@@ -10,8 +10,9 @@
 emptied up to about a million tasks. Over HTTPS, other requests are still refused beyond 16,384.
 A look-up that catches up waits for the member's quota too, so holds and cancellations take names as the node has read them.
 
-**What is left.** A hold still waits for earlier messages with its own `TxId`, as their order demands.
+It still waited for a sese.023 or a priority with its own `TxId`, and its reads of names and of the offer counted against the token's quota. It now passes
+those after a second, once its offer has been made, and reads with `before_change` (3631). It keeps its place after a release, whose offer is still held.
 
-**Which test shows it.** `a_hold_passes_instructions_that_wait_for_a_quota`.
+**Which test shows it.** `a_hold_passes_instructions_that_wait_for_a_quota` and `a_hold_passes_a_repeat_and_a_priority_of_its_own_that_wait_for_a_quota`.
 
 **What it cost.** Each message is parsed once more.

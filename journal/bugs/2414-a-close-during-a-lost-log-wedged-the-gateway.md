@@ -15,3 +15,5 @@ lost time are sent afresh under other ids.
 **Which test shows it.** `a_close_in_lost_history_has_statements_and_a_new_state_repeats_them`.
 
 **What it cost.** A few more calls for each statement.
+
+**Why that stays.** The node refuses an exact read at such an offset, since a caller may mean either history. The admi.007 reports the gap. No other read was tried.

@@ -13,3 +13,5 @@
 **Which test shows it.** `a_new_state_confirms_only_the_part_that_moves_and_learns_its_type_from_a_repeat`.
 
 **What it cost.** Nothing.
+
+**Why that stays.** A sese.025 must have a type. Only the lost state and the bank knew it, and the node takes no such field, so nothing else can supply it. Holding the confirmation back until the bank repeats its instruction would leave a settlement untold (argued).

@@ -13,3 +13,5 @@
 **Which test shows it.** `a_new_state_repeats_under_the_same_ids_although_the_ledger_once_lost_history`.
 
 **What it cost.** Nothing.
+
+**Why that stays.** Those ids hash a count that only the lost state had, so nothing can give them again. 3427 is of the same kind.

@@ -8,7 +8,7 @@
 
 **The fix.** The gateway notes the date that it has given. An instruction with exactly those terms, whose date has come, becomes an offer without one.
 
-**What is left.** An instruction that came before the allegement keeps its date, and shows the near miss `DDAT`.
+**What is left.** An instruction that came before the allegement keeps its date, and shows the near miss `DDAT`. That is 3820.
 
 **Which test shows it.** `the_terms_of_an_allegement_match_it_although_its_offer_has_no_date`.
 

@@ -13,3 +13,5 @@ the date.
 **Which test shows it.** `a_new_state_knows_the_repeat_of_an_instruction_that_became_an_offer_without_a_date`.
 
 **What is left.** The ledger does not keep that date, so a new state takes the first repeat with any date that has come.
+
+**Why that stays.** Only the lost state had that date, and it has no effect on the offer. The repeat changes nothing on the ledger, and gets the true status.

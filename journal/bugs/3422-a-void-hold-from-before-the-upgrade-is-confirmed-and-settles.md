@@ -11,5 +11,4 @@ rejected instead, since format 5 did not note whether a hold had followed, so th
 
 **Which test shows it.** Only the bug's script, which needs a build of format 5. No test covers the rejected release.
 
-**What is left.** Format 5 did not note holds either, so such an instruction does not begin again on hold. A counterparty that waits can settle it
-before its hold comes.
+Format 5 did not note holds either. Since 3632 the node tells of those, so such an instruction begins again on hold.

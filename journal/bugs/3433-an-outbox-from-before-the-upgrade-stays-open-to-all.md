@@ -12,3 +12,5 @@ messages must.
 **Which test shows it.** `an_outbox_that_is_open_to_all_is_shut`.
 
 **What is left.** The gateway cannot shut an outbox that another user owns, and warns of it.
+
+**Why that stays.** Only its owner can change its mode. If the gateway kept its files from other users, that owner could no longer read them (argued).

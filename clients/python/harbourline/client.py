@@ -686,9 +686,12 @@ class Client:
         return {
             "hold": {None: "HOLD_UNSPECIFIED", True: "HOLD_ON", False: "HOLD_OFF"}[hold],
             "priority": f"PRIORITY_{(priority or 'unspecified').upper()}",
-            "settle_by": span_of(settle_by, self.calendar)[1],
+            "settle_by": span_of(settle_by, self._calendar_before_change)[1],
             **({} if if_revision is None else {"if_revision": if_revision}),
         }
+
+    def _calendar_before_change(self) -> list[BusinessDay]:
+        return parse(list[BusinessDay], self._call_tied("/v1/calendar", {}, "before_change", True)["days"])
 
     def _amend(self, path: str, amendment: Json, **name: str) -> Json:
         """Every try has one id and, unless it is a hold without a deadline, one revision, by which the log decides."""

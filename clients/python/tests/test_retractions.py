@@ -3,7 +3,7 @@
 import time
 import unittest
 from collections.abc import Iterator
-from datetime import timedelta
+from datetime import date, timedelta
 from http.client import HTTPSConnection
 from unittest import mock
 
@@ -42,6 +42,19 @@ class RetractionsTest(unittest.TestCase):
 
         with mock.patch.object(Transport, "lines", used_up):
             self.assertGreater(bank.revoke("pension-fund"), 0)
+
+    def test_a_hold_with_a_last_day_does_not_wait_for_the_quota_to_let_it_read_the_calendar(self) -> None:
+        bank, lines = client("bank-b"), Transport.lines
+        bank.make_offer("last day", "deliver", "pension-fund", "XS0001", 79, settle_by=HOUR)
+
+        def used_up(transport: Transport, path: str, request: Json) -> Iterator[Json]:
+            if path == "/v1/calendar" and not request.get("before_change"):
+                raise Problem("QUOTA_EXCEEDED", "")
+            yield from lines(transport, path, request)
+
+        with mock.patch.object(Transport, "lines", used_up):
+            self.assertTrue(bank.amend_offer("last day", hold=True, settle_by=date(2090, 1, 2)).hold)
+        bank.cancel_offer("last day")
 
     def test_only_one_read_fails_for_an_abandoned_offset_that_the_client_has_seen(self) -> None:
         bank, lines = client("bank-c"), Transport.lines

@@ -55,6 +55,7 @@ pub struct Client {
     brief: bool,
     needs_ties: bool,
     closes_ids: bool,
+    pub(crate) is_before_change: bool,
 }
 
 pub(crate) struct Shared {
@@ -132,7 +133,14 @@ impl Client {
     }
 
     pub(crate) fn from_shared(shared: Arc<Shared>) -> Self {
-        Self { shared, timeout: DEFAULT_TIMEOUT, brief: false, needs_ties: true, closes_ids: false }
+        Self {
+            shared,
+            timeout: DEFAULT_TIMEOUT,
+            brief: false,
+            needs_ties: true,
+            closes_ids: false,
+            is_before_change: false,
+        }
     }
 
     /// A handle on the same connections, whose calls give up after `timeout` rather than 60 s.
@@ -150,6 +158,12 @@ impl Client {
     /// its `change_id` and `as_of`, so a retry or a late copy can undo a later change there.
     pub fn with_optional_ties(&self) -> Self {
         Self { needs_ties: false, ..self.clone() }
+    }
+
+    /// A handle on the same connections, for reading the calendar, names or an offer before a hold, a new deadline or a
+    /// cancellation. Its reads count with those against the quotas, so other work cannot keep them out.
+    pub fn before_change(&self) -> Self {
+        Self { is_before_change: true, ..self.clone() }
     }
 
     pub(crate) fn closing_ids(&self) -> Self {

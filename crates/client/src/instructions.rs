@@ -1,10 +1,12 @@
 //! Where instructions stand, and amending and cancelling them.
 
+use std::collections::BTreeMap;
+
 use api::v1::exchange_request::Call;
 use api::{try_convert_all, v1};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use ledger::{Amendment, Calendar, InstructionStatus, Party, Problem, TradeKey};
+use ledger::{Amendment, Calendar, InstructionStatus, Offset, Party, Problem, TradeKey};
 
 use crate::amend::tie;
 use crate::client::rpc;
@@ -126,7 +128,19 @@ impl Client {
 
     /// The business days, which bind the instructions that have a settlement date.
     pub async fn calendar(&self) -> Result<Calendar, Problem> {
-        self.call(v1::GetCalendarRequest {}, rpc!(get_calendar)).await?.try_into()
+        self.get_calendar(false).await?.try_into()
+    }
+
+    /// The offsets at which dates have opened under earlier calendars, each with the date that it still stands for.
+    pub async fn former_openings(&self) -> Result<BTreeMap<Offset, String>, Problem> {
+        let openings = self.get_calendar(true).await?.former_openings;
+        Ok(openings.into_iter().map(|it| (Offset(it.opened_at), it.date)).collect())
+    }
+
+    async fn get_calendar(&self, former_openings: bool) -> Result<v1::Calendar, Problem> {
+        let request =
+            v1::GetCalendarRequest { before_change: self.is_before_change, former_openings };
+        self.call(request, rpc!(get_calendar)).await
     }
 
     /// Succeeds once the instruction can never settle, and fails with

@@ -47,7 +47,7 @@ impl Client {
             party: party.to_string(),
             reference: reference.to_string(),
             min_offset: self.floor().unwrap_or_default().0,
-            before_change: false,
+            before_change: self.is_before_change,
         };
         let offer = self.call(request, rpc!(get_offer)).await?;
         self.observe(offer.offset);

@@ -191,6 +191,7 @@ impl Client {
         request: v1::GetRegistryRequest,
     ) -> Result<v1::GetRegistryResponse, Problem> {
         let catches_up = request.catch_up;
+        let request = v1::GetRegistryRequest { before_change: self.is_before_change, ..request };
         let answer = self.call(request, rpc!(get_registry)).await?;
         if catches_up {
             self.observe(answer.offset);

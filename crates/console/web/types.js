@@ -92,6 +92,7 @@
  * @property {{text: string}[]} waiting_for
  * @property {{submitter: string, trade_id: string}[]} settlements
  * @property {{field: string, theirs: string}[]} near_misses
+ * @property {string} counterparty_settle_by
  */
 
 /** @typedef {OfferRequest & OfferProgress} Offer */

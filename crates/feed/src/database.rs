@@ -28,6 +28,8 @@ const HISTORY: [&str; 7] =
 /// The tables to which `schema.sql` gives a primary key.
 const KEYED: [&str; 7] =
     ["progress", "trades", "legs", "receipts", "instruction_changes", "movements", "balances"];
+/// These have one too, and are missing from what an earlier release has made.
+const KEYED_LATER: [&str; 3] = ["offer_changes", "offer_progress", "shared_feeds"];
 const BATCHES_NEED: &str = "a netting batch needs harbourline.trades.trade_number in the primary keys (drop any \
     foreign key or view of yours that depends on those, and run the feed once as the owner of the tables)";
 const MEND_GAPS_EVERY: Duration = Duration::from_secs(3);
@@ -371,8 +373,10 @@ async fn prepare_tables(
         return Err(FeedError::Refused("its encoding is not UTF8".into()));
     }
     let tables: Vec<&str> = facts.try_get(1)?;
-    if has_seen_tables || tables.iter().any(|it| KEYED.contains(it)) {
-        check_restored(transaction).await?;
+    let later = KEYED_LATER.into_iter().filter(|it| tables.contains(it));
+    let keyed = Vec::from_iter(KEYED.into_iter().chain(later));
+    if has_seen_tables || tables.iter().any(|it| keyed.contains(it)) {
+        check_restored(transaction, &keyed).await?;
     }
     for (table, script) in [
         ("version", include_str!("schema.sql")),
@@ -400,10 +404,10 @@ async fn prepare_tables(
 }
 
 /// A restore adds its rows to any that it finds, and makes the keys last. So nothing is written until those are there.
-async fn check_restored(transaction: &Transaction<'_>) -> Result<(), FeedError> {
+async fn check_restored(transaction: &Transaction<'_>, keyed: &[&str]) -> Result<(), FeedError> {
     let lacking = "SELECT name FROM unnest($1) AS name WHERE NOT EXISTS (
         SELECT FROM pg_index WHERE indrelid = to_regclass('harbourline.' || name) AND indisprimary)";
-    let lacking = transaction.query_typed(lacking, &[texts(&&KEYED[..])]).await?;
+    let lacking = transaction.query_typed(lacking, &[texts(&keyed)]).await?;
     let Some(row) = lacking.first() else { return Ok(()) };
     let table: &str = row.try_get(0)?;
     Err(FeedError::Interrupted(format!(

@@ -97,7 +97,15 @@ impl Consent {
     /// The ledger has given up all after `shared`.
     pub fn wind_back(&mut self, shared: Offset) {
         self.entries.iter_mut().for_each(|it| it.is_void |= Some(shared) < it.answered_at);
-        if self.is_withheld && self.entries.last().is_some_and(|it| it.wish == Wish::Release) {
+        if self.is_withheld {
+            self.withhold();
+        }
+    }
+
+    /// A hold or a cancellation has followed all that the gateway has answered.
+    pub fn withhold(&mut self) {
+        self.is_withheld = true;
+        if self.entries.last().is_some_and(|it| it.wish == Wish::Release) {
             self.entries.push(Entry::new(Wish::Hold, None, None));
         }
     }

@@ -7,6 +7,7 @@
 //! `inbox` and `https` accept messages, which `read` parses and `requests` carries out. `reports` and
 //! `statements` follow the ledger. `write` makes the messages, and `outbox` publishes them.
 
+mod branch;
 mod consent;
 mod directory;
 mod folder;

@@ -7,6 +7,7 @@ mod gaps;
 mod latecomers;
 mod undated;
 
+use std::cmp::Ordering;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -20,14 +21,14 @@ use ledger::{
     Problem,
 };
 
-pub(crate) use self::gaps::branch_at;
 use crate::GatewayError;
+use crate::branch::Branch;
 use crate::requests::cancellation_verdict;
 use crate::session::Session;
-use crate::state::{StatementOrder, Tables, digest};
+use crate::state::{Place, StatementOrder, Tables, digest};
 use crate::write::answers::{Verdict, cancellation_status};
 use crate::write::offers::Described;
-use crate::write::{Document, MessageId, Outgoing};
+use crate::write::{Document, Outgoing};
 
 /// The most batches of the stream that go into one transaction.
 const BATCHES_AT_ONCE: usize = 256;
@@ -79,6 +80,31 @@ impl News {
     }
 }
 
+fn number_of(date: Date) -> i32 {
+    i32::from(date.year()) * 10_000 + i32::from(date.month()) * 100 + i32::from(date.day())
+}
+
+/// The dates that have closed since the last one whose statements were begun, each with its close. Governance may move
+/// a close to an offset that the stream has passed, and an earlier date may follow a rehearsal.
+fn closes_to_state(
+    place: &Place,
+    calendar: &Calendar,
+    through: Offset,
+) -> Result<Vec<(Date, Offset)>, Problem> {
+    let after = place.closed_at.or(place.stated_after).unwrap_or(place.doubted_through);
+    let mut closes = Vec::new();
+    for date in calendar.dates_closing(after, through) {
+        let close = calendar.span_of(date)?.end;
+        let is_new = match number_of(date).cmp(&place.closed_date) {
+            Ordering::Less => place.closed_at.is_some() || place.offset < close,
+            Ordering::Equal => !closes.is_empty(),
+            Ordering::Greater => true,
+        };
+        closes.extend(is_new.then_some((date, close)));
+    }
+    Ok(closes)
+}
+
 impl Tables<'_> {
     fn report_news(&mut self, news: News) -> Result<(), GatewayError> {
         news.changes.into_iter().try_for_each(|it| self.report_change(it))?;
@@ -93,9 +119,9 @@ impl Tables<'_> {
         (kind, detail): (Report, usize),
         document: Document,
     ) -> Result<(), GatewayError> {
-        let (offer, branch, kind) = (&about.offer, about.branch, kind as u32);
+        let (offer, branch, kind) = (&about.offer, about.branch.count(), kind as u32);
         let subject = format_args!("offer {} {} {branch}", about.own.party, offer.number);
-        let id = MessageId::new(offer.offset, subject, kind * 10_000 + detail as u32);
+        let id = about.branch.id(offer.offset, subject, kind * 10_000 + detail as u32);
         let mut message = Outgoing::new(id, Some(&about.own), &about.reference(), document);
         message.is_possible_duplicate = offer.offset <= self.place.doubted_through;
         self.send(&message)
@@ -208,6 +234,7 @@ impl Session {
         else {
             return Ok(());
         };
+        self.check_branches(through).await?;
         self.renew_names();
         let (calendar, mut news, mut parties) =
             (self.calendar().await?, News::default(), Vec::new());
@@ -215,22 +242,21 @@ impl Session {
             self.gather(&mut news, &party, batch, &calendar).await?;
             parties.push(party);
         }
-        // Governance may move a close to an offset that the stream has passed, so this goes by dates.
-        let mut closed_date = place.closed_date;
-        let number = |it: &Date| {
-            i32::from(it.year()) * 10_000 + i32::from(it.month()) * 100 + i32::from(it.day())
-        };
-        let dates =
-            calendar.dates_closing(place.stated_after.unwrap_or(place.doubted_through), through);
-        for date in dates.into_iter().filter(|it| place.closed_date < number(it)) {
-            closed_date = number(&date);
-            news.add_close(&calendar, date, self.parties().await?)?;
+        let closes = closes_to_state(&place, &calendar, through)?;
+        for (date, _) in &closes {
+            let readable = self.parties().await?;
+            parties.extend(readable.iter().cloned());
+            news.add_close(&calendar, *date, readable)?;
         }
         let report = self.state.change(move |tables| {
             tables.report_news(news)?;
             // The stream includes a party as soon as governance has added it.
             parties.iter().try_for_each(|it| tables.parties.put(it.as_str(), &None))?;
-            (tables.place.offset, tables.place.closed_date) = (through, closed_date);
+            tables.place.offset = through;
+            if let Some((date, close)) = closes.last() {
+                (tables.place.closed_date, tables.place.closed_at) =
+                    (number_of(*date), Some(*close));
+            }
             Ok(())
         });
         report.await
@@ -246,10 +272,14 @@ impl Session {
         let owner = self.holder(party).await?;
         let postings = self.postings(party, &batch, calendar).await?;
         for it in postings.iter().filter(|it| it.asset.kind == InstrumentKind::Cash) {
-            let branch = branch_at(&self.keys, it.at);
-            let subject =
-                format_args!("cash {party} {} {} {branch}", it.trade.submitter, it.trade.id);
-            let id = MessageId::new(it.at, subject, it.place);
+            let branch = Branch::at(&self.keys, it.at);
+            let subject = format_args!(
+                "cash {party} {} {} {}",
+                it.trade.submitter,
+                it.trade.id,
+                branch.count()
+            );
+            let id = branch.id(it.at, subject, it.place);
             let document = it.notification(&id, &owner);
             let mut message = Outgoing::new(id, Some(&owner), it.trade.id.as_str(), document);
             message.is_possible_duplicate = it.at <= self.state.place().doubted_through;

@@ -2,19 +2,22 @@
 //!
 //! **Invariant: the requests about one reference take effect in their order, and each is answered once.** One
 //! begins only when the last has been answered, and an answer is queued in the transaction that ends its task.
-//! So a restart repeats at most the latest call for each reference, and every such call is safe to repeat.
+//! So a restart repeats only calls that were under way, and every such call is safe to repeat. A hold or a
+//! cancellation may pass a request that has the same effect before it and after it.
 
 mod changes;
 mod instruct;
 mod queue;
 
 use std::convert::Infallible;
+use std::time::Duration;
 
-use futures::stream::{FuturesUnordered, StreamExt};
-use ledger::{Code, Offset, Party, Problem};
+use futures::FutureExt;
+use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
+use ledger::{Amendment, Code, Offset, Party, Problem};
 
 pub(crate) use self::changes::cancellation_verdict;
-use self::queue::Queue;
+use self::queue::{Kind, Queue};
 use crate::GatewayError;
 use crate::directory::{Directory, Holder};
 use crate::read::{Action, PartyId, Reason, Request, Unreadable, decode, read, read_text};
@@ -24,6 +27,8 @@ use crate::write::answers::{Verdict, cancellation_status, modification_status, r
 use crate::write::{Document, MessageId, Outgoing};
 
 const TASKS_PER_READ: usize = 256;
+/// A hold that has waited this long passes an instruction or a priority with its own reference.
+const PASS_AFTER: Duration = Duration::from_secs(1);
 
 pub fn tasks_of(bytes: &[u8], party: Option<&Party>) -> Result<Vec<Task>, Unreadable> {
     let (count, xml) = (read(bytes)?.requests.len(), decode(bytes)?);
@@ -96,10 +101,16 @@ impl Case {
     }
 
     fn withholds(&self) -> bool {
+        self.kind() == Kind::Withholds
+    }
+
+    fn kind(&self) -> Kind {
         match &self.request.action {
-            Action::Instruct(_) => false,
-            Action::Cancel(_) => true,
-            Action::Modify(it) => it.as_ref().is_ok_and(|it| it.hold == Some(true)),
+            Action::Cancel(_) | Action::Modify(Ok(Amendment { hold: Some(true), .. })) => {
+                Kind::Withholds
+            }
+            Action::Modify(Ok(Amendment { hold: Some(false), .. })) => Kind::Releases,
+            Action::Instruct(_) | Action::Modify(_) => Kind::Other,
         }
     }
 
@@ -124,9 +135,10 @@ impl Session {
         let mut batches = std::pin::pin!(batches);
         let work = async |number| {
             let case = Case::of((number, self.state.task(number)?))?;
-            self.carry_out(&case).await.map(|has_ended| (case.request.reference, has_ended))
+            self.carry_out(&case).await.map(|has_ended| (number, case.request.reference, has_ended))
         };
         let (mut queue, mut running, mut read) = (Queue::default(), FuturesUnordered::new(), None);
+        let mut passing = Box::pin(self.whose_offers_stand(Vec::new()));
         loop {
             running.extend(std::iter::from_fn(|| queue.begin()).map(&work));
             read.map(|it: u64| self.begun.send_replace(it - queue.not_begun()));
@@ -134,22 +146,45 @@ impl Session {
                 Some((batch, next)) = batches.next() => {
                     for case in batch?.into_iter().map(Case::of) {
                         let case = case?;
-                        queue.add(case.number, case.request.reference.clone(), case.withholds());
+                        queue.add(case.number, case.request.reference.clone(), case.kind());
                     }
                     read = Some(next);
                 }
                 Some(tried) = running.next() => match tried? {
-                    (reference, true) => queue.end(&reference),
-                    (reference, false) => queue.postpone(&reference),
+                    (number, reference, true) => queue.end(number, &reference),
+                    (number, _, false) => queue.postpone(number),
                 },
+                number = passing.next() => match number {
+                    Some(number) => queue.let_pass(number),
+                    None => passing.set(self.whose_offers_stand(queue.would_pass())),
+                }
             }
         }
+    }
+
+    /// Those of these tasks whose offers have been made, after a pause. Any problem is left for the task itself to meet.
+    fn whose_offers_stand(&self, numbers: Vec<u64>) -> impl Stream<Item = u64> {
+        let numbers = stream::once(tokio::time::sleep(PASS_AFTER).map(|()| stream::iter(numbers)));
+        numbers.flatten().filter_map(move |number| async move {
+            let case = Case::of((number, self.state.task(number).ok()?)).ok()?;
+            let owner = match &case.task.party {
+                Some(party) => party.clone(),
+                None => self.owner(None, &case).await.ok()?.party,
+            };
+            let offer = self.client.before_change().offer(&owner, &case.request.reference).await;
+            offer.is_ok().then_some(number)
+        })
     }
 
     /// Returns whether the task has ended.
     async fn carry_out(&self, case: &Case) -> Result<bool, GatewayError> {
         let request = &case.request;
-        let mut owner = self.addressee(case.task.party.as_ref()).await?;
+        let mut owner = match &case.task.party {
+            Some(party) if case.withholds() => {
+                Some(self.persist(|| self.directory_for_holds.holder(party)).await?)
+            }
+            party => self.addressee(party.as_ref()).await?,
+        };
         let attempt = async {
             if let Some(offer) = &case.task.offer {
                 return Box::pin(self.resume(case, offer)).await;
@@ -192,7 +227,7 @@ impl Session {
             None => directory.holder_named(&request.owner).await,
         };
         if case.withholds()
-            && let Ok(holder) = self.persist(|| find(&self.directory_as_read)).await?
+            && let Ok(holder) = self.persist(|| find(&self.directory_for_holds)).await?
         {
             return Ok(holder);
         }

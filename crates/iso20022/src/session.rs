@@ -12,9 +12,9 @@ use ledger::{Calendar, Code, OfferStatus, Offset, Party, Problem};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::branch::Branch;
 use crate::directory::{Asset, Directory, Holder};
 use crate::inbox::HeldInbox;
-use crate::reports::branch_at;
 use crate::state::State;
 use crate::write::offers::Described;
 use crate::{Gateway, GatewayError};
@@ -31,8 +31,10 @@ pub struct Session {
     /// Callers' tokens are checked on a connection of their own, since a node slows one that shows bad tokens.
     pub token_checker: Client,
     pub directory: Directory,
-    /// For what only shows names, and for holds and cancellations, which nothing may delay.
-    pub directory_as_read: Directory,
+    /// For what only shows names.
+    directory_as_read: Directory,
+    /// For holds and cancellations, which nothing may delay.
+    pub directory_for_holds: Directory,
     /// They say what the ledger had given up when the session began.
     pub keys: ConsortiumKeys,
     /// Statements with lower numbers may have been begun by an earlier session.
@@ -77,6 +79,8 @@ impl Session {
         Ok(Self {
             directory: Directory::new(client.clone(), gateway.accounts.clone()),
             directory_as_read: Directory::new(client.clone(), gateway.accounts.clone())
+                .without_catching_up(),
+            directory_for_holds: Directory::new(client.before_change(), gateway.accounts.clone())
                 .without_catching_up(),
             keys: client.keys_without_names().await?,
             token_checker: Client::connect(profile).await?,
@@ -161,6 +165,7 @@ impl Session {
     pub fn renew_names(&self) {
         self.directory.renew();
         self.directory_as_read.renew();
+        self.directory_for_holds.renew();
     }
 
     pub async fn calendar(&self) -> Result<Arc<Calendar>, Problem> {
@@ -200,8 +205,14 @@ impl Session {
                 Some(currency) => Some(self.asset(currency).await?),
                 None => None,
             },
+            date: match offer.controls.settle_from {
+                Some(from) => {
+                    self.persist(|| self.directory.date_opening_at(from, calendar)).await?
+                }
+                None => Some(calendar.date_at(offer.offset).to_string()),
+            },
             calendar: calendar.clone(),
-            branch: branch_at(&self.keys, offer.offset),
+            branch: Branch::at(&self.keys, offer.offset),
             particulars: None,
             offer,
         })

@@ -40,10 +40,13 @@ pub struct Place {
     pub identity: Option<(Offset, [u8; 32])>,
     /// Every message about the stream up to here is in the outbox, or is queued for it.
     pub offset: Offset,
-    /// The gateway began without any state at this offset, so an earlier one may have reported what came before.
+    /// The gateway began without any state, or without its list of parties, at this offset, so
+    /// an earlier one may have reported what came before.
     pub doubted_through: Offset,
     /// The latest date whose statements have been begun at its close, such as 20270301.
     pub closed_date: i32,
+    /// When that date closed. A state of format 5 does not say.
+    pub closed_at: Option<Offset>,
     /// Dates that close after this get statements. If it is missing, `doubted_through` counts.
     pub stated_after: Option<Offset>,
     /// How often the ledger has given up history that the gateway had reported.
@@ -107,6 +110,9 @@ pub struct Note {
     /// The ledger has given up its last change, and perhaps the whole offer.
     #[serde(default)]
     pub is_void: bool,
+    /// The offset of the last change that the stream had shown of it in a history that was given up.
+    #[serde(default)]
+    pub read_through: Offset,
     #[serde(default)]
     pub consent: Consent,
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 
-use client::{Holdings, ReadAt, UpdateBatch};
+use client::{ConsortiumKeys, Holdings, ReadAt, UpdateBatch};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use jiff::civil::Date;
@@ -15,14 +15,14 @@ use ledger::{
 };
 
 use crate::GatewayError;
+use crate::branch::Branch;
 use crate::directory::{Asset, Holder};
 use crate::read::Unreadable;
-use crate::reports::branch_at;
 use crate::session::{RETRY_AFTER, Session};
 use crate::state::StatementOrder;
 use crate::write::statements::{Page, Period, Posting};
 use crate::write::xml::Xml;
-use crate::write::{Document, MessageId, Outgoing};
+use crate::write::{Document, Outgoing};
 
 const ENTRIES_PER_PAGE: usize = 1000;
 const ORDERS_AT_ONCE: usize = 32;
@@ -33,8 +33,7 @@ struct Run<'a> {
     owner: Holder,
     period: Period,
     asked_at: Offset,
-    /// See [`branch_at`].
-    branch: usize,
+    keys: ConsortiumKeys,
     is_repeat: bool,
 }
 
@@ -59,9 +58,10 @@ impl<T> Pages<'_, T> {
     }
 
     async fn send(&mut self, is_last: bool) -> Result<(), GatewayError> {
-        let &Run { session, ref owner, period, asked_at, branch, is_repeat } = self.run;
+        let &Run { session, ref owner, period, asked_at, ref keys, is_repeat } = self.run;
+        let branch = Branch::at(keys, period.closing).count();
         let id = |number| {
-            MessageId::new(
+            Branch::at(keys, self.at).id(
                 self.at,
                 format_args!("{} {} {asked_at}{}", self.name, owner.party, "+".repeat(branch)),
                 number,
@@ -231,8 +231,8 @@ impl Session {
         let (opening, closing, is_whole_day) =
             calendar.statement_period(date, self.client.founded_at().await?, asked_at)?;
         let period = Period { date, opening, closing, is_whole_day };
-        let branch = branch_at(&self.client.keys_without_names().await?, closing);
-        let run = Run { session: self, owner, period, asked_at, branch, is_repeat };
+        let keys = self.client.keys_without_names().await?;
+        let run = Run { session: self, owner, period, asked_at, keys, is_repeat };
         run.send_movements(&calendar).await?;
         run.send_holdings().await?;
         run.send_pending().await

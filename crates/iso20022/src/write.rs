@@ -5,6 +5,7 @@ pub mod offers;
 pub mod statements;
 pub mod xml;
 
+use data_encoding::BASE32HEX_NOPAD;
 use ledger::{Bic, Offset, Party};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,19 @@ impl MessageId {
     pub fn new(at: Offset, subject: std::fmt::Arguments, place: u32) -> Self {
         let hash = blake3::hash(subject.to_string().as_bytes()).to_hex();
         Self { at, text: format!("{:016}-{:.13}{place:05}", at.0, hash.as_str()) }
+    }
+
+    /// It sorts after all other ids of that millisecond, and among its own kind by `order`, subject and `place`.
+    /// An id has 35 characters, so these get 40, 48 and 16 bits. Any higher bits go into the hash.
+    pub fn after_millisecond(
+        at: Offset,
+        order: u64,
+        subject: std::fmt::Arguments,
+        place: u32,
+    ) -> Self {
+        let hash = blake3::hash(format!("{subject} {} {}", order >> 40, place >> 16).as_bytes());
+        let rest = [&order.to_be_bytes()[3..], &hash.as_bytes()[..6], &place.to_be_bytes()[2..]];
+        Self { at, text: format!("{:013}R{}", at.0 / 1000, BASE32HEX_NOPAD.encode(&rest.concat())) }
     }
 }
 

@@ -350,6 +350,8 @@ pub struct Obligation {
     pub unmatched_until: Option<Offset>,
     /// If only a part has settled, these are the legs that were due until then.
     pub instructed_legs: Vec<Leg>,
+    /// If its cancellation repeats one from a history that was given up, the offset of that.
+    pub first_cancelled_at: Option<Offset>,
 }
 
 impl Obligation {
@@ -359,7 +361,9 @@ impl Obligation {
 impl InstructionStatus {
     /// Whether it had been given by that offset, and had matched if it is an offer's.
     pub fn was_owed(&self, at: Offset) -> bool {
-        self.filed_at.is_some_and(|it| it <= at) && self.obligation.unmatched_until <= Some(at)
+        self.filed_at.is_some_and(|it| it <= at)
+            && self.obligation.unmatched_until <= Some(at)
+            && self.obligation.first_cancelled_at.is_none_or(|it| at < it)
     }
 
     /// Whether the trade's date had come by that offset. An offer without one is due at once.

@@ -125,6 +125,8 @@ pub struct Problem {
     pub earliest_offset: Option<Offset>,
     /// With [`Code::IdConflict`], the time that stands, if the call differs from an earlier one only in its time.
     pub standing_deadline: Option<Deadline>,
+    /// With [`Code::UnknownOffer`], when the offer was last held or cancelled in a history that was given up.
+    pub withheld_at: Option<Offset>,
 }
 
 impl Problem {
@@ -183,6 +185,7 @@ impl From<Code> for Problem {
             retry_after: None,
             earliest_offset: None,
             standing_deadline: None,
+            withheld_at: None,
         }
     }
 }

@@ -5,6 +5,8 @@
 //! show it. But its call does not succeed while it [is exposed](Mirror::is_exposed). New copies never wait for the
 //! reading or the pruning of old ones.
 
+mod lost;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::path::Path;
@@ -22,6 +24,7 @@ use store::StoreError;
 use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+pub use self::lost::Lost;
 use crate::Config;
 use crate::backups::{open_backup_store, with_keys};
 use crate::retractions::Journal;
@@ -60,6 +63,7 @@ pub struct Mirror {
     first_head: OnceLock<Offset>,
     /// What the object store had when the node's store was opened, once that is known.
     pub found: OnceLock<Found>,
+    lost: tokio::sync::Mutex<Arc<Lost>>,
 }
 
 pub struct Found {
@@ -141,6 +145,7 @@ impl Mirror {
             looks_at_twins: Mutex::default(),
             first_head: OnceLock::new(),
             found: OnceLock::new(),
+            lost: Default::default(),
         }
     }
 

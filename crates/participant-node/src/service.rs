@@ -131,6 +131,11 @@ fn as_retraction<T>(request: Request<T>) -> Request<T> {
     with_purpose(request, |_| Purpose::Retraction)
 }
 
+/// What a client must read before it can hold or cancel counts as that does.
+fn before_change_if<T>(is_before_change: bool, request: Request<T>) -> Request<T> {
+    if is_before_change { as_retraction(request) } else { request }
+}
+
 fn with_purpose<T>(mut request: Request<T>, of: impl FnOnce(&T) -> Purpose) -> Request<T> {
     let purpose = of(request.get_ref());
     request.extensions_mut().insert(purpose);
@@ -332,7 +337,7 @@ impl Ledger for Service {
 
     async fn get_offer(&self, request: Request<v1::GetOfferRequest>) -> Reply<v1::Offer> {
         match request.get_ref().before_change {
-            true => self.answer(as_retraction(request), offers::get_revision).await,
+            true => self.answer(as_retraction(request), offers::get_before_change).await,
             false => self.answer(request, offers::get_offer).await,
         }
     }
@@ -386,6 +391,7 @@ impl Ledger for Service {
     }
 
     async fn get_calendar(&self, request: Request<v1::GetCalendarRequest>) -> Reply<v1::Calendar> {
+        let request = before_change_if(request.get_ref().before_change, request);
         self.answer(request, consortium::get_calendar).await
     }
 
@@ -432,6 +438,7 @@ impl Ledger for Service {
         &self,
         request: Request<v1::GetRegistryRequest>,
     ) -> Reply<v1::GetRegistryResponse> {
+        let request = before_change_if(request.get_ref().before_change, request);
         self.answer(request, consortium::get_registry).await
     }
 

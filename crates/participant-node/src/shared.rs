@@ -25,7 +25,7 @@ use crate::cursors::Cursors;
 use crate::deferred_calls::{Deferred, DeferredCalls, Subject};
 use crate::flusher::Flusher;
 use crate::metrics::{METRICS, count_stop};
-use crate::mirror::Mirror;
+use crate::mirror::{Lost, Mirror};
 use crate::reconciliation::Reconciliation;
 use crate::signals::Signals;
 use crate::sweeper::Sweeper;
@@ -155,6 +155,15 @@ impl Shared {
                 Err(reopening())
             }
         }
+    }
+
+    pub async fn lost_retractions(&self) -> Result<Arc<Lost>, Problem> {
+        let serving = self.serving()?;
+        let abandoned = serving.state.context().abandoned.clone();
+        serving.mirror.lost(&abandoned).await.map_err(|error| {
+            serving.fail(error);
+            reopening()
+        })
     }
 
     /// Runs a `call` that may take consent back, and keeps that, whether the log has it or it is `unlogged`.

@@ -50,7 +50,7 @@ impl From<&Calendar> for v1::Calendar {
         };
         let (earlier, listed) = calendar.parts();
         let [earlier_days, days] = [earlier, listed].map(|it| it.iter().map(day).collect());
-        Self { days, earlier_days }
+        Self { days, earlier_days, former_openings: Vec::new() }
     }
 }
 

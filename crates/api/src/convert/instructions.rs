@@ -119,6 +119,7 @@ impl From<InstructionStatus> for v1::InstructionStatus {
                 .map(|(since, from)| v1::DueDate { since: since.0, settle_from: from.0 })
                 .collect(),
             unmatched_until: status.obligation.unmatched_until.unwrap_or_default().0,
+            first_cancelled_at: status.obligation.first_cancelled_at.unwrap_or_default().0,
             instructed_legs: convert_all(status.obligation.instructed_legs),
             waiting_for: convert_all(status.waiting_for),
             allegements: convert_all(status.allegements),
@@ -154,6 +155,7 @@ impl TryFrom<v1::InstructionStatus> for InstructionStatus {
                     .map(|it| (Offset(it.since), Offset(it.settle_from)))
                     .collect(),
                 unmatched_until: given_offset(status.unmatched_until),
+                first_cancelled_at: given_offset(status.first_cancelled_at),
                 instructed_legs: try_convert_all(status.instructed_legs)?,
             },
             controls,

@@ -90,6 +90,12 @@ function omissions(party, { coordinator, sides, legs, namesSides, isCoordinated,
   return cautions;
 }
 
+/** @type {(party: string, draft: Draft) => Draft & {submitter: string}} */
+export const dealOf = (party, draft) => ({
+  ...draft,
+  submitter: draft.way === "mandates" ? party : draft.coordinator,
+});
+
 /**
  * @param {Api} api
  * @param {string} party
@@ -99,8 +105,7 @@ function omissions(party, { coordinator, sides, legs, namesSides, isCoordinated,
  * @returns {Promise<Report>}
  */
 export async function examine(api, party, draft, isRepeat, signal) {
-  const submitter = draft.way === "mandates" ? party : draft.coordinator;
-  const { cautions, gap } = await duplicates(api, party, { ...draft, submitter }, isRepeat, signal);
+  const { cautions, gap } = await duplicates(api, party, dealOf(party, draft), isRepeat, signal);
   if (draft.way === "mandates") return { cautions, gap };
   if (draft.isMatch) cautions.push(...omissions(party, draft));
 
@@ -135,6 +140,19 @@ export async function examineOffer(api, offer, alleged, isRepeat, signal) {
     const text = "That offer is no longer alleged: it has been matched, changed or withdrawn.";
     return { cautions: [{ text }] };
   }
+  return offerDuplicates(api, offer, alleged, isRepeat, signal);
+}
+
+/**
+ * @param {Api} api
+ * @param {OfferRequest} offer
+ * @param {Offer | undefined} alleged
+ * @param {boolean} isRepeat
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Report>}
+ */
+export function offerDuplicates(api, offer, alleged, isRepeat, signal) {
+  const { party, reference, counterparty } = offer;
   // If both sides have entered the deal and one has slipped, each finds the other's offer alleged.
   /** @param {Offer} it */
   const resembles = (it) => {

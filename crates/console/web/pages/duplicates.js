@@ -122,7 +122,7 @@ export async function duplicates(api, party, deal, isRepeat, signal) {
     ...namesakes,
   ];
   const byKey = new Map(alike.map((it) => [`${it.submitter} ${it.trade_id}`, it]));
-  if (deal.submitter) byKey.delete(`${deal.submitter} ${deal.id}`);
+  if (deal.submitter || isRepeat) byKey.delete(`${deal.submitter ?? ""} ${deal.id}`);
   const inPart = new Set(ownOffers.filter((it) => it.settled_quantity !== "0").map((it) => it.reference));
   const trades = [...byKey.values()].filter(
     (it) => MAY_SETTLE.test(it.status) || (it.isOffer && inPart.has(it.trade_id)),

@@ -31,8 +31,12 @@ function useChange(api, party, onChanged) {
   const sending = useSend(api, "set-mandates", ["EXPIRED", "ID_CONFLICT"]);
   const change = async (make, retraction) => {
     const answer = await sending.send(async () => {
-      const { now } = await api.call("offset");
-      const expires_at = after(now, CHANGE_WITHIN_SECONDS);
+      const { now } = await api.call("offset").catch((problem) => {
+        // No quota may stop a revocation, so the node then chooses its expiry.
+        if (retraction && problem.code === "QUOTA_EXCEEDED") return {};
+        throw problem;
+      });
+      const expires_at = now && after(now, CHANGE_WITHIN_SECONDS);
       return { grantor: party, change_id: newChangeId(), expires_at, ...(await make(now)) };
     }, retraction);
     onChanged();

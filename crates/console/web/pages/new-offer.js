@@ -8,9 +8,9 @@ import { GuardedButton } from "../guard.js";
 import { Card, Empty, Heading, Loaded, html, link, usePolled } from "../parts.js";
 import { SendProblem, useSend } from "../sending.js";
 import { useMemo, useState } from "../vendor/hooks.js";
-import { examineOffer } from "./cautions.js";
+import { examineOffer, offerDuplicates } from "./cautions.js";
 import { Unconfirmed } from "./instruct.js";
-import { PriorityOptions, Terms } from "./offer.js";
+import { CALENDAR_EVERY_MS, PriorityOptions, Terms } from "./offer.js";
 import { findAlleged } from "./offers.js";
 import { useCautions } from "./warnings.js";
 
@@ -164,15 +164,34 @@ function Form({ api, background: { registry, calendar, alleged }, draft, onChang
   `;
 }
 
+/**
+ * Refuses a draft whose dates governance has moved since it was reviewed by that calendar.
+ *
+ * @param {Api} api
+ * @param {Draft} draft
+ * @param {BusinessDay[]} reviewed
+ */
+async function checkDays(api, { date, last_day }, reviewed) {
+  if (!date && !last_day) return;
+  /** @param {BusinessDay[]} days */
+  const times = (days) =>
+    [date && businessDay(days, date)?.opens_at, last_day && businessDay(days, last_day)?.closes_at].join();
+  if (times((await api.call("calendar")).days) === times(reviewed)) return;
+  const message = "The calendar has changed since this review began. Go back, and review it again.";
+  throw new Problem({ code: "INVALID_REQUEST", message, retryable: false });
+}
+
 /** @param {{api: Api, background: Background, draft: Draft, onBack: () => void}} props */
-function Review({ api, background, draft, onBack }) {
+function Review({ api, background: latest, draft, onBack }) {
+  /** @type {Background} */
+  const background = useMemo(() => latest, []);
   /** @type {[OfferRequest, TypedAmount[]]} */
   const [request, typed] = useMemo(() => [requestOf(draft, background), amountsTyped(draft)], []);
   const sending = useSend(api, "make-offer", ["ID_CONFLICT", "EXPIRED"]);
   const [sends, address] = [unconfirmedSends(request.party), link("offers", request.reference)];
   const wasInDoubt = useMemo(() => sends.all().has(address), []);
   if (sending.problem && !sending.isInDoubt && !wasInDoubt) sends.forget(address);
-  const { report, isClear, warnings, recheck } = useCautions(
+  const { report, isClear, warnings, recheck, findCrossed, crossed } = useCautions(
     (signal) => examineOffer(api, request, background.alleged, sends.all().has(address), signal),
     request,
   );
@@ -181,6 +200,7 @@ function Review({ api, background, draft, onBack }) {
   const completed = (found) => ({ ...request, ...(!draft.last_day && found?.term) });
   const prepare = async () => {
     await checkAmounts(api, [request.instrument, request.currency].filter(Boolean), typed);
+    await checkDays(api, draft, background.calendar);
     const fresh = await recheck();
     const message = "Something has changed since this review began. Read it again.";
     if (!fresh) throw new Problem({ code: "INVALID_REQUEST", message, retryable: false });
@@ -190,8 +210,9 @@ function Review({ api, background, draft, onBack }) {
   const send = async () => {
     if (!(await sending.send(prepare))) return;
     sends.forget(address);
-    location.hash = address;
+    await findCrossed(() => offerDuplicates(api, request, background.alleged, true), address);
   };
+  if (crossed) return crossed;
   const refused = wasInDoubt ? "Not confirmed. An earlier send may stand, so look it up." : "Not accepted";
   return html`
     <div class="review">
@@ -234,14 +255,17 @@ function Editor({ api, party, background }) {
 /** @param {PageProps} props */
 export function NewOffer({ api, party, mayAct, route: [counterparty, number] }) {
   /** @type {(signal: AbortSignal, known?: Background) => Promise<Background>} */
-  const load = async (signal, known) =>
-    known ?? {
+  const load = async (signal, known) => {
+    const calendar = (await api.call("calendar", {}, signal)).days;
+    if (known) return JSON.stringify(calendar) === JSON.stringify(known.calendar) ? known : { ...known, calendar };
+    return {
       registry: await api.call("registry", FIRST_PAGE, signal),
-      calendar: (await api.call("calendar", {}, signal)).days,
+      calendar,
       now: (await api.call("offset", {}, signal)).now,
       alleged: number ? await findAlleged(api, { party, counterparty }, number, signal) : undefined,
     };
-  const result = usePolled(load, [party], 1000, undefined);
+  };
+  const result = usePolled(load, [party], CALENDAR_EVERY_MS, undefined);
   const background = result.data;
   // The frame is redrawn twice a second, which lists of thousands of instruments can do without.
   const editor = useMemo(() => html`<${Editor} ...${{ api, party, background }} />`, [background]);

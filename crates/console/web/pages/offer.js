@@ -1,17 +1,20 @@
 // One offer: its terms, what it waits for, what has settled, and the controls that its party can change.
 
+import { Problem } from "../api.js";
 import { businessDay, dateAt } from "../days.js";
 import { quantity } from "../directory.js";
 import { CheckedInput } from "../fields.js";
 import * as format from "../format.js";
 import { GuardedButton } from "../guard.js";
-import { Card, Heading, Loaded, Movements, Table, TradeLink, html, useFollowed } from "../parts.js";
+import { Card, Heading, Loaded, Movements, Table, TradeLink, html, useFollowed, usePolled } from "../parts.js";
 import { SendProblem, newChangeId, useSend } from "../sending.js";
 import { useState } from "../vendor/hooks.js";
 import { OfferState, legsOf, obstaclesOf } from "./offers.js";
 
-/** @import { BusinessDay, Offer, OfferRequest, PageProps } from "../types.js" */
+/** @import { Api, BusinessDay, Offer, OfferRequest, PageProps } from "../types.js" */
 /** @typedef {ReturnType<typeof useSend>} Sender */
+
+export const CALENDAR_EVERY_MS = 5000;
 
 export const PriorityOptions = () =>
   ["HIGH", "NORMAL", "LOW"].map(
@@ -73,16 +76,30 @@ function NearMisses({ offer, calendar }) {
   `;
 }
 
+/**
+ * In words, if the counterparty's time counts and not the party's own.
+ *
+ * @param {Offer} offer
+ * @returns {string | undefined}
+ */
+function earlierDeadline({ state, counterparty, settle_by, counterparty_settle_by: theirs }) {
+  if (state === "STATE_EXPIRED") return `A matched offer expires by its own time or by ${counterparty}'s, whichever is earlier.`;
+  if (theirs === "0" || BigInt(theirs) >= BigInt(settle_by)) return undefined;
+  return `It can settle only until ${moment(theirs)}, unless ${counterparty} extends its offer.`;
+}
+
 /** @param {{offer: Offer}} props */
 function Progress({ offer }) {
   const { instrument, currency, settlements } = offer;
   const [settled, whole] = [offer.settled_quantity, offer.quantity].map((it) => quantity(it, instrument));
   const paid = currency && `, for ${quantity(offer.settled_cash, currency)} ${currency}`;
+  const deadline = earlierDeadline(offer);
   return html`
     <${Card} title="Progress">
       <div class="tree">
         <p>${settled} of ${whole} ${instrument} settled${paid}.</p>
         ${offer.waiting_for.length > 0 && html`<p>Waiting for ${obstaclesOf(offer)}.</p>`}
+        ${deadline && html`<p>${deadline}</p>`}
         ${offer.problem && html`<p>${offer.problem.message} <code>${offer.problem.code}</code></p>`}
         <ul class="plain">${settlements.map((it) => html`<li><${TradeLink} ...${it} /></li>`)}</ul>
       </div>
@@ -95,23 +112,36 @@ function Progress({ offer }) {
  *
  * @param {Offer} offer
  * @param {Sender} amending
- * @param {{hold?: string, priority?: string, settle_by?: string, withdraw_cancellation?: boolean}} change
+ * @param {{hold?: string, priority?: string, withdraw_cancellation?: boolean}} change
+ * @param {() => Promise<string>} [deadline]
  */
-function amend({ party, reference, revision, offset }, amending, change) {
+function amend({ party, reference, revision, offset }, amending, change, deadline) {
   const if_revision = change.hold === "HOLD_ON" ? undefined : revision;
   const tie = { change_id: newChangeId(), if_revision, min_offset: offset };
   const hold = change.hold === "HOLD_ON" ? { party, what: `The hold of offer ${reference}` } : undefined;
-  amending.send(() => ({ party, reference, ...tie, ...change }), hold);
+  amending.send(async () => ({ party, reference, ...tie, ...change, settle_by: await deadline?.() }), hold);
 }
 
-/** @param {{offer: Offer, calendar: BusinessDay[], amending: Sender}} props */
-function Amendment({ offer, calendar, amending }) {
+/**
+ * Governance may have moved the close since the page last read the calendar.
+ *
+ * @param {Api} api
+ * @param {string} date
+ * @returns {Promise<string>}
+ */
+async function closeOf(api, date) {
+  const found = businessDay((await api.call("calendar", { before_change: true })).days, date);
+  if (found) return found.closes_at;
+  throw new Problem({ code: "INVALID_REQUEST", message: `${date} is not a business day.`, retryable: false });
+}
+
+/** @param {{api: Api, offer: Offer, calendar: BusinessDay[], amending: Sender}} props */
+function Amendment({ api, offer, calendar, amending }) {
   const [[priority, setPriority], [date, setDate]] = [useState(offer.priority), useState("")];
-  const settle_by = date ? businessDay(calendar, date)?.closes_at : undefined;
   /** @param {Event} event */
   const submit = (event) => {
     event.preventDefault();
-    amend(offer, amending, { priority, settle_by });
+    amend(offer, amending, { priority }, date ? () => closeOf(api, date) : undefined);
   };
   /** @type {(set: (value: string) => void) => (event: {target: HTMLInputElement}) => void} */
   const into = (set) => (event) => set(event.target.value);
@@ -131,7 +161,7 @@ function Amendment({ offer, calendar, amending }) {
             name="last_day"
             value=${date}
             onInput=${into(setDate)}
-            fault=${date && !settle_by && "That is not a business day."}
+            fault=${date && !businessDay(calendar, date) && "That is not a business day."}
           />
         </label>
         <div class="actions"><button disabled=${amending.isSending}>Amend</button></div>
@@ -178,15 +208,19 @@ function Actions({ offer, amending, cancelling }) {
 /** @param {PageProps} props */
 export function OfferPage({ api, party, mayAct, history, route }) {
   const reference = new URLSearchParams(`it=${route[0]}`).get("it");
+  /** @type {(signal: AbortSignal) => Promise<BusinessDay[]>} */
+  const days = async (signal) => (await api.call("calendar", {}, signal)).days;
   /** @type {(signal: AbortSignal, known?: {calendar: BusinessDay[]}) => Promise<object>} */
   const load = async (signal, known) => ({
-    calendar: known?.calendar ?? (await api.call("calendar", {}, signal)).days,
+    calendar: known?.calendar ?? (await days(signal)),
     offer: await api.call("offer", { party, reference }, signal),
   });
   const result = useFollowed(load, [party, reference], history);
+  // A calendar takes a round trip to the log, which must not hold up the offer's changes.
+  const calendar = usePolled(days, [], CALENDAR_EVERY_MS, undefined).data ?? result.data?.calendar;
   const amending = useSend(api, "amend-offer", []);
   const cancelling = useSend(api, "cancel-offer", ["TOO_LATE"]);
-  const { offer, calendar } = result.data ?? {};
+  const offer = result.data?.offer;
   const mayChange = mayAct && /_(UNMATCHED|MISMATCHED|PENDING|IN_FLIGHT)$/.test(offer?.state);
   const show = () => html`
     <div class="columns">
@@ -194,7 +228,7 @@ export function OfferPage({ api, party, mayAct, history, route }) {
       <${Progress} offer=${offer} />
     </div>
     ${offer.near_misses.length > 0 && html`<${NearMisses} offer=${offer} calendar=${calendar} />`}
-    ${mayChange && html`<${Amendment} key=${offer.revision} ...${{ offer, calendar, amending }} />`}
+    ${mayChange && html`<${Amendment} key=${offer.revision} ...${{ api, offer, calendar, amending }} />`}
   `;
   return html`
     <${Heading}

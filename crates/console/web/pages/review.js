@@ -6,7 +6,8 @@ import * as format from "../format.js";
 import { GuardedButton } from "../guard.js";
 import { Card, Failed, Leg, html, link } from "../parts.js";
 import { useEffect, useRef, useState } from "../vendor/hooks.js";
-import { examine } from "./cautions.js";
+import { dealOf, examine } from "./cautions.js";
+import { duplicates } from "./duplicates.js";
 import { useCautions } from "./warnings.js";
 
 /** @import { Api, Draft, Leg as LegData, Problem as ProblemData, Term } from "../types.js" */
@@ -113,7 +114,7 @@ export function Review({ api, party, draft: latest, sends, onBack }) {
   const address = addressOf(party, draft);
   /** @param {AbortSignal} [signal] */
   const load = (signal) => examine(api, party, draft, sends.all().has(address), signal);
-  const { report, isClear, warnings, recheck } = useCautions(load, draft);
+  const { report, isClear, warnings, recheck, findCrossed, crossed } = useCautions(load, draft);
   const top = useRef(null);
   useEffect(() => top.current.focus(), []);
 
@@ -138,7 +139,7 @@ export function Review({ api, party, draft: latest, sends, onBack }) {
       // A user who has left the page, or been signed out, does not see this answer.
       if (!top.current?.isConnected) return;
       sends.forget(address);
-      location.hash = address;
+      await findCrossed(() => duplicates(api, party, dealOf(party, draft), true), address);
     } catch (error) {
       const problem = /** @type {ProblemData} */ (error);
       const mayHaveGoneOut = wasInDoubt || isPartial || (sending && leavesItOpen(problem));
@@ -148,6 +149,7 @@ export function Review({ api, party, draft: latest, sends, onBack }) {
     }
   };
 
+  if (crossed) return crossed;
   const terms = termsInWords(party, draft, report?.term ?? sent?.term ?? draft.term);
   return html`
     <div class="review" ref=${top} tabindex="-1">

@@ -1,9 +1,10 @@
 // The cautions of a review, as the user sees and waives them.
 
 import { Loaded, html, usePolled } from "../parts.js";
-import { useState } from "../vendor/hooks.js";
+import { useEffect, useMemo, useState } from "../vendor/hooks.js";
 import { References } from "./lookup.js";
 
+/** @import { Reference } from "../types.js" */
 /** @import { Caution, Report } from "./cautions.js" */
 
 const EXAMINE_EVERY_MS = 5000;
@@ -14,7 +15,7 @@ const EXAMINE_EVERY_MS = 5000;
  * @type {(caution: Caution) => string}
  */
 const identity = ({ text, waiver, trades }) =>
-  JSON.stringify([text, waiver, trades?.map((it) => `${it.submitter} ${it.trade_id}`).sort()]);
+  JSON.stringify([text, waiver, trades?.map(nameOf).sort()]);
 
 /** @param {{caution: Caution, isWaived: boolean, onToggle: () => void}} props */
 const Warning = ({ caution: { text, trades, waiver }, isWaived, onToggle }) => html`
@@ -33,12 +34,46 @@ const Warning = ({ caution: { text, trades, waiver }, isWaived, onToggle }) => h
   </div>
 `;
 
+/** @type {(report: Report) => Reference[]} */
+const tradesOf = (report) => report.cautions.flatMap((it) => it.trades ?? []);
+
+/** @type {(trade: Reference) => string} */
+const nameOf = (trade) => `${trade.submitter} ${trade.trade_id}`;
+
+/** @param {{trades?: Reference[], address: string}} props Without `trades`, the search has failed. */
+const Crossed = ({ trades, address }) => html`
+  <div class="review">
+    <div class="caution" role="alert">
+      <p>
+        ${
+          trades
+            ? "Your entry stands. These were made at the same moment, with much the same terms, so the " +
+              "deal may settle twice. To settle it once, keep one entry and have any other cancelled:"
+            : "Your entry stands. The search for another that was made at the same moment has failed."
+        }
+      </p>
+      ${trades && html`<${References} trades=${trades} />`}
+      <p><a href=${address}>Go to your entry</a></p>
+    </div>
+  </div>
+`;
+
 /**
- * `recheck` examines once more, just before a send. It gives the report only if all of it is waived.
- *
+ * @typedef {object} Cautions
+ * @property {Report} [report]
+ * @property {boolean} isClear
+ * @property {unknown} warnings
+ * @property {() => Promise<Report | undefined>} recheck Examines once more, just before a send. It gives the report
+ *   only if all of it is waived.
+ * @property {(search: () => Promise<Report>, address: string) => Promise<void>} findCrossed Searches once more after a
+ *   send, since of two that cross, the later then finds the other. Without a find, it goes to the address.
+ * @property {unknown} crossed What to show in place of the review, after such a find.
+ */
+
+/**
  * @param {(signal?: AbortSignal) => Promise<Report>} examine
  * @param {object} subject What is examined.
- * @returns {{report?: Report, isClear: boolean, warnings: unknown, recheck: () => Promise<Report | undefined>}}
+ * @returns {Cautions}
  */
 export function useCautions(examine, subject) {
   const [[round, setRound], [waived, setWaived]] = [useState(0), useState({})];
@@ -59,11 +94,28 @@ export function useCautions(examine, subject) {
       `,
     )}
   `;
+  const [crossed, setCrossed] = useState();
+  const review = useMemo(() => ({ seen: new Set(), isLeft: false }), []);
+  useEffect(() => () => void (review.isLeft = true), []);
+  /** @type {Cautions["findCrossed"]} */
+  const findCrossed = async (search, address) => {
+    // An offer's own trades are no further entries.
+    const isNew = (/** @type {Reference} */ it) =>
+      !review.seen.has(nameOf(it)) && (it.isOffer || !/^offer-[0-9a-f]{24}/.test(it.trade_id));
+    const trades = await search().then(
+      (it) => tradesOf(it).filter(isNew),
+      () => undefined,
+    );
+    if (trades?.length !== 0) setCrossed(html`<${Crossed} ...${{ trades, address }} />`);
+    else if (!review.isLeft) location.hash = address;
+  };
   const recheck = async () => {
     const fresh = await examine();
+    review.seen = new Set(tradesOf(fresh).map(nameOf));
     if (fresh.cautions.every(isWaived)) return fresh;
     setRound(round + 1);
     return undefined;
   };
-  return { report: result.data, isClear: !!result.data && cautions.every(isWaived), warnings, recheck };
+  const isClear = !!result.data && cautions.every(isWaived);
+  return { report: result.data, isClear, warnings, recheck, findCrossed, crossed };
 }

@@ -161,7 +161,7 @@ impl AmendArgs {
     pub async fn resolve(self, client: &Client) -> Result<Amendment, Problem> {
         let Self { hold, release, priority, settle_by, if_revision } = self;
         let settle_by = match settle_by {
-            Some(when) => Some(when.end(client, None).await?),
+            Some(when) => Some(when.end(&client.before_change(), None).await?),
             None => None,
         };
         Ok(Amendment { hold: (hold || release).then_some(hold), priority, settle_by, if_revision })

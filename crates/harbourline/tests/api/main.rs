@@ -26,6 +26,7 @@ mod instructions;
 mod instruments;
 mod lagging;
 mod listings;
+mod lost_time;
 mod mandates;
 mod names;
 mod net_funding;

@@ -67,6 +67,7 @@ async fn a_token_that_has_used_up_its_quota_takes_all_back() {
     let client = test.client("bank-b").await;
     let open = open_both(&client, "bank-b").await;
     use_up_quota(&client).await;
+    shorten_to_a_date(&test);
     take_all_back(&test.client("bank-b").await, open).await;
 }
 
@@ -78,7 +79,13 @@ async fn a_member_that_has_used_up_its_quota_takes_all_back() {
     let words = "govern set-quota custodian --bytes-per-s 2000 --burst-bytes 50000";
     success(harbourline().env("HARBOURLINE_DIR", test.dir()).args(words.split(' ')));
     use_up_quota(&client).await;
+    shorten_to_a_date(&test);
     take_all_back(&client, open).await;
+}
+
+fn shorten_to_a_date(test: &TestCluster) {
+    let words = "offers amend r1 --hold --settle-by 2090-01-02 --as bank-b";
+    success(harbourline().env("HARBOURLINE_DIR", test.dir()).args(words.split(' ')));
 }
 
 async fn use_up_quota(client: &Client) {

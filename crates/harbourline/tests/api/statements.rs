@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::helpers::eventually;
 use crate::importing::command;
+use crate::support::disaster::{has_the_resumed_log, resume_from_the_last_replica};
 use crate::support::trading::{commit, fund, leg, trade, trust};
 use crate::support::{TestCluster, failure, success};
 
@@ -135,7 +136,10 @@ impl Monday {
             let passed = async || client.offset().await.ok().filter(|it| at < Some(*it));
             now = now.max(eventually("the close has come", passed).await);
         }
-        let close = at.unwrap_or(Offset(now.0 + 1));
+        self.list(at.unwrap_or(Offset(now.0 + 1))).await;
+    }
+
+    async fn list(&self, close: Offset) {
         let day = |date: &str, opens_at, closes_at| BusinessDay {
             date: date.into(),
             opens_at,
@@ -249,4 +253,31 @@ async fn csv_has_no_formula_wherever_a_spreadsheet_splits_it() {
 fn csv(monday: &Monday, date: &str) -> String {
     let output = command(&monday.0, &format!("statement {date} --csv --as bank-a")).output();
     String::from_utf8(output.unwrap().stdout).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancellation_in_lost_history_keeps_its_side_of_the_close() {
+    let monday = Monday::begin().await;
+    for quantity in [7, 8] {
+        monday.sell(quantity, PAST);
+        monday.buy(quantity, PAST).await;
+    }
+    monday.instruct("bank-b", &format!("--id t1 --settle-within 1h {PAST}"));
+    let client = monday.0.client("bank-b").await;
+    let close = client.now().await.unwrap().plus(Duration::from_secs(30));
+    monday.list(close).await;
+    let kept = fund(monday.0.cluster(), "bank-a", "EUR", 1).await.offset;
+    monday.0.kill_once_it_has("sequencer-2", kept).await;
+    let cancel = |offer| {
+        ["bank-b", "bank-a"].map(|it| monday.run(&format!("offers cancel {offer} --as {it}")))
+    };
+    cancel("o7");
+    monday.run("instructions cancel t1 --coordinator bank-a --as bank-b");
+    eventually("the close", async || client.offset().await.ok().filter(|it| close < *it)).await;
+    cancel("o8");
+    assert_eq!(monday.fails("2031-03-03"), json!([[-8, "UNSETTLED"]]));
+    resume_from_the_last_replica(&monday.0).await;
+
+    has_the_resumed_log(&monday.0, "bank-b").await;
+    assert_eq!(monday.fails("2031-03-03"), json!([[-8, "UNSETTLED"]]));
 }

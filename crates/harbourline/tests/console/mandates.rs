@@ -93,3 +93,16 @@ async fn a_revocation_is_made_anew_if_an_outage_outlasts_its_request() {
     let listed = || command(&test, "bank-a", "mandate list bank-c", &[])["mandates"][0].clone();
     crate::support::eventually("it is revoked", async || listed().is_null().then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_revocation_does_not_wait_for_the_quota_to_let_it_read_the_clock() {
+    let (test, browser) = amending().await;
+    let used_up = "const real = fetch;
+        const error = { code: 'QUOTA_EXCEEDED', message: '', retryable: true };
+        window.fetch = async (url, options) =>
+            url.endsWith('/offset') ? Response.json({ error }, { status: 429 }) : real(url, options)";
+    browser.run(used_up).await;
+    browser.press("Revoke").await;
+    let listed = || command(&test, "bank-a", "mandate list bank-c", &[])["mandates"][0].clone();
+    crate::support::eventually("it is revoked", async || listed().is_null().then_some(())).await;
+}

@@ -211,3 +211,77 @@ async fn a_slip_in_the_quantity_is_still_warned_of_once_the_other_bank_has_match
     review_match(&buyer, "again").await;
     is_held_back(&buyer, &["settle twice", "Offer slip"]).await;
 }
+
+/// Lists 2090-01-01 alone, and returns its close.
+fn close_at(test: &TestCluster, hour: u64) -> String {
+    let [opens_at, closes_at] = [6, hour].map(|it| (3_786_912_000 + it * 3600) * 1_000_000);
+    let day = serde_json::json!({
+        "date": "2090-01-01", "opens_at": opens_at, "cash_cut_off": closes_at, "closes_at": closes_at,
+    });
+    let file = test.dir().join("calendar.json");
+    std::fs::write(&file, serde_json::json!({ "days": [day] }).to_string()).unwrap();
+    success(harbourline().args(["govern", "set-calendar"]).arg(file).arg("--dir").arg(test.dir()));
+    closes_at.to_string()
+}
+
+#[tokio::test]
+async fn a_last_day_has_the_close_that_stands_when_it_is_sent() {
+    let test = market().await;
+    close_at(&test, 16);
+    let buyer = signed_in(&test, "bank-a").await;
+    let give_last_day = "const input = document.querySelector('[name=last_day]');
+        input.value = '2090-01-01';
+        input.dispatchEvent(new Event('input'))";
+    enter(&buyer, "P").await;
+    buyer.run(give_last_day).await;
+    buyer.press("Review").await;
+    buyer.sees("Review", &["2090-01-01"]).await;
+    close_at(&test, 17);
+    buyer.press("Make offer").await;
+    buyer.sees("Review", &["The calendar has changed"]).await;
+
+    offer(&test, "bank-a", "receive 10 XS0001 --from bank-b --reference P", "995 EUR");
+    buyer.go("#/offers/P").await;
+    buyer.sees("Controls", &["New last day"]).await;
+    buyer.run(give_last_day).await;
+    let close = close_at(&test, 18);
+    buyer.press("Amend").await;
+    let amended = async || Some(shown(&test, "P")).filter(|it| it["revision"] == 1);
+    assert_eq!(eventually("it is amended", amended).await["settle_by"], close);
+}
+
+#[tokio::test]
+async fn a_matched_offer_shows_the_counterpartys_earlier_deadline() {
+    let test = market().await;
+    let sale = "offer deliver 5 XS0001 --to bank-a --reference S --hold --settle-by 2099-03-03";
+    let purchase = "offer receive 5 XS0001 --from bank-b --reference P --settle-by 2099-03-09";
+    command(&test, "bank-b", sale, &[]);
+    command(&test, "bank-a", purchase, &[]);
+    let buyer = signed_in(&test, "bank-a").await;
+    buyer.go("#/offers/P").await;
+    buyer.sees("Progress", &["It can settle only until", "unless bank-b extends"]).await;
+}
+
+#[tokio::test]
+async fn a_user_whose_send_crosses_a_colleagues_is_warned() {
+    let test = market().await;
+    let (offering, trading) = (signed_in(&test, "bank-a").await, signed_in(&test, "bank-a").await);
+    let delay_sends = "const real = fetch, gate = new Promise((open) => (window.letPass = open));
+        window.fetch = async (url, options) => {
+            if (/(make-offer|instruct)$/.test(url)) await ((window.isSending = true), gate);
+            return real(url, options);
+        }";
+    enter(&offering, "P").await;
+    offering.press("Review").await;
+    review_purchase(&trading, "t1", "").await;
+    for (browser, button) in [(&trading, "Confirm and send"), (&offering, "Make offer")] {
+        browser.run(delay_sends).await;
+        browser.press(button).await;
+        browser.until("window.isSending").await;
+    }
+    offer(&test, "bank-a", "receive 10 XS0001 --from bank-b --reference other", "995 EUR");
+    for browser in [&trading, &offering] {
+        browser.run("letPass()").await;
+        browser.sees(".review", &["at the same moment", "Offer other"]).await;
+    }
+}

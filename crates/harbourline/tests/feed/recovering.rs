@@ -234,3 +234,19 @@ async fn a_feed_whose_tables_go_while_it_is_connected_waits_for_their_restore() 
     office.has_reached("bank-c", paid).await;
     office.assert_balances_are_the_nodes("bank-c").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_waits_for_a_restore_that_lacks_only_the_offers() {
+    let office = BackOffice::open(&consortium(3)).await;
+    office.feed_up_to_now(false).await;
+    office.database.query("ALTER TABLE offer_changes DROP CONSTRAINT offer_changes_pkey");
+    let (log, mut command) = (office.test.dir().join("feed.log"), office.command("bank-c"));
+    command.env("HARBOURLINE_LOG", "warn").stderr(fs::File::create(&log).unwrap());
+    let _feed = Feed(command.spawn().unwrap());
+    let waits = async || fs::read_to_string(&log).unwrap().find("waits for a restore");
+    eventually("it waits", waits).await;
+    office
+        .database
+        .query("ALTER TABLE offer_changes ADD PRIMARY KEY (party, ledger_offset, number)");
+    office.has_reached("bank-c", office.pay("first", 1).await).await;
+}

@@ -1,7 +1,18 @@
 //! Instructions that stand while governance replaces the calendar.
 
-use crate::bank::{BUY, Bank, SELL, field, market, run, with};
+use crate::bank::{BUY, Bank, HOLD, SELL, field, market, modification, run, with};
+use crate::losses::allege_without_a_date;
 use crate::support::{TestCluster, eventually};
+
+const HOUR: u64 = 3_600_000_000;
+
+/// Lists these dates, each of which is open for an hour from its offset.
+fn list(test: &TestCluster, days: &[(&str, u64)]) {
+    let days = days.iter().map(|(date, at)| {
+        serde_json::json!({"date": date, "opens_at": at, "cash_cut_off": at + HOUR, "closes_at": at + HOUR})
+    });
+    enact(test, &serde_json::json!({ "days": Vec::from_iter(days) }));
+}
 
 /// Lists one business day in January 2090.
 fn set_calendar(test: &TestCluster, day: u64, opening_hour: u64) {
@@ -12,6 +23,10 @@ fn set_calendar(test: &TestCluster, day: u64, opening_hour: u64) {
         "cash_cut_off": at(16),
         "closes_at": at(18),
     }]});
+    enact(test, &calendar);
+}
+
+fn enact(test: &TestCluster, calendar: &serde_json::Value) {
     std::fs::write(test.dir().join("calendar.json"), calendar.to_string()).expect("a file");
     run(test, "govern set-calendar calendar.json");
 }
@@ -60,4 +75,74 @@ async fn two_instructions_for_one_date_match_although_its_opening_moved_between_
         ["<Mtchd>", "DDAT"].into_iter().find(|it| buyer.received.concat().contains(it))
     });
     assert_eq!(outcome.await, "<Mtchd>");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_state_knows_a_date_whose_opening_has_moved() {
+    let test = market().await;
+    change_calendar(&test, 2, 6).await;
+    let [mut buyer, mut seller] = ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, ""));
+    seller.send(&with(SELL, &[DATE]));
+    let first = buyer.expect("sese.028", &[]).await;
+    change_calendar(&test, 2, 7).await;
+    buyer.lose_state();
+    buyer.restart();
+    buyer.received.clear();
+    let again = eventually("the repeat", async || {
+        buyer.collect();
+        buyer.received.iter().find(|it| it.contains(field(&first, "BizMsgIdr"))).cloned()
+    });
+    assert_eq!(field(&again.await, "Document"), field(&first, "Document"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_state_takes_a_repeat_whose_date_has_become_a_holiday() {
+    let test = market().await;
+    change_calendar(&test, 2, 6).await;
+    let mut seller = Bank::start(&test, "bank-b", "");
+    seller.send(&with(SELL, &[DATE]));
+    seller.expect("sese.024", &["<AckdAccptd>"]).await;
+    change_calendar(&test, 3, 6).await;
+    seller.lose_state();
+    seller.restart();
+    seller.send(&with(SELL, &[DATE]));
+    seller.send(&modification("after", "S/204", HOLD));
+    seller.expect("sese.031", &[">after<"]).await;
+    seller.collect();
+    assert!(!seller.received.concat().contains("<Rjctd>"));
+    seller.send(&with(SELL, &[DATE, ("TxId", "new")]));
+    seller.expect("sese.024", &[">new<", "<Rjctd>", "DDAT"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offer_without_a_date_is_matched_before_the_opening() {
+    let test = market().await;
+    let opens_at = test.client("bank-a").await.now().await.unwrap().0 + HOUR;
+    list(&test, &[("2090-01-01", opens_at - 3 * HOUR), ("2090-01-02", opens_at)]);
+    let mut buyer = Bank::start(&test, "bank-a", "");
+    let instruction = allege_without_a_date(&test, &mut buyer).await;
+    buyer.send(&instruction);
+    buyer.expect("sese.024", &["<Mtchd>"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offer_without_a_date_is_matched_after_the_last_close() {
+    let test = market().await;
+    let now = test.client("bank-a").await.now().await.unwrap().0;
+    list(&test, &[("2090-01-01", now - 2 * HOUR)]);
+    let mut buyer = Bank::start(&test, "bank-a", "");
+    let instruction = allege_without_a_date(&test, &mut buyer).await;
+    buyer.send(&instruction);
+    buyer.expect("sese.024", &["<Mtchd>"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_date_before_that_of_a_rehearsal_has_statements() {
+    let test = market().await;
+    let (mut bank, client) = (Bank::start(&test, "bank-a", ""), test.client("bank-a").await);
+    for date in ["2090-01-09", "2090-01-02"] {
+        list(&test, &[(date, client.now().await.unwrap().0 + 3_000_000 - HOUR)]);
+        bank.expect("semt.002", &[date]).await;
+        list(&test, &[]);
+    }
 }

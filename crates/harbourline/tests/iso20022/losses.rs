@@ -9,7 +9,7 @@ use crate::bank::{
     BUY, Bank, HOLD, RELEASE, SELL, cancellation, field, market, market_with_history, modification,
     run, with,
 };
-use crate::support::disaster::resume_from_the_last_replica;
+use crate::support::disaster::{has_the_resumed_log, resume_from_the_last_replica};
 use crate::support::trading::{fund, party};
 use crate::support::{TestCluster, eventually};
 
@@ -319,7 +319,7 @@ async fn an_offer_without_a_date_that_was_reported_before_this_state_began_can_b
 }
 
 /// Returns the instruction that answers the offer's allegement.
-async fn allege_without_a_date(test: &TestCluster, buyer: &mut Bank) -> String {
+pub async fn allege_without_a_date(test: &TestCluster, buyer: &mut Bank) -> String {
     run(
         test,
         "offer deliver 100000 XS0001 --to bank-a --settle-within 1h --as bank-b --reference S",
@@ -358,4 +358,81 @@ async fn a_new_state_knows_the_repeat_of_an_instruction_that_became_an_offer_wit
     buyer.expect("sese.031", &[">after<"]).await;
     buyer.collect();
     assert!(!buyer.received.iter().any(|it| it.contains("<Rjctd>")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_instruction_begins_on_hold_if_only_the_node_knows_of_its_hold() {
+    let test = market().await;
+    let mut seller = Bank::start(&test, "bank-b", "--accept-gaps");
+    begin_to_lose(&test).await;
+    for id in ["1", "2", "3", "4"] {
+        seller.send(&named(SELL, id));
+        seller.expect("sese.024", &[]).await;
+    }
+    let release = modification("release", "1", RELEASE);
+    seller.send(&release);
+    seller.expect("sese.031", &[]).await;
+    seller.kill();
+    for change in ["amend 1 --hold", "cancel 2", "amend 4 --hold"] {
+        run(&test, &format!("offers {change} --as bank-b"));
+    }
+    resume_from_the_last_replica(&test).await;
+
+    seller.restart();
+    seller.expect("admi.007", &["VOID"]).await;
+    for (id, is_held) in [("1", true), ("2", true), ("3", false), ("4", true)] {
+        if id == "4" {
+            seller.lose_state();
+            seller.restart();
+        }
+        seller.send(&named(SELL, id));
+        if id == "1" {
+            seller.send(&release);
+        }
+        seller.send(&modification(&format!("urge-{id}"), id, "<Prty><Nmrc>0001</Nmrc></Prty>"));
+        seller.expect("sese.031", &[&format!(">urge-{id}<")]).await;
+        assert_eq!(run(&test, &format!("offers show {id} --as bank-b"))["hold"], is_held, "{id}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_void_sorts_between_what_it_voids_and_what_is_told_in_its_place() {
+    let test = market().await;
+    let mut bank = Bank::start(&test, "bank-a", "--accept-gaps");
+    fund(test.cluster(), "bank-a", "EUR", 100).await;
+    close_in(&test, Duration::from_secs(15)).await;
+    begin_to_lose(&test).await;
+    run(&test, "issue 200 EUR --to bank-a --as central-bank");
+    let mut told = vec![bank.expect("camt.053", &["2090-01-02"]).await];
+    bank.kill();
+    resume_from_the_last_replica(&test).await;
+    for party in ["central-bank", "bank-a"] {
+        has_the_resumed_log(&test, party).await;
+    }
+    run(&test, "issue 400 EUR --to bank-a --as central-bank");
+
+    bank.restart();
+    told.push(bank.expect("admi.007", &["VOID"]).await);
+    let closing = "CLBD</Cd></CdOrPrtry></Tp><Amt Ccy=\"EUR\">1.00<";
+    told.push(bank.expect("camt.053", &["2090-01-02", closing]).await);
+    told.push(bank.expect("camt.054", &[">4.00<"]).await);
+    let ids = Vec::from_iter(told.iter().map(|it| field(it, "BizMsgIdr")));
+    assert!(ids.is_sorted(), "{ids:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_party_that_a_token_adds_gets_the_statements_that_it_has_missed() {
+    let test = market().await;
+    let profiles = test.dir().join("clients/participants");
+    std::fs::write(profiles.join("gateway.toml"), test.profile("bank-b").to_toml().unwrap())
+        .unwrap();
+    let mut bank =
+        Bank::start(&test, "bank-b", "--all --profile clients/participants/gateway.toml");
+    fund(test.cluster(), "pension-fund", "EUR", 100).await;
+    close_in(&test, Duration::from_secs(3)).await;
+    bank.expect("semt.002", &["2090-01-02"]).await;
+    bank.kill();
+    std::fs::copy(profiles.join("custodian.toml"), profiles.join("gateway.toml")).unwrap();
+    bank.restart();
+    bank.expect("camt.053", &["pension-fund", "2090-01-02", ">1.00<"]).await;
 }

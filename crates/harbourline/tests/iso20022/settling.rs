@@ -271,6 +271,30 @@ async fn a_hold_passes_instructions_that_wait_for_a_quota() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_hold_passes_a_repeat_and_a_priority_of_its_own_that_wait_for_a_quota() {
+    let test = market().await;
+    let mut seller = Bank::start(&test, "bank-b", "");
+    seller.send(SELL);
+    seller.expect("sese.024", &[]).await;
+    run(&test, "govern set-quota custodian --bytes-per-s 1 --burst-bytes 10000");
+    let offer =
+        "offer deliver 1 XS0001 --to bank-a --settle-within 1h --as pension-fund --timeout 5s";
+    let mut numbers = 0..;
+    eventually("the quota is used up", async || {
+        let words = format!("{offer} --reference {}", numbers.next().unwrap());
+        let said = crate::bank::command(&test, &words).output().unwrap().stderr;
+        String::from_utf8_lossy(&said).find("QUOTA_EXCEEDED")
+    })
+    .await;
+    seller.send(&modification("urge", "S/204", "<Prty><Nmrc>0001</Nmrc></Prty>"));
+    seller.send(SELL);
+    seller.send(&modification("hold", "S/204", HOLD));
+    seller.expect("sese.031", &[">hold<", "<Cmpltd>"]).await;
+    run(&test, "govern set-quota custodian");
+    seller.expect("sese.031", &[">urge<", "<Cmpltd>"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_last_answer_to_a_cancellation_has_the_last_name() {
     let test = market().await;
     let mut banks = ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, ""));

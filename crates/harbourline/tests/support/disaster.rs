@@ -21,3 +21,9 @@ pub async fn resume_from_the_last_replica(test: &TestCluster) {
     let proposed = eventually("the sequencers halt", async || resume("1")).await;
     assert_eq!(resume(&proposed["lost_after"].to_string()).unwrap()["resumed"], true);
 }
+
+pub async fn has_the_resumed_log(test: &TestCluster, party: &str) {
+    let client = test.client(party).await;
+    let lost = async || client.keys_without_names().await.ok()?.abandoned.pop();
+    eventually("the node has the resumed log", lost).await;
+}

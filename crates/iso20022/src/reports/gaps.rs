@@ -1,28 +1,26 @@
 //! Goes on after history that the node has pruned, or that the ledger has given up, and says so.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
-use client::ConsortiumKeys;
 use ledger::{Code, Offset, Party, Problem};
 
 use crate::GatewayError;
+use crate::branch::Branch;
 use crate::session::Session;
 use crate::state::{Note, Tables};
 use crate::write::answers::{receipt, retraction};
 use crate::write::xml::time;
 use crate::write::{MessageId, Outgoing};
 
-/// How many lost histories may have had this offset too. What was sent about those is void, so ids must differ from
-/// theirs. The ledger alone decides this, so that a gateway with a new state gives the same ids.
-pub fn branch_at(keys: &ConsortiumKeys, at: Offset) -> usize {
-    let begun = keys.abandoned.iter().filter(|it| it.shared_through < at);
-    begun.filter(|it| at < it.before || it.doubts(at)).count()
-}
+/// No operator resumes a log sooner.
+const SHORTEST_LOSS: Duration = Duration::from_secs(1);
 
 impl Note {
     /// Takes back what followed `shared`. By `now`, the node has made the offer's cancellation again.
     fn wind_back(&mut self, shared: Offset, now: Offset) {
         self.consent.wind_back(shared);
+        self.read_through = self.read_through.max(self.changed_at);
         self.confirmed.retain(|it| it.0 <= shared);
         self.cancellations.extend(self.decided.extract_if(.., |it| shared < it.1));
         self.cancellations.iter_mut().filter(|it| shared < it.1).for_each(|it| it.1 = now);
@@ -31,11 +29,16 @@ impl Note {
 }
 
 impl Tables<'_> {
-    fn retract_after(&mut self, shared: Offset, now: Offset) -> Result<(), GatewayError> {
+    fn retract_after(
+        &mut self,
+        shared: Offset,
+        void_at: Offset,
+        now: Offset,
+    ) -> Result<(), GatewayError> {
         for (party, reference, mut note) in self.notes_changed_after(shared)? {
             note.wind_back(shared, now);
             self.notes.put((party.as_str(), reference.as_str()), &note)?;
-            let id = MessageId::new(now, format_args!("void {party} {reference}"), 0);
+            let id = MessageId::new(void_at, format_args!("void {party} {reference}"), 0);
             let mut message =
                 Outgoing::new(id, None, "NONREF", retraction(reference.as_str(), shared));
             message.to = Some(party);
@@ -49,7 +52,7 @@ impl Tables<'_> {
         let place = &mut self.place;
         place.offset = shared.min(place.offset);
         // The statements of a close in the lost time are void too, and are sent afresh.
-        (place.stated_after, place.closed_date) = (Some(place.offset), 0);
+        (place.stated_after, place.closed_date, place.closed_at) = (Some(place.offset), 0, None);
         place.retractions += 1;
         Ok(())
     }
@@ -61,6 +64,18 @@ impl Session {
         let offset = self.state.place().offset;
         let hit = self.keys.abandoned.iter().filter(|it| it.contains(offset) || it.doubts(offset));
         Some(Problem::offset_abandoned(offset, hit.map(|it| it.shared_through).min()?))
+    }
+
+    /// Ends the session if the stream has leapt over a history that was given up since it began, as ids depend on those.
+    pub(super) async fn check_branches(&self, through: Offset) -> Result<(), GatewayError> {
+        let offset = self.state.place().offset;
+        if through.since(offset) > SHORTEST_LOSS
+            && self.persist(|| self.client.keys_without_names()).await?.abandoned
+                != self.keys.abandoned
+        {
+            return Err(GatewayError::Moved(offset));
+        }
+        Ok(())
     }
 
     /// Moves the gateway's offset if the stream has ended at a gap that may be passed over.
@@ -87,13 +102,14 @@ impl Session {
     async fn notices(
         &self,
         parties: &[Party],
+        at: Offset,
         status: &str,
         what: &str,
     ) -> Result<Vec<Outgoing>, Problem> {
         tracing::warn!("{what}");
         let mut notices = Vec::new();
         for party in parties {
-            let id = MessageId::new(self.now().await?, format_args!("{status} {party}"), 0);
+            let id = MessageId::new(at, format_args!("{status} {party}"), 0);
             let document = receipt(&id, "NONREF", status, what);
             match self.holder(party).await {
                 // The ledger may have given up the very change that added it.
@@ -113,7 +129,7 @@ impl Session {
             "The node has pruned its history up to {}, so some of that is not reported",
             time(end)
         );
-        self.notices(parties, "GAPS", &what).await
+        self.notices(parties, self.now().await?, "GAPS", &what).await
     }
 
     async fn skip_to(&self, earliest: Offset) -> Result<(), GatewayError> {
@@ -133,11 +149,14 @@ impl Session {
         let mut told = self.state.change(|tables| tables.all_parties()).await?;
         told.retain(|_, reached| reached.is_none_or(|it| shared < it));
         told.extend(self.parties().await?.into_iter().map(|it| (it, None)));
-        let notices = self.notices(&Vec::from_iter(told.into_keys()), "VOID", &what).await?;
+        let keys = self.persist(|| self.client.keys_without_names()).await?;
+        let void_at = Branch::at(&keys, self.state.place().offset).void_at();
+        let notices =
+            self.notices(&Vec::from_iter(told.into_keys()), void_at, "VOID", &what).await?;
         let now = self.now().await?;
         let retract = self.state.change(move |tables| {
             notices.iter().try_for_each(|it| tables.send(it))?;
-            tables.retract_after(shared, now)
+            tables.retract_after(shared, void_at, now)
         });
         retract.await
     }

@@ -24,6 +24,11 @@ impl Tables<'_> {
         for (party, _) in known.iter().filter(|it| it.1.is_none() && !readable.contains(it.0)) {
             self.parties.put(party.as_str(), &Some(offset))?;
         }
+        if known.is_empty() {
+            // A gateway of format 5 did not list its parties, so any that comes later may have been among them.
+            self.place.stated_after.get_or_insert(self.place.doubted_through);
+            self.place.doubted_through = self.place.doubted_through.max(offset);
+        }
         let mut behind = Vec::new();
         for party in readable {
             match known.get(party) {
@@ -46,6 +51,7 @@ impl Session {
 
     async fn report_missed(&self, party: Party, mut after: Offset) -> Result<(), GatewayError> {
         let (end, was_served) = (self.state.place().offset, after != Offset::ZERO);
+        let mut stated_after = self.persist(|| self.client.founded_at()).await?;
         let (calendar, mut batches) =
             (self.calendar().await?, self.client.follow_offers(&party, after));
         while after < end {
@@ -64,14 +70,15 @@ impl Session {
                     news.notifications =
                         self.notices_of_gap(std::slice::from_ref(&party), earliest).await?;
                     batches = self.client.follow_offers(&party, earliest);
+                    if !was_served {
+                        stated_after = earliest;
+                    }
                     earliest.min(end)
                 }
                 Err(problem) => return Err(problem.into()),
             };
-            if was_served {
-                for date in calendar.dates_closing(after, reached) {
-                    news.add_close(&calendar, date, vec![party.clone()])?;
-                }
+            for date in calendar.dates_closing(after.max(stated_after), reached) {
+                news.add_close(&calendar, date, vec![party.clone()])?;
             }
             let party = party.clone();
             let report = self.state.change(move |tables| {

@@ -2,7 +2,8 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use ledger::{Amendment, Code, InstructionState, OfferStatus, Party, Problem, Reference};
+use client::Client;
+use ledger::{Amendment, Code, Controls, InstructionState, OfferStatus, Party, Problem, Reference};
 
 use super::{Case, Stop};
 use crate::GatewayError;
@@ -57,12 +58,12 @@ impl Session {
             return Ok(());
         }
         let (party, reference, name) = (&owner.party, &request.reference, case.name());
-        let standing = self.latest(request, owner).await?;
-        if self.check_meant(&self.directory_as_read, &standing, meant).await.is_err() {
+        let client = self.client.with_optional_ties().before_change();
+        let standing = self.latest_through(&client, request, owner).await?;
+        if self.check_meant(&self.directory_for_holds, &standing, meant).await.is_err() {
             self.check_meant(&self.directory, &standing, meant).await?;
         }
         let id = change_id(case, key);
-        let client = self.client.with_optional_ties();
         let cancel = || client.cancel_offer_as(&id, party, reference);
         let mut offer = match self.persist_in(case, cancel).await? {
             Err(Problem { code: Code::TooLate, .. }) => self.latest(request, owner).await?,
@@ -174,6 +175,18 @@ impl Session {
                 let offer = self.latest(&case.request, owner).await?;
                 Ok((too_late(offer.state), offer))
             }
+            Err(conflict @ Problem { code: Code::IdConflict, .. }) if amendment.hold.is_none() => {
+                let Controls { revision, is_held, priority, .. } =
+                    self.latest(&case.request, owner).await?.controls;
+                let is_next = revision.checked_sub(1) == tied.if_revision;
+                if !is_next || !is_held || Some(priority) == amendment.priority {
+                    return Err(conflict.into());
+                }
+                // The one change since its tie was not this priority, but a hold that has passed it.
+                self.note_revision(case, Some(revision)).await?;
+                let case = Case::of((case.number, self.state.task(case.number)?))?;
+                Box::pin(self.amend(&case, owner, amendment, key)).await
+            }
             answer => Ok((Verdict::Done, answer?)),
         }
     }
@@ -247,7 +260,16 @@ impl Session {
         request: &Request,
         owner: &Holder,
     ) -> Result<OfferStatus, Problem> {
-        let read = || self.persist(|| self.client.offer(&owner.party, &request.reference));
+        self.latest_through(&self.client, request, owner).await
+    }
+
+    async fn latest_through(
+        &self,
+        client: &Client,
+        request: &Request,
+        owner: &Holder,
+    ) -> Result<OfferStatus, Problem> {
+        let read = || self.persist(|| client.offer(&owner.party, &request.reference));
         match read().await {
             Err(Problem { code: Code::UnknownOffer, .. }) => {
                 self.present().await?;

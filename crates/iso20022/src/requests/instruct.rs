@@ -2,6 +2,7 @@
 
 use api::v1::MakeOfferRequest;
 use client::{DEFAULT_LIFETIME, Wait};
+use jiff::civil::Date;
 use ledger::{
     Amount, Code, Controls, InstrumentKind, Offer, OfferStatus, OfferTerms, Offset, Problem,
 };
@@ -53,7 +54,7 @@ impl Session {
         };
         let (number, mut task, particulars) =
             (case.number, case.task.clone(), instruction.particulars.clone());
-        let (is_lost, now) = (self.is_lost(request, owner).await?, self.now().await?);
+        let ((is_lost, withheld_at), now) = (self.loss(request, owner).await?, self.now().await?);
         let (settles, ids) = (instruction.settles, request.owner.clone());
         let instruction = Some(digest_of(instruction));
         let (party, reference) = (owner.party.clone(), request.reference.clone());
@@ -62,29 +63,35 @@ impl Session {
         let noted = self.state.change(move |tables| {
             let key = (party.as_str(), reference.as_str());
             let mut note = tables.notes.get(key)?;
-            let consent = note.take_if(|_| is_lost).map(|it| it.consent.begun_again()).unwrap_or_default();
+            let lost = note.take_if(|_| is_lost).unwrap_or_default();
+            let mut consent = lost.consent.begun_again();
+            if Some(lost.read_through) < withheld_at {
+                consent.withhold();
+            }
             let stands = |it: &Note| it.instruction == instruction && it.changed_at != Offset::ZERO;
-            let mut offer = match offer {
+            let (mut offer, unlisted) = match offer {
                 _ if note.as_ref().is_some_and(stands) => return Ok(Noted::Repeat),
                 Ok(offer) => offer,
                 Err(reason) => return Ok(Noted::Rejected(reason)),
             };
-            match note {
-                Some(Note { particulars: Some(first), .. }) if first != particulars => {
+            match (note, unlisted) {
+                (Some(Note { particulars: Some(first), .. }), _) if first != particulars => {
                     let why = "The TxId is taken by an instruction with another TradDt, SctiesTxTp, CmonId or form of quantity";
                     return Ok(Noted::Rejected(Reason::new("REFE", why)));
                 }
-                Some(_) => {}
-                None => {
+                (Some(_), Some(reason)) => return Ok(Noted::Rejected(reason)),
+                (Some(_), None) => {}
+                (None, unlisted) => {
                     let (made_by, particulars) = (Some(number), Some(particulars));
                     // It could otherwise settle before its hold or cancellation has come again.
                     offer.controls.is_held |= consent.is_withheld;
                     // ISO's messages always have a date, and an offer without one matches only another such.
                     if let When::On(date) = settles
-                        && offer.controls.settle_from <= Some(now)
                         && tables.take_undated(&offer.terms, date, now)?
                     {
                         offer.controls.settle_from = None;
+                    } else if let Some(reason) = unlisted {
+                        return Ok(Noted::Rejected(reason));
                     }
                     let note = Note { made_by, particulars, instruction, consent, ..Note::default() };
                     tables.notes.put(key, &note)?;
@@ -105,14 +112,25 @@ impl Session {
         }
     }
 
-    /// Whether the ledger has given up the offer that was made under the request's reference.
-    async fn is_lost(&self, request: &Request, owner: &Holder) -> Result<bool, Stop> {
-        if !self.state.note(&owner.party, &request.reference)?.is_some_and(|it| it.is_void) {
-            return Ok(false);
-        }
-        match self.latest(request, owner).await {
-            Err(Problem { code: Code::UnknownOffer, .. }) => Ok(true),
-            offer => Ok(offer.map(|_| false)?),
+    /// Whether the ledger has given up the offer that was made under the request's reference, and when that was
+    /// last held or cancelled. Only the node knows of a hold that the gateway had not read.
+    async fn loss(
+        &self,
+        request: &Request,
+        owner: &Holder,
+    ) -> Result<(bool, Option<Offset>), Stop> {
+        let (party, reference) = (&owner.party, &request.reference);
+        let is_void = self.state.note(party, reference)?.is_some_and(|it| it.is_void);
+        let offer = match is_void {
+            true => self.latest(request, owner).await,
+            false if self.keys.abandoned.is_empty() => return Ok((false, None)),
+            false => self.persist(|| self.client.offer(party, reference)).await,
+        };
+        match offer {
+            Err(Problem { code: Code::UnknownOffer, withheld_at, .. }) => {
+                Ok((is_void || withheld_at.is_some(), withheld_at))
+            }
+            offer => Ok(offer.map(|_| (false, None))?),
         }
     }
 
@@ -222,9 +240,33 @@ impl Session {
     async fn may_stand_undated(&self, case: &Case, offer: &Offer) -> Result<bool, GatewayError> {
         let Action::Instruct(Ok(given)) = &case.request.action else { return Ok(false) };
         let note = self.state.note(&offer.terms.party, &offer.reference)?;
+        let today = self.calendar().await?.date_at(self.now().await?);
         Ok(note.and_then(|it| it.instruction).is_none_or(|it| it == digest_of(given))
-            && matches!(given.settles, When::On(_))
-            && offer.controls.settle_from <= Some(self.now().await?))
+            && matches!(given.settles, When::On(date) if date <= today))
+    }
+
+    /// When a date opens. One that is no business day comes with the reason to reject it, unless the instruction may
+    /// repeat one that stands. The node then compares the rest.
+    async fn opening(
+        &self,
+        request: &Request,
+        owner: &Holder,
+        date: Date,
+    ) -> Result<(Offset, Option<Reason>), Stop> {
+        let calendar = self.calendar().await?;
+        let unlisted = match calendar.hours_of(date) {
+            Ok(hours) => return Ok((hours.start, None)),
+            Err(problem) => Reason::new("DDAT", problem.message),
+        };
+        let now = self.now().await?;
+        match self.latest(request, owner).await.map(|it| it.controls.settle_from) {
+            Ok(Some(from)) if calendar.may_have_been_on(date, from) => Ok((from, None)),
+            Ok(None) => Ok((now, None)),
+            Ok(Some(_)) | Err(Problem { code: Code::UnknownOffer, .. }) => {
+                Ok((now, Some(unlisted)))
+            }
+            Err(problem) => Err(problem.into()),
+        }
     }
 
     /// It fails only if no send of the offer has taken effect, or ever will.
@@ -257,12 +299,13 @@ impl Session {
         }
     }
 
+    /// With the reason to reject it if it keeps its date.
     async fn offer_of(
         &self,
         request: &Request,
         owner: &Holder,
         given: &Instruction,
-    ) -> Result<Offer, Stop> {
+    ) -> Result<(Offer, Option<Reason>), Stop> {
         let own = self.gateway.bic.as_ref();
         let is_foreign = |bic: &&String| own.is_some() && bic.parse().ok().as_ref() != own;
         if let Some(other) = given.depositories.iter().find(is_foreign) {
@@ -294,15 +337,9 @@ impl Session {
                 amount.map_err(|why| Reason::new("DMON", format!("SttlmAmt: {why}")))?,
             ));
         }
-        let settle_from = match given.settles {
-            When::At(offset) => offset,
-            When::On(date) => {
-                self.calendar()
-                    .await?
-                    .hours_of(date)
-                    .map_err(|it| Reason::new("DDAT", it.message))?
-                    .start
-            }
+        let (settle_from, unlisted) = match given.settles {
+            When::At(offset) => (offset, None),
+            When::On(date) => self.opening(request, owner, date).await?,
         };
         let tolerance = cash.as_ref().map_or(0, |(currency, amount)| tolerance(currency, *amount));
         let terms = OfferTerms {
@@ -315,7 +352,7 @@ impl Session {
         };
         let settle_by = settle_from.max(self.now().await?).plus(self.gateway.keep_open);
         let (settle_from, priority, is_held) = (Some(settle_from), given.priority, given.is_held);
-        Ok(Offer {
+        let offer = Offer {
             tolerance,
             min_partial: Amount::new(1).ok().filter(|_| given.allows_parts),
             controls: Controls {
@@ -326,6 +363,7 @@ impl Session {
                 ..Controls::default()
             },
             ..Offer::new(request.reference.clone(), terms, settle_by)
-        })
+        };
+        Ok((offer, unlisted))
     }
 }

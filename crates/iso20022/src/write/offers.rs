@@ -8,7 +8,8 @@ use ledger::{
 
 use super::Document;
 use super::answers::{awaits_counterparty, status_advice};
-use super::xml::Xml;
+use super::xml::{Xml, time};
+use crate::branch::Branch;
 use crate::directory::{Asset, Holder};
 use crate::read::{Particulars, QuantityForm, Reason};
 
@@ -20,8 +21,9 @@ pub struct Described {
     pub security: Asset,
     pub currency: Option<Asset>,
     pub calendar: Arc<Calendar>,
-    /// It tells the ids of its messages from those about a lost history that had the same offset.
-    pub branch: usize,
+    /// Its settlement date, unless it has a time instead. An offer with neither is due at once.
+    pub date: Option<String>,
+    pub branch: Branch,
     /// An offer that was not made through this gateway has none.
     pub particulars: Option<Particulars>,
 }
@@ -55,11 +57,12 @@ impl Described {
         x.parties(self.offer.terms.delivers(), &self.own, &self.other);
     }
 
-    /// An offer without a date is due at once.
     fn settlement_date(&self, x: &mut Xml) {
-        match self.offer.controls.settle_from {
-            Some(from) => x.settlement_date(&self.calendar, from),
-            None => x.leaf("SttlmDt/Dt/Dt", self.calendar.date_at(self.offer.offset)),
+        match &self.date {
+            Some(date) => x.leaf("SttlmDt/Dt/Dt", date),
+            None => {
+                x.leaf("SttlmDt/Dt/DtTm", time(self.offer.controls.settle_from.unwrap_or_default()))
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::fmt::Display;
 
-use ledger::{Calendar, Offset};
+use ledger::Offset;
 
 use crate::directory::{Asset, Holder};
 use crate::read::{QuantityForm, Reason, is_xml_char};
@@ -148,15 +148,6 @@ impl Xml {
     pub fn movement(&mut self, delivers: bool, is_against_payment: bool) {
         self.leaf("SctiesMvmntTp", if delivers { "DELI" } else { "RECE" });
         self.leaf("Pmt", if is_against_payment { "APMT" } else { "FREE" });
-    }
-
-    /// The opening of a business day is written as its date.
-    pub fn settlement_date(&mut self, calendar: &Calendar, from: Offset) {
-        let date = calendar.date_at(from);
-        match calendar.hours_of(date).is_ok_and(|it| it.start == from) {
-            true => self.leaf("SttlmDt/Dt/Dt", date),
-            false => self.leaf("SttlmDt/Dt/DtTm", time(from)),
-        }
     }
 
     pub fn account(&mut self, holder: &Holder) {

@@ -85,7 +85,12 @@ impl Calendar {
 
     /// The last close of a lifted calendar, and the date that follows it. From then on, dates end at midnight in UTC.
     fn lifted_since(&self) -> Option<(Offset, Date)> {
-        let last = self.booked().last().filter(|_| self.is_lifted())?;
+        self.end().filter(|_| self.is_lifted())
+    }
+
+    /// The last close, and the first date that can follow it.
+    fn end(&self) -> Option<(Offset, Date)> {
+        let last = self.booked().last()?;
         let next = last.date.parse::<Date>().ok()?.tomorrow().ok()?;
         Some((last.closes_at, next.max(date_in_utc(last.closes_at))))
     }
@@ -119,9 +124,10 @@ impl Calendar {
         Ok((opening, Offset(end.0 - 1).min(present), end <= present))
     }
 
-    /// The date whose statement has a commit at that offset. Outside the calendar, it is the day in UTC.
+    /// The date whose statement has a commit at that offset. Outside the calendar, it is the day in UTC, or the
+    /// first after that which has not closed.
     pub fn date_at(&self, at: Offset) -> Date {
-        if let Some((_, first)) = self.lifted_since().filter(|(close, _)| *close <= at) {
+        if let Some((_, first)) = self.end().filter(|(close, _)| *close <= at) {
             return first.max(date_in_utc(at));
         }
         let day = self.0.get(self.closed_by(at).len());
@@ -145,6 +151,20 @@ impl Calendar {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_follows_the_last_close_has_the_date_that_is_listed_next() {
+        let day = |date: Date| {
+            let (opens_at, closes_at) = (midnight(date), midnight(date).plus(DAY / 2));
+            let date = date.to_string();
+            crate::BusinessDay { date, opens_at, cash_cut_off: closes_at, closes_at }
+        };
+        let days = [13, 14].map(|it| day(Date::constant(2031, 3, it)));
+        for listed in [&days[..1], &days] {
+            let calendar = Calendar::try_from(listed.to_vec()).unwrap();
+            assert_eq!(calendar.date_at(days[0].closes_at).to_string(), days[1].date);
+        }
+    }
 
     #[test]
     fn without_a_calendar_each_date_closes_once_at_midnight() {

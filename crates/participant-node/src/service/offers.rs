@@ -41,19 +41,30 @@ pub async fn get_offer(
 ) -> Result<OfferStatus, Problem> {
     let (party, reference) = (caller.reading(&body.party)?, body.reference.parse()?);
     reach(shared, &caller, body.min_offset).await?;
-    let status = shared.ask(|it| it.offer(&party, &reference, &|it| shared.is_silent(it)))?;
-    report(shared, status).await
+    match shared.ask(|it| it.offer(&party, &reference, &|it| shared.is_silent(it))) {
+        Err(unknown @ Problem { code: Code::UnknownOffer, .. }) => {
+            let lost = shared.lost_retractions().await?;
+            Err(Problem {
+                withheld_at: lost.withheld_offers.get(&(party, reference)).copied(),
+                ..unknown
+            })
+        }
+        status => report(shared, status?).await,
+    }
 }
 
-/// It answers with the revision alone, since the token need not read the party.
-pub async fn get_revision(
+/// A token that may not read the party gets the revision alone.
+pub async fn get_before_change(
     shared: &Arc<Shared>,
     caller: Caller,
     body: v1::GetOfferRequest,
 ) -> Result<v1::Offer, Problem> {
     let (party, reference) = (caller.acting_for(&body.party)?, body.reference.parse()?);
     reach_present(shared, &caller, body.min_offset).await?;
-    let status = shared.ask(|it| it.offer(&party, &reference, &|_| false))?;
+    let status = shared.ask(|it| it.offer(&party, &reference, &|it| shared.is_silent(it)))?;
+    if caller.claims.may_read(&party).is_ok() {
+        return Ok(report(shared, status).await?.into());
+    }
     Ok(v1::Offer {
         revision: status.controls.revision,
         offset: status.offset.0,

@@ -87,6 +87,24 @@ impl Retraction {
             && (revoked.any(|it| it.instruments.is_empty() || overlaps(&it.instruments))
                 || granted.any(|it| overlaps(&it.instruments)))
     }
+
+    /// The offer that has ended as cancelled, if any.
+    pub fn cancelled_offer(&self) -> Option<(Party, Reference)> {
+        self.withheld_offer()
+            .filter(|_| matches!(self.of, Consent::Offer(_, it) if it == OFFER_ENDED))
+    }
+
+    pub fn cancelled_instruction(&self) -> Option<(Party, TradeKey)> {
+        let Consent::Instruction(key) = &self.of else { return None };
+        Some((self.party.clone(), key.clone()))
+    }
+
+    /// The offer that it holds or cancels, if any.
+    pub fn withheld_offer(&self) -> Option<(Party, Reference)> {
+        let Consent::Offer(reference, change) = &self.of else { return None };
+        let withholds = change.0.hold == Some(true) || change.1 || *change == OFFER_ENDED;
+        withholds.then(|| (self.party.clone(), reference.clone()))
+    }
 }
 
 impl Effects {

@@ -4,9 +4,16 @@ use ledger::{Controls, Offer, Offset};
 
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::openings;
-use crate::state::schema::{InstructionRecord, OfferRecord};
+use crate::state::schema::{InstructionRecord, OPENING_DATES, OfferRecord};
 
 impl LedgerSnapshot<'_> {
+    /// Each offset that stands for a date which no longer opens at it, with that date's midnight in UTC.
+    pub fn former_openings(&self) -> Answer<Vec<(Offset, Offset)>> {
+        let mut all = OPENING_DATES.with_prefix(self.db, &()).collect::<Result<Vec<_>, _>>()?;
+        all.retain(|(opening, date)| self.context.calendar().opening_of(*date) != Ok(*opening));
+        Ok(all)
+    }
+
     /// An offer that is over keeps the opening that its date had then.
     pub(super) fn due_at(&self, settle_from: Option<Offset>, made_at: Offset) -> Answer<Offset> {
         let Some(from) = settle_from else { return Ok(made_at) };

@@ -81,7 +81,12 @@ impl MergedStream {
             if *mark >= through {
                 continue;
             }
-            let page = snapshot.news_until(party, *mark, through, self.wanted)?;
+            let news = |after, until| snapshot.news_until(party, after, until, self.wanted);
+            let mut page = news(*mark, through)?;
+            // What expired in abandoned time has its deadline as its offset, and may fill a page there.
+            while page.through < resumable(page.through).min(through) {
+                page.append(news(page.through, resumable(page.through).min(through))?);
+            }
             (*mark, through) = (page.through, through.min(page.through));
             let added: usize = page.entries().map(|(_, bytes)| bytes).sum();
             if added > 0 {

@@ -49,6 +49,16 @@ impl UpdatePage {
             .chain(offers.iter().map(|it| (it.offset, BATCH_BYTES / BATCH_CHANGES)))
     }
 
+    /// Adds the page that follows it.
+    pub(super) fn append(&mut self, next: Self) {
+        let Self { updates, allegements, instructions, offers, through } = next;
+        self.updates.extend(updates);
+        self.allegements.extend(allegements);
+        self.instructions.extend(instructions);
+        self.offers.extend(offers);
+        self.through = through;
+    }
+
     /// Drops what comes after `offset`. The page is then complete until just before the first of that.
     pub fn cut(&mut self, offset: Offset) {
         let later = self.entries().map(|(at, _)| at).filter(|at| *at > offset);

@@ -1,0 +1,11 @@
+# 3030: an older feed ends when others net
+
+**Who found it.** An independent, model-run test of the clients and connectors.
+
+**How it showed.** A feed of format 4 ended with `BAD_DATABASE` once other banks had netted a ring in its party's instrument.
+
+**The cause.** Its table of trades has the offset and `requested_at` as its key, which the trades of a batch share.
+
+**The fix.** None. That program cannot be changed, and the node could keep it going only by leaving out trades or by giving false offsets (argued). It stops before it writes anything wrong. The upgrade steps replace it before netting is used.
+
+**Which test shows it.** Its script, which is expected to fail.

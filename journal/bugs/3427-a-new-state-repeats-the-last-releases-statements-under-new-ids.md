@@ -1,0 +1,11 @@
+# 3427: a new state repeats the last release's statements under new ids
+
+**Who found it.** An independent, model-run test of the fixes to the gateway.
+
+**How it showed.** A gateway of format 5 sent a day's statements. A new state repeated them with `PssblDplct`, but under other ids.
+
+**The cause.** Format 5 hashed the end of a batch of its stream into those ids.
+
+**The fix.** None. That offset depended on timing, and neither the ledger nor any state has kept it, so the ids cannot be given again. Leaving out the closes before `govern upgrade` would lose statements that were never sent (3024), and would not help if the old gateway ran after it (argued).
+
+**Which test shows it.** Its script, which is expected to fail.
