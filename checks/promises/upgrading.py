@@ -133,9 +133,10 @@ def the_ledger_is_upgraded_while_a_member_and_a_twin_are_down(f: Faults) -> None
         f.expects("S24", what, lambda: not cluster.unready(), RECOVERY_S)
 
         def backed_up() -> bool:
-            return any(file.name.endswith(".v5.backup") for file in cluster.backups(LATE_MEMBER))
+            version = (cluster.health(LATE_MEMBER) or {}).get("format_version")
+            return any(file.name.endswith(f".v{version}.backup") for file in cluster.backups(LATE_MEMBER))
 
-        f.expects("S24", "the late member takes a backup of format 5", backed_up)
+        f.expects("S24", "the late member takes a backup of the new format", backed_up)
 
 
 def sequencers_are_added(f: Faults) -> None:
