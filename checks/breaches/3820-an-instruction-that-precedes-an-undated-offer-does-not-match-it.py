@@ -6,7 +6,6 @@ A bank instructs for today. The counterparty then makes an offer without a date,
 
 Cause: `instruct` in crates/iso20022/src/requests/instruct.rs can drop the date only as it makes the offer. CONTROL=1 instructs second."""
 import os
-import re
 import signal
 import subprocess
 import time
