@@ -1013,3 +1013,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3632: [a lost instruction forgot a hold that the gateway had not read](bugs/3632-a-lost-instruction-forgot-a-hold-that-the-gateway-had-not-read.md)
 - 3820: [an instruction that precedes an undated offer does not match it](bugs/3820-an-instruction-that-precedes-an-undated-offer-does-not-match-it.md)
 - 3821: [a feed did not wait for the restore of its offers](bugs/3821-a-feed-did-not-wait-for-the-restore-of-its-offers.md)
+- 3607: [offers to a member that was down held up advices to others](bugs/3607-offers-to-a-member-that-was-down-held-up-advices-to-others.md)
+- 3660: [the netting agent heard of a trade that one side kept from it](bugs/3660-the-netting-agent-heard-of-a-trade-that-one-side-kept-from-it.md)

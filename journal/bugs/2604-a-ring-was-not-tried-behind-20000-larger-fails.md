@@ -11,3 +11,5 @@
 **Which test shows it.** `a_small_ring_is_netted_at_once_behind_more_large_fails_than_a_round_looks_at`.
 
 **What it cost.** Up to 2,048 more looks in a round. A round is still bounded, since it runs on the thread that votes, so in a long backlog a second try can come later than 16 s.
+
+**What is left.** A node makes at most 128 suggestions a second, so more than 2,048 candidates that each have a link cannot all be tried within 16 s, in any order. A test with 400 such fails and a paced agent did not show the delay, so there is no expected failure yet.

@@ -630,7 +630,8 @@ impl Participant {
             reminders.into_iter().for_each(|it| _ = send(it, Work::Unpaced));
         }
         if is_current && self.reminders.advices.is_due(now) {
-            self.reminders.advices.send_due(&*self.state.snapshot(), &self.context, &mut send)?;
+            let (db, congestion) = (self.state.snapshot(), &self.scheduler.reporter.congestion);
+            self.reminders.advices.send_due(&*db, &self.context, congestion, &mut send)?;
         }
         if is_current && self.scheduler.is_due(now) {
             self.scheduler.follow_up(&*self.state.snapshot(), &self.context, rng, send)?;

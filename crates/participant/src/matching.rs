@@ -4,6 +4,7 @@
 //! replicas agree, and what a client is shown is what the node acts on. It takes point reads only.
 
 mod controls;
+mod netting;
 mod offers;
 mod pauses;
 
@@ -25,8 +26,8 @@ pub use self::pauses::{PATIENCE, PRESSING};
 use crate::Context;
 use crate::state::schema::{
     ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, ControlRecord, DROPPED_UNTIL,
-    INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, OfferLink, Rank,
-    Resource, Shortfall, TIME_LIMITS, TimeLimit, WaitKey,
+    INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, NETTING_CONSENTS,
+    NettingConsent, OfferLink, Rank, Resource, Shortfall, TIME_LIMITS, TimeLimit, WaitKey,
 };
 use crate::state::standing::Standing;
 
@@ -45,6 +46,7 @@ pub struct MatchState {
     pub offer: Option<OfferLink>,
     /// This is what the coordinator has last told the sides.
     told_limit: Option<TimeLimit>,
+    consent: NettingConsent,
 }
 
 /// What a node does for an instruction with no client there.
@@ -61,6 +63,8 @@ pub enum FollowUp {
     Allege,
     /// As the coordinator, tell the sides the trade's [`TimeLimit`].
     TellTimeLimit,
+    /// As the coordinator, tell the sides that all allow netting.
+    TellConsent,
 }
 
 pub struct Assessment {
@@ -123,7 +127,10 @@ impl MatchState {
     ) -> Result<Self, StoreError> {
         let offer = offer_link(db, &case)?;
         let told_limit = if life.may_pause() { TIME_LIMITS.get(db, &case)? } else { None };
-        let mut match_state = Self { case, life, side, heard: BTreeMap::new(), offer, told_limit };
+        let consent = life.allows_netting().then(|| NETTING_CONSENTS.get(db, &case));
+        let consent = consent.transpose()?.flatten().unwrap_or_default();
+        let mut match_state =
+            Self { case, life, side, heard: BTreeMap::new(), offer, told_limit, consent };
         if let Some(mut allegers) = ALLEGERS.get(db, &match_state.case)? {
             let named = match_state.named();
             allegers.retain(|it| named.contains(it));
@@ -171,6 +178,7 @@ impl MatchState {
             heard: BTreeMap::new(),
             offer: None,
             told_limit: None,
+            consent: NettingConsent::default(),
         })
     }
 
@@ -308,7 +316,9 @@ impl MatchState {
             assemble_at.filter(|_| is_ready).map(|at| (at, FollowUp::Assemble)),
             self.recall_at(db, context, &obstacles, now)?.map(|at| (at, FollowUp::Recall)),
             release_at.map(|at| (at, FollowUp::Release)),
-            self.allege_at().map(|at| (at, FollowUp::Allege)),
+            self.allege_at(context).map(|at| (at, FollowUp::Allege)),
+            (state == InstructionState::Pending && self.owes_consent())
+                .then(|| (self.life.filed_at.plus(ALLEGE_AFTER.0), FollowUp::TellConsent)),
             owes_time_limit
                 .then(|| (self.life.filed_at.plus(ALLEGE_AFTER.0), FollowUp::TellTimeLimit)),
         ];
@@ -451,10 +461,11 @@ impl MatchState {
 
     /// Once, and once more for each counterparty that has since said that it has not heard. Only a
     /// hostile one asks again after its instruction has expired, to use up this node's quota.
-    pub fn allege_at(&self) -> Option<Offset> {
+    pub fn allege_at(&self, context: &Context) -> Option<Offset> {
         let InstructionRecord { term, filed_at, alleged_at, .. } = self.life;
         let mut heard = self.heard.iter().filter(|(from, _)| !self.life.lapsed.contains(from));
-        let is_owed = alleged_at.is_none_or(|at| heard.any(|(_, it)| it.asks && at < it.at));
+        let is_owed = alleged_at.is_none_or(|at| heard.any(|(_, it)| it.asks && at < it.at))
+            || self.owes_opt_in(context);
         // Until a match binds, an offer to deliver speaks for its instruction.
         if self.offer.as_ref().is_some_and(|it| !it.is_bound) && !self.pays_directly() {
             return None;

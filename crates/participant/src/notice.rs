@@ -110,6 +110,8 @@ pub enum Notice {
     },
     /// From format 6, this takes back a [`Self::CoordinationHeld`] whose call has been turned away.
     CoordinationDropped { key: TradeKey, held: Deadline },
+    /// It follows the allegement of a side that allows netting, to its own host and the coordinator's.
+    OptIn { from: Party, key: TradeKey },
 }
 
 /// What a coordination adds to its coordinator's own instruction, which has the same id and settle-by time.
@@ -145,6 +147,8 @@ pub enum CoordinatorSignal {
     HeldBack,
     /// No pause is to outlast this.
     TimeLimit(TimeLimit),
+    /// Every party allows netting, so the agent may hear of the trade.
+    AllOptedIn,
 }
 
 /// What an allegement says to one party.

@@ -362,6 +362,7 @@ impl Clients {
         self.judge_plans(env, nodes)?;
         self.judge_controls(env, nodes)?;
         self.desks.record.judge(env, nodes)?;
+        crate::witness::priorities::judge(env)?;
         self.mandates.judge(env, nodes, self.decided_under_mandates())?;
         self.check_the_record(env, nodes)
     }

@@ -9,6 +9,7 @@ mod clocks;
 mod log;
 pub mod mandates;
 pub mod offers;
+pub mod priorities;
 mod quotas;
 mod reader;
 pub mod stores;

@@ -192,3 +192,46 @@ fn a_plain_trade_whose_first_send_was_lost_is_sealed_again_after_a_rotation() {
     stage.send(member("a"), next_send(&stage));
     assert_eq!(stage.outcome("b", "a/t"), Some(Outcome::Committed));
 }
+
+#[test]
+fn the_advices_for_a_silent_member_trickle_out_and_hold_up_no_other() {
+    use harbourline_simulator::stage::offer;
+    let mut stage = Stage::default();
+    stage.silence("b", true);
+    stage.pause("b");
+    stage.make_offers((0..700).map(|it| offer(&format!("p{it}"), "a receives b 1 BOND for 9 EUR")));
+    stage.make_offer(offer("other", "a receives c 1 BOND for 9 EUR")).unwrap();
+    pass(&mut stage, SECOND);
+    let own = stage.log.iter().filter(|it| it.sender == member("a"));
+    let sent =
+        own.filter(|it| it.submission.parts.iter().any(|(to, _)| *to == member("b"))).count();
+    assert!((1..=200).contains(&sent), "{sent} were sent");
+    assert_eq!(stage.offers("c", Default::default()).len(), 1);
+    stage.silence("b", false);
+    stage.wake("b");
+    pass(&mut stage, 3 * SECOND);
+    assert_eq!(stage.offers("b", Default::default()).len(), 700);
+}
+
+#[test]
+fn a_sealed_trade_whose_first_send_was_lost_goes_out_again_while_the_old_keys_count() {
+    for (rotated, later, goes_out) in [("a", SECOND, true), ("b", SECOND, true), ("b", HOUR, false)]
+    {
+        let mut stage = Stage::default();
+        stage.fund("a", "10 EUR");
+        stage.trust("b", "a", Amount::MAX);
+        let (payment, rng) = (trade("a/t", "a pays b 10 EUR"), &mut stage.rng.clone());
+        let (key, channels) = (seal::SealingKey::random(rng), Default::default());
+        let sealed =
+            seal::seal(&payment, Offset::MAX, &stage.registry, &key, &channels, rng).unwrap();
+        let mut call = stage.ask(&party("a"), |it| it.submit_sealed(&party("a"), sealed)).unwrap();
+        let mut next_send =
+            |stage: &Stage| stage.ask(&party("a"), |it| it.advance(&mut call, rng)).ok()?.send;
+        let lost = next_send(&stage).unwrap();
+        stage.rotate_keys(rotated);
+        stage.pass_to(lost.expires_at.plus(later));
+        let sent = next_send(&stage).and_then(|again| stage.send(member("a"), again));
+        assert_eq!(sent.is_some(), goes_out);
+        assert_eq!(stage.balance("b", "EUR", "mint"), if goes_out { 10 } else { 0 });
+    }
+}

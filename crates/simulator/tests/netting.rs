@@ -636,3 +636,40 @@ fn a_side_that_instructs_late_saves_no_cash_past_the_coordinators_deadline() {
     pass(&mut stage, 5 * SECOND);
     assert_eq!(state(&stage, "mint/t"), Settled);
 }
+
+/// Whether the agent has been told of any trade.
+fn has_heard(stage: &Stage, agent: &str) -> bool {
+    let (keyring, directory) = (stage.keyring(member(agent)), stage.context(agent).directory);
+    let notices = stage.log.iter().filter_map(|it| {
+        let delivery = it.submission.delivery_to(member(agent), it.sender, it.timestamp)?;
+        Notice::open(&delivery, &keyring, &directory).ok()
+    });
+    notices.flatten().any(|it| matches!(it, Notice::Netting(_)))
+}
+
+#[test]
+fn the_agent_hears_of_no_trade_for_which_some_party_has_not_opted_in() {
+    for objector in ["a", "b", "coordinator", "nobody"] {
+        let mut stage = market("registrar");
+        agree_with(&mut stage, ("c/1", RING[0].1), |it| Controls {
+            netting: it != objector,
+            ..netting()
+        });
+        agree(&mut stage, &[("b/2", "b pays a 100 EUR")]);
+        pass(&mut stage, 10 * SECOND);
+        assert_eq!(has_heard(&stage, "registrar"), objector == "nobody", "{objector} objects");
+    }
+}
+
+#[test]
+fn a_ring_that_was_agreed_before_the_upgrade_and_extended_is_netted_after_it() {
+    let mut stage = market_under(Protocol::of(Version(5)), "registrar");
+    agree(&mut stage, &RING[1..]);
+    pass(&mut stage, 3 * SECOND);
+    stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
+    let settle_by = Some(stage.now().plus(2 * HOUR));
+    stage.amend("c", "b/2", Amendment { settle_by, ..Amendment::default() }).unwrap();
+    agree(&mut stage, &RING[..1]);
+    pass(&mut stage, 3 * SECOND);
+    assert_eq!(ring(&stage), [Settled; 3]);
+}

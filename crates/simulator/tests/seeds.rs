@@ -72,6 +72,7 @@ fn nothing_settles_early_or_on_hold_and_nothing_funded_and_due_is_left_waiting()
         &[
             (Group::Calls, "calendars set"),
             (Group::Instructions, "settled on a date"),
+            (Group::Checked, "payments beside a high priority"),
             (Group::Instructions, "settled after a hold"),
             (Group::Instructions, "new deadlines confirmed"),
             (Group::Attacks, "an attempt before its date or on hold"),

@@ -65,6 +65,8 @@ pub enum Feature {
     SharedTimeLimits,
     /// Votes keep the whole order of priorities, and a coordinator passes a side's cancellation on.
     Standing,
+    /// The netting agent hears of a trade only once all of its parties have opted in.
+    NettingConsent,
     /// Each trade in a batch may issue as many contracts as it could alone.
     BulkIssuesInBatches,
     /// A part of an offer goes by what its deliverer holds now, and not by what it held at its release.
@@ -103,6 +105,7 @@ impl Feature {
             Self::DigestsOfSides => Version(6),
             Self::AgreeingEnds => Version(6),
             Self::SharedTimeLimits => Version(6),
+            Self::NettingConsent => Version(6),
             Self::Standing => Version(6),
             Self::BulkIssuesInBatches => Version(6),
             Self::CurrentParts => Version(6),

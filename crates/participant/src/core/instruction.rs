@@ -9,6 +9,7 @@ pub(crate) mod dates;
 pub(crate) mod expiries;
 mod held_coordinations;
 pub(crate) mod life_cycle;
+mod netting_consents;
 mod priorities;
 pub(crate) mod reminders;
 pub(crate) mod shared_expiry;

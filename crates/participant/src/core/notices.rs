@@ -24,17 +24,7 @@ pub struct OpenedNotices(pub Vec<Notice>);
 impl OpenedNotices {
     pub fn new(delivery: &Delivery, Context { keyring, directory, .. }: &Context) -> Self {
         let mut notices = Notice::open(delivery, keyring, directory).unwrap_or_default();
-        // A build of format 5 cannot read a part that has such a word.
-        let is_time_limit =
-            |it: &_| matches!(it, Notice::ToSides { word: CoordinatorSignal::TimeLimit(_), .. });
-        if !keyring.protocol().allows(Feature::SharedTimeLimits)
-            && notices.iter().any(is_time_limit)
-        {
-            notices.clear();
-        }
-        if !keyring.protocol().allows(Feature::StandingCoordinations)
-            && notices.iter().any(|it| matches!(it, Notice::CoordinationDropped { .. }))
-        {
+        if notices.iter().filter_map(feature_of).any(|it| !keyring.protocol().allows(it)) {
             notices.clear();
         }
         notices.truncate(MAX_NOTICES);
@@ -58,6 +48,18 @@ impl OpenedNotices {
             _ => return None,
         })
     }
+}
+
+/// A build without that feature cannot read any of a part that has the notice.
+fn feature_of(notice: &Notice) -> Option<Feature> {
+    Some(match notice {
+        Notice::ToSides { word: CoordinatorSignal::TimeLimit(_), .. } => Feature::SharedTimeLimits,
+        Notice::CoordinationDropped { .. } => Feature::StandingCoordinations,
+        Notice::OptIn { .. } | Notice::ToSides { word: CoordinatorSignal::AllOptedIn, .. } => {
+            Feature::NettingConsent
+        }
+        _ => return None,
+    })
 }
 
 impl Step<'_> {
@@ -164,6 +166,9 @@ impl Step<'_> {
                 }
                 Notice::Allegement { from, key, term, to } if speaks_for(from) => {
                     self.on_allegement(from, key, (*term, None), to, delivery)?;
+                }
+                Notice::OptIn { from, key } if speaks_for(from) => {
+                    self.on_opt_in(from, key, now)?
                 }
                 Notice::Cancellation { from, key, term, to } if speaks_for(from) => {
                     self.on_cancellation(from, key, *term, to, delivery)?;

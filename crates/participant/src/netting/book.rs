@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use base::FlatSet;
+use base::version::Feature;
 use hashbrown::HashMap;
 use ledger::{Instruction, InstructionState, Obstacle, Offset, Party, Priority};
 use store::{Read, StoreError};
@@ -17,7 +18,8 @@ use super::saving::{Inflow, Saving};
 use crate::Context;
 use crate::matching::{MatchState, PRESSING};
 use crate::state::schema::{
-    Account, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, Resource,
+    Account, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord,
+    NETTING_CONSENTS, Resource,
 };
 use crate::state::standing::Standing;
 
@@ -67,6 +69,8 @@ pub(super) struct Entry {
     /// The party coordinates, and another side has not released for a gross attempt.
     awaits_other_side: bool,
     is_in_batch: bool,
+    /// The agent may hear of it.
+    may_be_named: bool,
     /// It counts the releases that the agent has been given.
     pub releases: u32,
     pub rests_until: Offset,
@@ -165,6 +169,7 @@ impl Entry {
             lack: None,
             awaits_other_side: false,
             is_in_batch: false,
+            may_be_named: false,
             releases: 0,
             credited_from: None,
             tries: 0,
@@ -174,7 +179,8 @@ impl Entry {
 
     /// Whether it could be part of a batch that is made now.
     pub fn is_free(&self, context: &Context, now: Offset) -> bool {
-        self.is_open
+        (self.may_be_named || !context.protocol().allows(Feature::NettingConsent))
+            && self.is_open
             && self.rests_until <= now
             && context.calendar().allows(self.standing.rank.window, now)
     }
@@ -238,7 +244,9 @@ impl Book {
         let is_lacked =
             |it: &Move| matches!(lacked, Some(Resource::Funds(of)) if *of == it.account);
         let lack = entry.moves.iter().position(is_lacked).filter(|_| is_open);
-        if has_moved {
+        let is_unanimous = NETTING_CONSENTS.get(db, case)?.is_some_and(|it| it.is_unanimous);
+        // It begins afresh as a candidate, since no earlier try could have come to anything.
+        if std::mem::replace(&mut entry.may_be_named, is_unanimous) != is_unanimous || has_moved {
             self.set_state(serial, false, None);
         }
         self.set_state(serial, is_open, lack);

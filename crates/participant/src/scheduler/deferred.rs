@@ -74,7 +74,10 @@ impl Wait {
         let mut until = due.end.minus(TIME_TO_SPARE);
         let own: &[Awaited] = match follow_up {
             FollowUp::Assemble => &[],
-            FollowUp::Allege | FollowUp::Recall | FollowUp::TellTimeLimit => {
+            FollowUp::Allege
+            | FollowUp::Recall
+            | FollowUp::TellTimeLimit
+            | FollowUp::TellConsent => {
                 let halfway = due.start.plus(due.end.since(due.start) / 2);
                 until = until.max(halfway).min(due.start.plus(LONGEST_SILENCE));
                 &[Awaited::Calm, Awaited::Window]

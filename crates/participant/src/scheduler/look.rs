@@ -282,7 +282,7 @@ impl Look {
             _ => None,
         };
         if blocked.is_some() {
-            found.next = match_state.allege_at().map(|due| (due, FollowUp::Allege));
+            found.next = match_state.allege_at(context).map(|due| (due, FollowUp::Allege));
         }
         if let Some(ticket) = ticket.take_if(|it| refusals.must_wait(&it.needed_members)) {
             return Ok(Finding::MustWait(ticket));

@@ -44,8 +44,8 @@ pub use self::directory::{
 };
 pub use self::drift::{Census, OfferDispute, OfferFate, OfferName};
 pub use self::instructions::{
-    Alleged, Expiry, InstructionKey, InstructionRecord, Kept, Role, Shortfall, Side, TimeLimit,
-    Timer,
+    Alleged, Expiry, InstructionKey, InstructionRecord, Kept, NettingConsent, Role, Shortfall,
+    Side, TimeLimit, Timer,
 };
 pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::names::{Dictionary, Names, Number};
@@ -197,6 +197,8 @@ pub const INSTRUCTIONS: Table<InstructionKey, Option<Instruction>> = Table::new(
 /// The time that a party gave in each role, while it has both and is open. Its life has only the earlier.
 /// No vote depends on these rows, and what an earlier build filed has none.
 pub const DEADLINES: Table<(InstructionKey, Role), Deadline> = Table::new(b'$');
+/// Who is known to allow the netting of a trade, from format 6 on.
+pub const NETTING_CONSENTS: Table<InstructionKey, NettingConsent> = Table::new(0x5c);
 /// What its coordinator has last told an open instruction of the trade's time, from format 6 on.
 pub const TIME_LIMITS: Table<InstructionKey, TimeLimit> = Table::new(0x0c);
 /// The latest expiry until which one of the member's replicas may hold a coordination that has no settle-by time.

@@ -269,6 +269,9 @@ impl Step<'_> {
         ALLEGED_AT.delete(&mut self.db, &((to.clone(), alleged.at), trade.clone(), from.clone()));
         let mut allegers = ALLEGERS.get(&self.db, case)?.unwrap_or_default();
         allegers.remove(from);
+        if *to == trade.submitter {
+            self.change_consent(case, |it| _ = it.opted_in.remove(from))?;
+        }
         match allegers.is_empty() {
             true => ALLEGERS.delete(&mut self.db, case),
             false => ALLEGERS.put(&mut self.db, case, &allegers),

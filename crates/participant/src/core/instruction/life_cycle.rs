@@ -261,6 +261,9 @@ impl Step<'_> {
             if let CoordinatorSignal::Recall = word {
                 self.answer_latecomer(&case, &key.submitter, Offset::MAX, now)?;
             }
+            if let CoordinatorSignal::AllOptedIn = word {
+                self.on_all_opted_in(&case)?;
+            }
             if let CoordinatorSignal::TimeLimit(limit) = word
                 && let Some(life) = INSTRUCTION_RECORDS.get(&self.db, &case)?
                 && life.may_pause()
@@ -279,7 +282,9 @@ impl Step<'_> {
                     }
                     life.recalls += u8::from(life.released.take().is_some() || alleges);
                 }
-                CoordinatorSignal::Recall | CoordinatorSignal::TimeLimit(_) => {}
+                CoordinatorSignal::Recall
+                | CoordinatorSignal::TimeLimit(_)
+                | CoordinatorSignal::AllOptedIn => {}
             })?;
         }
         Ok(())
@@ -306,6 +311,7 @@ impl Step<'_> {
             timing.settle_from = self.present_date(timing.settle_from)?;
         }
         let sender = (from.clone(), key.clone());
+        self.change_consent(&sender, |it| _ = it.opted_in.remove(from))?;
         self.amend(&sender, now, |life| {
             note_allegement(life, term, timing.unwrap_or_default(), now)
         })?;
@@ -595,6 +601,9 @@ impl Step<'_> {
             self.effects.touched.push(Topic::Trade(case.1.clone()));
             if life.may_pause() && TIME_LIMITS.get(&self.db, case)?.is_some() {
                 TIME_LIMITS.delete(&mut self.db, case);
+            }
+            if Book::concerns(&life) {
+                self.change_consent(case, |it| *it = Default::default())?;
             }
             if life.has_both_roles() {
                 for role in Role::ALL {

@@ -3,6 +3,8 @@
 //! **Invariant:** an offer has a row in the store until the log shows that its advice has gone out. So
 //! memory decides only when one is sent. A new row is sent at once, and a slow rescan finds the rest:
 //! those that were lost, were turned away, or found the queue full.
+//!
+//! Those for a silent member only trickle out, and the rest of them are passed over. So they hold up no others.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -11,13 +13,15 @@ use std::time::Duration;
 use base::Bound;
 use ledger::{Offset, Party};
 use store::{Read, ScanLimits, StoreError};
-use stream::{AdmissionError, Submission, Work};
+use stream::{AdmissionError, Congestion, Submission, Work};
 
-use crate::state::schema::{OfferKey, Serial, UNTOLD_OFFERS};
+use crate::state::schema::{OFFERS, OfferKey, Serial, UNTOLD_OFFERS};
 use crate::{CallError, Context, LedgerSnapshot};
 
 const MAX_QUEUED: Bound = Bound::window(4096, 2);
 const SENDS_PER_BATCH: Bound = Bound::window(64, 1);
+/// The sequencer takes 512 a second for a member that reads nothing, and the scheduler uses 200.
+const TRICKLE_PER_SECOND: usize = 100;
 const RESCAN_AFTER: Duration = Duration::from_secs(1);
 const RESCAN_LIMITS: ScanLimits = ScanLimits { rows: 1024, tombstones: 32_768 };
 
@@ -28,11 +32,18 @@ pub struct AdviceOutbox {
     rescan_at: Option<Offset>,
     /// Where the rescan that is under way goes on.
     rescan_from: Option<Vec<u8>>,
+    /// A second of the log's time, and how many have gone to silent members in it.
+    trickled: (u64, usize),
 }
 
 impl Default for AdviceOutbox {
     fn default() -> Self {
-        Self { queue: BTreeSet::new(), rescan_at: Some(Offset::ZERO), rescan_from: None }
+        Self {
+            queue: BTreeSet::new(),
+            rescan_at: Some(Offset::ZERO),
+            rescan_from: None,
+            trickled: (0, 0),
+        }
     }
 }
 
@@ -54,17 +65,29 @@ impl AdviceOutbox {
         &mut self,
         db: &dyn Read,
         context: &Context,
+        congestion: &Congestion,
         mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<(), StoreError> {
         let sent = LedgerSnapshot::new(db, context).and_then(|snapshot| {
-            if self.queue.len() < SENDS_PER_BATCH.get() {
-                self.rescan(db, snapshot.offset())?;
-            }
-            for (party, Reverse(serial)) in
-                std::iter::from_fn(|| self.queue.pop_first()).take(SENDS_PER_BATCH.get())
+            let mut sends = 0;
+            while sends < SENDS_PER_BATCH.get()
+                && let Some((party, Reverse(serial))) = self.queue.pop_first()
             {
-                let advice = snapshot.owed_advice(&(party, serial))?;
-                advice.into_iter().for_each(|it| _ = send(it, Work::Preparing));
+                let key = (party, serial);
+                let to = OFFERS.get(db, &key)?.map(|it| it.offer.terms.counterparty);
+                let host = to.and_then(|it| context.directory.host(&it).ok());
+                if !host.is_some_and(|it| congestion.is_silent(it))
+                    || self.may_trickle(snapshot.offset())
+                {
+                    snapshot
+                        .owed_advice(&key)?
+                        .into_iter()
+                        .for_each(|it| _ = send(it, Work::Preparing));
+                    sends += 1;
+                }
+            }
+            if self.queue.is_empty() {
+                self.rescan(db, snapshot.offset())?;
             }
             Ok(())
         });
@@ -72,6 +95,12 @@ impl AdviceOutbox {
             Ok(()) | Err(CallError::Problem(_)) => Ok(()),
             Err(CallError::Store(error)) => Err(error),
         }
+    }
+
+    fn may_trickle(&mut self, now: Offset) -> bool {
+        let second = now.since(Offset::ZERO).as_secs();
+        self.trickled = (second, if self.trickled.0 == second { self.trickled.1 + 1 } else { 1 });
+        self.trickled.1 <= TRICKLE_PER_SECOND
     }
 
     fn rescan(&mut self, db: &dyn Read, now: Offset) -> Result<(), StoreError> {

@@ -35,6 +35,9 @@ impl LedgerSnapshot<'_> {
                 let word = CoordinatorSignal::TimeLimit(match_state.time_limit(self.context));
                 Some((self.word(match_state, word)?, Work::Unpaced))
             }
+            (FollowUp::TellConsent, _) => {
+                Some((self.word(match_state, CoordinatorSignal::AllOptedIn)?, Work::Preparing))
+            }
             (FollowUp::Release, Some(side)) => {
                 Some((self.turn(side, match_state, rng)?, Work::Unpaced))
             }
@@ -147,13 +150,19 @@ impl LedgerSnapshot<'_> {
             let asks = !legs.is_empty() && !match_state.heard.contains_key(&other);
             (other, SharedLegs { legs, names_sides: sides.is_some(), asks })
         };
-        self.to_hosts(match_state.addressees(), |to| {
+        let mut notices = self.to_hosts(match_state.addressees(), |to| {
             let to = to.into_iter().map(share).collect();
             let (from, key, settle_by) = (party.clone(), key.clone(), term.end());
             match timing {
                 Some(timing) => Notice::RevisedAllegement { from, key, settle_by, timing, to },
                 None => Notice::Allegement { from, key, term, to },
             }
-        })
+        })?;
+        if match_state.opts_in(self.context) {
+            let hosts = [self.context.me(), self.context.directory.host(&key.submitter)?];
+            let opt_in = |host| (host, Notice::OptIn { from: party.clone(), key: key.clone() });
+            notices.extend(base::FlatSet::from_iter(hosts).into_iter().map(opt_in));
+        }
+        Ok(notices)
     }
 }

@@ -40,6 +40,8 @@ pub struct TradeCommand {
     task: Task,
     /// Until the node has read past this, what the trade command last sent may yet be sequenced.
     sent_until: Option<Offset>,
+    /// A send has gone out, and has lapsed.
+    was_lost: bool,
     /// The coordination that an instruction takes along if it can.
     rider: Option<Rider>,
     /// What it last made for the log had the rider.
@@ -180,6 +182,7 @@ impl TradeCommand {
             held_here: None,
             task,
             sent_until: None,
+            was_lost: false,
             rider: None,
             has_carried: false,
             is_brief: false,
@@ -399,10 +402,13 @@ impl LedgerSnapshot<'_> {
             trade_command.task =
                 self.submit_with(trade, trade_command.expires_at, *is_net, rng)?.task;
         }
+        trade_command.was_lost |= trade_command.was_sent();
         let mut send = match &trade_command.task {
             Task::Submit { may_be_renumbered: true, .. } => return Err(stale().into()),
             Task::Submit { request, edition, key_ids, .. } => {
-                self.check_keys_are_current(request, *edition, key_ids)?;
+                if !(trade_command.was_lost && self.retired_keys_still_count(request, *edition)) {
+                    self.check_keys_are_current(request, *edition, key_ids)?;
+                }
                 Some(request.clone())
             }
             Task::Instruct(it, term, controls) => {

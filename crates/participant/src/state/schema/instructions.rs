@@ -208,6 +208,14 @@ pub struct TimeLimit {
     pub is_dated: bool,
 }
 
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NettingConsent {
+    /// The sides that have told the coordinator. A side knows only of itself.
+    pub opted_in: BTreeSet<Party>,
+    /// The coordinator has said that all have.
+    pub is_unanimous: bool,
+}
+
 /// The terms on which a coordinator's node keeps a contribution.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Kept {
