@@ -176,10 +176,16 @@ impl Simulation<'_> {
 
     /// Describes something that the nodes could take further, or on which they do not agree.
     fn unsettled(&self) -> Option<String> {
+        self.clients
+            .unsettled(&self.env, &self.nodes)
+            .or_else(|| self.unsettled_offer_or_false_belief())
+    }
+
+    /// It goes by what the nodes show, so it holds even if the log has lost some calls.
+    fn unsettled_offer_or_false_belief(&self) -> Option<String> {
         let Self { env, nodes, clients, .. } = self;
         let or_breach = |found: Checked<_>| found.unwrap_or_else(|breach| Some(breach.0));
-        (clients.unsettled(env, nodes))
-            .or_else(|| or_breach(offers::unsettled(env, nodes, &clients.desks.record)))
+        or_breach(offers::unsettled(env, nodes, &clients.desks.record))
             .or_else(|| or_breach(agreement::of_instructions(env, nodes)))
     }
 

@@ -63,7 +63,9 @@ impl Simulation<'_> {
             }
             Some(Aftermath::SecondDisaster) => self.suffer_and_recover().map(drop),
             Some(Aftermath::DisksPutBack) | None => Ok(()),
-        }
+        }?;
+        self.wait_until(self.env.now() + TIME_TO_END, |it| it.unsettled_offer_or_false_belief())?;
+        self.wait_for_the_last_outcome()
     }
 
     /// Most replicas have restarted, the object store was away for the end of the log, and a participant
