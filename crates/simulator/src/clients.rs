@@ -55,6 +55,7 @@ pub enum Event {
     Repeat(usize),
     /// An instruction with a settle-by time, or a few.
     Plan,
+    PlanWhatNobodyAnswers,
     Chore(usize),
     /// A few instructions with dates, holds and priorities.
     PlanWithControls,
@@ -186,6 +187,10 @@ impl Clients {
                 Event::FundDesks.at(env, if number == 0 { WARM_UP } else { time });
             }
         }
+        if scenario.exceeds_allowances {
+            let time = some_time(env).min(scenario.calm_at);
+            Event::PlanWhatNobodyAnswers.at(env, time);
+        }
         Event::Fund.at(env, WARM_UP - millis(250));
         Event::Look.after(env, LOOK_EVERY);
         let parties = env.consortium.world.party_ids();
@@ -226,6 +231,7 @@ impl Clients {
             Event::Attempt(order) => self.attempt(env, nodes, order),
             Event::Repeat(order) => self.repeat(env, nodes, order),
             Event::Plan => self.plan_something(env),
+            Event::PlanWhatNobodyAnswers => self.plan_what_nobody_answers(env),
             Event::PlanWithControls => self.plan_with_controls(env),
             Event::Script(script) => self.treasuries.step(env, nodes, script)?,
             Event::Chore(chore) => self.do_chore(env, nodes, chore)?,

@@ -206,6 +206,8 @@ pub struct Scenario {
     /// Whether the registry has a certificate for each twin, from which a node knows that it has one.
     pub lists_twins: bool,
     pub scale: Scale,
+    /// Whether some party gives many instructions that its counterparty never answers.
+    pub exceeds_allowances: bool,
     /// How often governance lists the same days again, with earlier and later hours.
     pub calendar_moves: usize,
     /// Whether changes arrive again later, go on after they are given up, and lose their answers.
@@ -515,6 +517,7 @@ impl Scenario {
             founded_under: Protocol::default(),
             lists_twins: false,
             scale: Scale::USUAL,
+            exceeds_allowances: false,
             calendar_moves: 0,
             has_late_copies: false,
             retractions: Retractions::Ignored,

@@ -205,6 +205,35 @@ impl Clients {
         }
     }
 
+    /// One party instructs more payments than another has room for unasked, and cancels most of them.
+    pub(super) fn plan_what_nobody_answers(&mut self, env: &mut Environment) {
+        let settle_by = env.witness.log.head().offset.max(crate::nodes::EPOCH).plus(FOR_THE_DAY);
+        for trade in self.market.payments_of_one_pair(env, 8) {
+            let (party, key) = (trade.legs[0].from, env.consortium.names.key(&trade));
+            let side = Intention::draw(env, &trade, false).instruction(env, &trade, party, false);
+            let instruct =
+                side.map(|it| (Task::Instruct(it, Term::SettleBy(settle_by)), millis(5)));
+            let may_be_cancelled = env.dice.chance(80);
+            let (deal, plan) = (self.add_deal(&key, trade, true), self.back_offices.plans.len());
+            self.back_offices
+                .plans
+                .push(Plan { may_be_cancelled, ..Plan::new(deal, key, vec![party], settle_by) });
+            for (task, within) in
+                instruct.into_iter().chain(may_be_cancelled.then_some((Task::Cancel, BRIEFLY)))
+            {
+                let delay = env.dice.up_to(within);
+                Event::Chore(self.back_offices.chores.len()).after(env, delay);
+                self.back_offices.chores.push(Chore {
+                    plan,
+                    party,
+                    task,
+                    is_done: false,
+                    call: None,
+                });
+            }
+        }
+    }
+
     /// A trade that needs every participant but the `absent` one, and that must settle `within` this time.
     pub fn plan_what_must_settle(
         &mut self,

@@ -145,6 +145,13 @@ impl Market {
         (self.trade(any_party(env), true, legs), self.trade(any_party(env), true, funding))
     }
 
+    pub fn payments_of_one_pair(&mut self, env: &mut Environment, count: usize) -> Vec<Trade> {
+        let (sides, instrument) = ((any_party(env), any_party(env)), any_instrument(env));
+        (0..count)
+            .map(|_| self.trade(sides.1, true, vec![transfer(env, sides, instrument, 1)]))
+            .collect()
+    }
+
     /// Payments that go round, each of which is far more than its sender holds.
     pub fn ring(&mut self, env: &mut Environment) -> Vec<Trade> {
         let (instrument, amount) =

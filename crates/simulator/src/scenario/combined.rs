@@ -64,6 +64,7 @@ impl Scenario {
             it.suspensions = dice.pick(&[0, 0, 0, 1, 3]);
         }
         it.retractions = dice.pick(&[Retractions::Kept, Retractions::Kept, Retractions::LostByOne]);
+        it.exceeds_allowances = it.scale.allowances.is_some() && seed % 8 == 2;
         Self { lists_twins: true, ..it }
     }
 }
