@@ -8,7 +8,7 @@ use std::time::Duration;
 use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, member, offer, party, trade};
 use ledger::InstructionState::{self, Alleged, Expired, InFlight, Pending, Settled, Unmatched};
-use ledger::{Amendment, Code, Offset, Term};
+use ledger::{Amendment, Amount, Code, Offer, Offset, Term};
 use participant::state::schema::CHARGES;
 use participant::{InstructionQuery, Notice};
 use seal::Change;
@@ -206,4 +206,47 @@ fn a_counterparty_cannot_lengthen_a_partys_history_at_will() {
         stage.offer_changes("a", Offset::ZERO).unwrap().len()
     });
     assert!(later < earlier + 50, "known issue 2032: {earlier}, and then {later}");
+}
+
+/// Bug 3760.
+#[test]
+fn a_request_to_cancel_is_withdrawn_at_both_ends_although_it_overtook_an_advice() {
+    let mut stage = Stage::default();
+    let in_parts = |name, text| Offer { min_partial: Amount::new(2).ok(), ..offer(name, text) };
+    stage.make_offer(in_parts("S", "a delivers b 10 BOND")).unwrap();
+    let (mut prompt, before) = (stage.fork(), stage.now());
+    stage.have_no_room_for(&["a"]);
+    for stage in [&mut stage, &mut prompt] {
+        stage.make_offer(in_parts("P", "b receives a 10 BOND")).unwrap();
+    }
+    stage.have_no_room_for(&[]);
+    let (keyring, directory) = (stage.keyring(member("a")), prompt.registry.directory);
+    let (mut advices, mut others) = (Vec::new(), Vec::new());
+    for it in prompt.log.into_iter().filter(|it| before < it.timestamp && it.sender == member("b"))
+    {
+        let Some(delivery) = it.submission.delivery_to(member("a"), it.sender, it.timestamp) else {
+            continue;
+        };
+        match Notice::open(&delivery, &keyring, &directory).unwrap()[..] {
+            [Notice::Offer(_)] => advices.push(it.submission),
+            _ => others.push(it.submission),
+        }
+    }
+    assert_eq!(advices.len(), 1);
+    // Whatever advice the node sends in answer to these finds no room.
+    let sequence = |stage: &mut Stage, submissions| {
+        stage.pause("b");
+        stage.send_all(member("b"), submissions);
+        stage.have_no_room_for(&["a"]);
+        stage.wake("b");
+        stage.have_no_room_for(&[]);
+    };
+    sequence(&mut stage, others);
+    stage.cancel_offer("b", "P").unwrap();
+    sequence(&mut stage, advices);
+
+    stage.amend_offer("b", "P", Amendment { hold: Some(false), ..Amendment::default() }).unwrap();
+    pass(&mut stage, 3 * SECOND);
+    stage.cancel_offer("a", "S").unwrap();
+    assert_eq!([stage.offer("a", "S").state, stage.offer("b", "P").state], [Pending; 2]);
 }

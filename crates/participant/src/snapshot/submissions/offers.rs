@@ -80,7 +80,10 @@ impl LedgerSnapshot<'_> {
             Some(name) => OfferNotice::ChangedByName { name, change, told, barrier }.into(),
             None => OfferNotice::Changed { key: key.clone(), change, told, barrier }.into(),
         };
-        let told = changed.owes_advice().then(|| changed.disclosure());
+        // The last advice in the log may be one that the counterparty has passed over for a later revision.
+        let has_new_stance =
+            change.is_cancel_requested != record.is_cancel_requested && record.is_bound();
+        let told = (changed.owes_advice() || has_new_stance).then(|| changed.disclosure());
         let mut others = Vec::from_iter(told.map(|_| self.advice(&changed)).transpose()?);
         if record.offer.settle_by < change.settle_by {
             others.extend(self.extension(&changed)?);
