@@ -20,9 +20,14 @@ pub fn of_instructions(env: &Environment, nodes: &Nodes) -> Checked<Option<Strin
         it.filed_at > Some(since) && it.term.is_some_and(|it| it.retries())
     };
     for sides in all.values() {
-        for own in sides.iter().filter(is_judged).filter(|it| !it.state.is_final()) {
+        for own in sides
+            .iter()
+            .filter(|it| it.state == State::Alleged || is_judged(it) && !it.state.is_final())
+        {
             let others = sides.iter().filter(is_judged).filter(|it| it.party != own.party);
-            for other in others.filter(|it| names(own, &it.party) && names(it, &own.party)) {
+            for other in others.filter(|it| {
+                (own.state == State::Alleged || names(own, &it.party)) && names(it, &own.party)
+            }) {
                 if let Some(what) = false_belief(own, other) {
                     return Ok(Some(format!("agreement on {what}: {own:?} beside {other:?}")));
                 }
@@ -40,7 +45,9 @@ fn false_belief(own: &InstructionStatus, other: &InstructionStatus) -> Option<&'
     let heard = own.allegements.iter().find(|it| it.from == other.party && !it.is_withdrawn);
     match heard {
         Some(_) if other.state == State::Cancelled => Some("a cancellation"),
-        _ if other.state == State::Settled => Some("a settlement"),
+        // Until its own party instructs, a node need have no room for an allegement.
+        None if own.state == State::Alleged => None,
+        _ if other.state == State::Settled && own.state != State::Alleged => Some("a settlement"),
         _ if other.state.is_final() => None,
         None => Some("an instruction"),
         Some(it) if Some(it.term) != other.term => Some("a deadline"),
