@@ -28,7 +28,7 @@ pub fn of_instructions(env: &Environment, nodes: &Nodes) -> Checked<Option<Strin
             for other in others.filter(|it| {
                 (own.state == State::Alleged || names(own, &it.party)) && names(it, &own.party)
             }) {
-                if let Some(what) = false_belief(own, other) {
+                if let Some(what) = false_belief(own, other, sides) {
                     return Ok(Some(format!("agreement on {what}: {own:?} beside {other:?}")));
                 }
             }
@@ -41,7 +41,11 @@ fn names(status: &InstructionStatus, party: &Party) -> bool {
     status.legs.iter().any(|leg| leg.has_side(party))
 }
 
-fn false_belief(own: &InstructionStatus, other: &InstructionStatus) -> Option<&'static str> {
+fn false_belief(
+    own: &InstructionStatus,
+    other: &InstructionStatus,
+    sides: &[InstructionStatus],
+) -> Option<&'static str> {
     let heard = own.allegements.iter().find(|it| it.from == other.party && !it.is_withdrawn);
     match heard {
         Some(_) if other.state == State::Cancelled => Some("a cancellation"),
@@ -49,12 +53,32 @@ fn false_belief(own: &InstructionStatus, other: &InstructionStatus) -> Option<&'
         None if own.state == State::Alleged => None,
         _ if other.state == State::Settled && own.state != State::Alleged => Some("a settlement"),
         _ if other.state.is_final() => None,
+        None if is_called_off(other, sides)
+            && own.waiting_for.contains(&Obstacle::CancelledBy(other.party.clone())) =>
+        {
+            None
+        }
         None => Some("an instruction"),
         Some(it) if Some(it.term) != other.term => Some("a deadline"),
         Some(it) if it.is_held != other.controls.is_held => Some("a hold"),
         Some(it) if it.settle_from != other.controls.settle_from => Some("a date"),
         Some(_) => None,
     }
+}
+
+/// A coordinator withdraws a trade in its own name once one of the `sides` has cancelled it.
+fn is_called_off(status: &InstructionStatus, sides: &[InstructionStatus]) -> bool {
+    let has_cancelled = |party: &Party| {
+        sides
+            .iter()
+            .filter(|it| it.party == *party && it.term.is_some())
+            .all(|it| it.state == State::Cancelled)
+    };
+    status.party == status.key.submitter
+        && status
+            .waiting_for
+            .iter()
+            .any(|it| matches!(it, Obstacle::CancelledBy(it) if has_cancelled(it)))
 }
 
 /// What every process shows each of its parties.
