@@ -1015,3 +1015,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3821: [a feed did not wait for the restore of its offers](bugs/3821-a-feed-did-not-wait-for-the-restore-of-its-offers.md)
 - 3607: [offers to a member that was down held up advices to others](bugs/3607-offers-to-a-member-that-was-down-held-up-advices-to-others.md)
 - 3660: [the netting agent heard of a trade that one side kept from it](bugs/3660-the-netting-agent-heard-of-a-trade-that-one-side-kept-from-it.md)
+- 2060: [the simulator could excuse a committed entry](bugs/2060-the-simulator-doubted-committed-entries.md)
+- 2061: [simulated nodes repeated lost revocations only beside offers](bugs/2061-simulated-nodes-did-not-repeat-revocations.md)
+- 2062: [failing seeds that passed only as the dice shifted](bugs/2062-seeds-that-passed-as-the-dice-shifted.md)
+- 2063: [rules of the simulator that were widened for a seed](bugs/2063-rules-that-were-widened-for-a-seed.md)
+- 2070: [the simulator crossed no bound, and kept features apart from faults](bugs/2070-the-simulator-crossed-no-bound.md)
+- 3760: [a withdrawn request to cancel still counted](bugs/3760-a-withdrawn-request-to-cancel-still-counted.md)
+- 3761: [a coordinator kept a deadline that had been extended](bugs/3761-a-coordinator-kept-an-old-deadline.md)

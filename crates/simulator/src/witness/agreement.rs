@@ -53,8 +53,8 @@ fn false_belief(
         None if own.state == State::Alleged => None,
         _ if other.state == State::Settled && own.state != State::Alleged => Some("a settlement"),
         _ if other.state.is_final() => None,
-        None if is_called_off(other, sides)
-            && own.waiting_for.contains(&Obstacle::CancelledBy(other.party.clone())) =>
+        None if sides.iter().any(|it| is_called_off(it, sides))
+            && own.waiting_for.iter().any(|it| matches!(it, Obstacle::CancelledBy(_))) =>
         {
             None
         }
