@@ -8,6 +8,6 @@
 
 **The fix.** From format 6 it goes by the rule of 2851. Until then, it names the funds whenever a high instruction waits and the party cannot pay them all.
 
-**Which test shows it.** `a_high_priority_is_told_that_it_waits_for_funds_behind_any_number_of_unmatched_ones`.
+**Which test shows it.** `a_high_priority_is_told_that_it_waits_for_funds_behind_any_number_of_unmatched_ones`. We have not seen this fail without the fix.
 
 **What it cost.** Nothing.

@@ -8,6 +8,6 @@
 
 **The fix.** From format 6, the instruction of a matched offer counts as matched from its filing.
 
-**Which test shows it.** `a_high_offer_goes_on_collecting_after_a_part_while_its_remainder_is_not_yet_alleged`.
+**Which test shows it.** `a_high_offer_goes_on_collecting_after_a_part_while_its_remainder_is_not_yet_alleged`. We have not seen this fail without the fix.
 
 **What it cost.** Nothing.

@@ -8,6 +8,6 @@
 
 **The fix.** From format 6, the core works out every high standing again at the offset at which a suspension begins or ends.
 
-**Which test shows it.** `a_high_priority_collects_again_from_the_offset_at_which_a_suspension_ends`.
+**Which test shows it.** `a_high_priority_collects_again_from_the_offset_at_which_a_suspension_ends`. We have not seen this fail without the fix.
 
 **What it cost.** Each such change costs every node one pass over its open instructions, during which it does not vote.

@@ -8,6 +8,6 @@
 
 **The fix.** A node saves nothing from a payment if one of lower priority is ready to take the cash. While it saves, a new instruction of lower priority must take a turn.
 
-**Which test shows it.** `cash_that_is_being_saved_from_a_payment_goes_to_none_of_lower_priority`.
+**Which test shows it.** `cash_that_is_being_saved_from_a_payment_goes_to_none_of_lower_priority`. We have not seen this fail without the fix.
 
 **What it cost.** A low payment ends a saving, so that less may be netted.

@@ -8,6 +8,6 @@
 
 **The fix.** A call keeps a trade that its node has sealed, and seals it again if the keys have changed before a send. A trade that the client has sealed cannot be, since the node may not see all of it. So that goes out again as it is, for the ten minutes in which the old keys count. After those only its client can seal it.
 
-**Which test shows it.** `a_plain_trade_whose_first_send_was_lost_is_sealed_again_after_a_rotation`, and `a_sealed_trade_whose_first_send_was_lost_goes_out_again_while_the_old_keys_count`.
+**Which test shows it.** `a_plain_trade_whose_first_send_was_lost_is_sealed_again_after_a_rotation`, and `a_sealed_trade_whose_first_send_was_lost_goes_out_again_while_the_old_keys_count`. We have not seen the second fail without the fix.
 
 **What it cost.** A copy of the legs for each such call.

@@ -8,6 +8,6 @@
 
 **The fix.** From format 6, a new hold or deadline changes the alleged offer in its place. It still counts against the sender's allowance.
 
-**Which test shows it.** `an_amended_offer_keeps_its_age_in_matching`.
+**Which test shows it.** `an_amended_offer_keeps_its_age_in_matching`. We have not seen this fail without the fix.
 
 **What it cost.** Nothing.

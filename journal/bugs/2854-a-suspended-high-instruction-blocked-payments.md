@@ -8,6 +8,6 @@
 
 **The fix.** That of 2205.
 
-**Which test shows it.** `a_high_priority_that_was_funded_when_it_was_suspended_collects_nothing`.
+**Which test shows it.** `a_high_priority_that_was_funded_when_it_was_suspended_collects_nothing`. We have not seen this fail without the fix.
 
 **What it cost.** Nothing more.

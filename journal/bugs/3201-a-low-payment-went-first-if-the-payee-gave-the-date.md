@@ -8,6 +8,6 @@
 
 **The fix.** From format 6, a node indexes its matched instructions that have had to wait. It postpones an attempt that has had no turn within a second and would leave an earlier one short. That lasts for a quarter of a second, as the manual says of a side that is not ready, and happens at most every 3 s for one account. We rejected taking releases back, since a node that is down cannot, and the vote would have to enforce it anyway. Two instructions without a priority are not put in order like this, since that would add aborts to plain trading under load.
 
-**Which test shows it.** `releases_that_wait_for_the_payees_date_or_a_nodes_return_settle_in_the_payers_order`, and `a_normal_priority_whose_counterparty_is_short_holds_up_a_released_low_one_only_briefly`.
+**Which test shows it.** `releases_that_wait_for_the_payees_date_or_a_nodes_return_settle_in_the_payers_order`, and `a_normal_priority_whose_counterparty_is_short_holds_up_a_released_low_one_only_briefly`. We have not seen this fail without the fix.
 
 **What it cost.** Three more rows are written for an instruction that waits, and again at its attempt. One that gives way in vain loses up to two attempts and 0.3 s. We have not timed it.

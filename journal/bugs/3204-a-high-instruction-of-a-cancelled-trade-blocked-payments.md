@@ -8,6 +8,6 @@
 
 **The fix.** From format 6, the coordinator's node of a trade with more than two sides withdraws it from the other sides. It does so in its own name, so that they learn of no party that they did not know.
 
-**Which test shows it.** `a_high_priority_collects_nothing_once_a_side_that_it_does_not_deal_with_has_cancelled`.
+**Which test shows it.** `a_high_priority_collects_nothing_once_a_side_that_it_does_not_deal_with_has_cancelled`. We have not seen this fail without the fix.
 
-**What it cost.** One message for each other side's node.
+**What it cost.** One message for each other side's node. The other sides read that the coordinator has cancelled, although its own status does not say so.

@@ -8,6 +8,6 @@
 
 **The fix.** The coordinator forgets what it has told when a side first alleges to it, and at the first attempt. Those are the two moments from which a side keeps a limit.
 
-**Which test shows it.** `a_side_that_instructs_late_saves_no_cash_past_the_coordinators_deadline`.
+**Which test shows it.** `a_side_that_instructs_late_saves_no_cash_past_the_coordinators_deadline`. We have not seen this fail without the fix.
 
 **What it cost.** At most one more message for each side.
