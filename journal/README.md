@@ -1022,3 +1022,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 2070: [the simulator crossed no bound, and kept features apart from faults](bugs/2070-the-simulator-crossed-no-bound.md)
 - 3760: [a withdrawn request to cancel still counted](bugs/3760-a-withdrawn-request-to-cancel-still-counted.md)
 - 3761: [a coordinator kept a deadline that had been extended](bugs/3761-a-coordinator-kept-an-old-deadline.md)
+- 2000: [a mass expiry was judged as undecided](bugs/2000-a-mass-expiry-was-judged-as-undecided.md)
+- 3483: [a counterparty's deadline at the close was a fail of two days](bugs/3483-a-counterpartys-deadline-at-the-close-was-a-fail-of-two-days.md)
+- 3484: [an empty calendar changed a closed day's fails](bugs/3484-an-empty-calendar-changed-a-closed-days-fails.md)
+- 3485: [a withdrawn close ended the trades of a node that was down](bugs/3485-a-withdrawn-close-ended-the-trades-of-a-node-that-was-down.md)
+- 3486: [a close in the past listed its expiries on the next day](bugs/3486-a-close-in-the-past-listed-its-expiries-on-the-next-day.md)
+- 3487: [a day that was listed again kept its withdrawn close](bugs/3487-a-day-that-was-listed-again-kept-its-withdrawn-close.md)
+- 3608: [a deadline that passed on its way was answered as set](bugs/3608-a-deadline-that-passed-on-its-way-was-answered-as-set.md)
+- 3609: [a matched offer outlived the buyer's deadline](bugs/3609-a-matched-offer-outlived-the-buyers-deadline.md)
+- 3840: [a closed day's fail legs changed their order](bugs/3840-a-closed-days-fail-legs-changed-their-order.md)
+- 3841: [an empty calendar forgets a rehearsal's closed days](bugs/3841-an-empty-calendar-forgets-a-rehearsals-closed-days.md)
+- 3842: [a third party's deadline at the close is a fail of two days](bugs/3842-a-third-partys-deadline-at-the-close-is-a-fail-of-two-days.md)

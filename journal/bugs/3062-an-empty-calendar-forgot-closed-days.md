@@ -12,4 +12,4 @@
 
 **What it cost.** It waits for `govern upgrade`.
 
-**What is left.** Days that have closed under dates later than tomorrow, as in `examples/dated.py`, are still forgotten. Keeping them would leave the ledger without a statement until those dates come.
+**What is left.** Days that have closed under dates later than tomorrow, as in `examples/dated.py`, are still forgotten. Keeping them would leave the ledger without a statement until those dates come. That is 3841.

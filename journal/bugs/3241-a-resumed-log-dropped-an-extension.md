@@ -6,10 +6,10 @@
 
 **The cause.** A node judged the list at the offset of its second delivery, when the day had closed.
 
-**The fix.** A list that comes in the first two seconds of a resumed log is judged as of the loss. The log begins with the lost changes, so no statement of that day is final yet.
+**The fix.** The leader marks the lost changes with which it begins, by an expiry that nothing else in the log can have, and a node judges a marked list as of the loss. No outbox is welcomed before them, so no statement of that day is final yet.
 
-**Which test shows it.** `an_extension_that_a_resumed_log_begins_with_counts_though_the_old_close_has_passed` failed without the fix.
+**What failed.** At first a list counted as played again if it came in the first two seconds of the resumed log. That missed a slower replay, and took a quick new list for one.
 
-**What it cost.** Nothing.
+**Which test shows it.** `an_extension_that_a_resumed_log_begins_with_counts_though_the_old_close_has_passed` failed without the fix. Its cases of a slow replay and of a new list came with the mark, and could not run before it.
 
-**What is left.** A delivery does not say that it is played again. A replay that takes longer than two seconds is judged at its own offset. That was read, and not run.
+**What it cost.** A row of format 6 for each change that is played again.

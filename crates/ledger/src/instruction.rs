@@ -346,6 +346,8 @@ pub struct InstructionStatus {
 pub struct Obligation {
     /// The latest of the sides' dates, by the offset from which the node knew it. Before the first, it was the party's own.
     pub dates: Vec<(Offset, Offset)>,
+    /// If its time ran out before its own deadline: a counterparty's, or a close that was listed once it had passed.
+    pub earliest_deadline: Option<Offset>,
     /// Only an offer's instruction has it. It is [`Self::NEVER`] while that has not matched.
     pub unmatched_until: Option<Offset>,
     /// If only a part has settled, these are the legs that were due until then.
@@ -371,6 +373,13 @@ impl InstructionStatus {
         let known = self.obligation.dates.iter().rfind(|(since, _)| *since <= at);
         let date = known.map(|(_, date)| *date).or(self.controls.settle_from);
         date.map_or(self.obligation.unmatched_until.is_some(), |it| it <= at)
+    }
+
+    /// The deadline by which statements go. One that had passed before anything was owed does not count.
+    pub fn deadline(&self) -> Offset {
+        let counts = |it: &Offset| self.was_owed(Offset(it.0.saturating_sub(1)));
+        let earliest = self.obligation.earliest_deadline.filter(counts);
+        earliest.or(self.term.map(|it| it.end())).unwrap_or(Offset::MAX)
     }
 
     pub fn instructed_legs(&self) -> &[Leg] {

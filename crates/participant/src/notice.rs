@@ -112,6 +112,15 @@ pub enum Notice {
     CoordinationDropped { key: TradeKey, held: Deadline },
     /// It follows the allegement of a side that allows netting, to its own host and the coordinator's.
     OptIn { from: Party, key: TradeKey },
+    /// From format 6, in place of a revised allegement, if an earlier close has cut the deadline that was `given`.
+    CutAllegement {
+        from: Party,
+        key: TradeKey,
+        settle_by: Offset,
+        given: Offset,
+        timing: Timing,
+        to: BTreeMap<Party, SharedLegs>,
+    },
 }
 
 /// What a coordination adds to its coordinator's own instruction, which has the same id and settle-by time.

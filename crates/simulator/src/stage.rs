@@ -398,6 +398,14 @@ impl Stage {
         self.run();
     }
 
+    /// Orders a lost change to the registry again, as a resumed log does first.
+    pub fn replay(&mut self, change: Submission) {
+        self.now.0 += 1;
+        let (sender, submission) = (MemberId::GOVERNANCE, change.replayed());
+        self.log.push(Sequenced { timestamp: self.now, sender, submission });
+        self.run();
+    }
+
     /// Tells every node that the log was lost, and goes on after this range.
     pub fn abandon(&mut self, range: stream::Abandoned) {
         let cores = self.nodes.values_mut().flat_map(|node| &mut node.core);

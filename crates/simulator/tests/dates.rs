@@ -6,13 +6,15 @@
 use std::time::Duration;
 
 use base::version::{Protocol, Version};
-use harbourline_simulator::stage::{Stage, key, legs, offer, party};
+use harbourline_simulator::stage::{Stage, key, keys, legs, member, offer, party};
 use ledger::InstructionState::{self, Expired, Pending, Settled, Unmatched};
 use ledger::{
     Amendment, BusinessDay, Code, Controls, Instruction, Offer, OfferFilter, Offset, Priority,
     Problem, Term,
 };
-use seal::Change;
+use participant::{Amend, ChangeOffer, Command, PendingCommand};
+use seal::{Change, Standing};
+use stream::MemberId;
 
 const SALE: (&str, &str) = ("s", "a delivers b 10 BOND for 95 EUR");
 const PURCHASE: (&str, &str) = ("p", "b receives a 10 BOND for 95 EUR");
@@ -43,14 +45,17 @@ impl Market {
 
     /// Each day of the month, with its opening and its close.
     fn list(&mut self, days: &[(u8, u64, u64)]) {
+        self.stage.govern(&self.listing(days)).unwrap();
+    }
+
+    fn listing(&self, days: &[(u8, u64, u64)]) -> Change {
         let days = days.iter().map(|&(day, opens, closes)| BusinessDay {
             date: format!("2031-03-{day}"),
             opens_at: self.at(opens),
             cash_cut_off: self.at(closes),
             closes_at: self.at(closes),
         });
-        let calendar = Vec::from_iter(days).try_into().unwrap();
-        self.stage.govern(&Change::SetCalendar(calendar)).unwrap();
+        Change::SetCalendar(Vec::from_iter(days).try_into().unwrap())
     }
 
     fn controls(&self, from: u64) -> Controls {
@@ -324,12 +329,20 @@ fn an_alleged_offer_is_pushed_again_only_if_its_offset_has_gone_to_another_date(
 
 #[test]
 fn an_extension_that_a_resumed_log_begins_with_counts_though_the_old_close_has_passed() {
-    for (resumed_at, close) in [(15, 18), (11, 10)] {
+    for (resumed_at, is_replayed, close) in
+        [(15, true, 18), (11, true, 18), (15, false, 10), (11, false, 10)]
+    {
         let mut market = Market::new();
         let lost = stream::Abandoned::between(market.stage.now(), market.at(resumed_at));
         market.stage.abandon(lost);
         market.stage.pass_to(market.at(15));
-        market.list(&[(10, 0, 18), (11, 20, 30)]);
+        let change = market.listing(&[(10, 0, 18), (11, 20, 30)]);
+        let signed = market.stage.governor().advance_with(&change, &[keys(MemberId::GOVERNANCE)]);
+        let Ok(Standing::Send(list)) = signed else { panic!("it is a change") };
+        match is_replayed {
+            true => market.stage.replay(list),
+            false => _ = market.stage.send(MemberId::GOVERNANCE, list).unwrap(),
+        }
         assert_eq!(market.stage.context("a").calendar().days()[0].closes_at, market.at(close));
     }
 }
@@ -389,4 +402,202 @@ fn an_instruction_that_is_out_of_time_can_be_listed_until_the_stream_has_its_end
         market.stage.ask(&party("b"), |it| it.instructions(&query, &|_| false)).unwrap().0.len()
     });
     assert_eq!(listed, [0, 100]);
+}
+
+#[test]
+fn a_close_that_is_withdrawn_while_a_node_is_down_ends_none_of_its_trades() {
+    for (down, is_crossing) in [("a", false), ("b", false), ("a", true), ("b", true)] {
+        let mut market = Market::new();
+        market.agree(20, 30);
+        market.pass_to(3);
+        if is_crossing {
+            market.stage.delay(down);
+        }
+        market.close_at(24);
+        market.pass_to(4);
+        market.stage.pause(down);
+        market.close_at(30);
+        market.stage.let_through(down);
+        market.stage.restart("c", market.stage.disk("c"));
+        market.pass_to(26);
+        market.stage.wake(down);
+        assert_eq!(market.states_at(29), [Settled; 2], "{down} {is_crossing}");
+    }
+}
+
+impl Market {
+    /// Only `a` has given the close of the 11th, and it holds both trades.
+    fn held_until_the_close() -> Self {
+        let mut market = Self::new();
+        market.agree(20, 99);
+        market.amend_both("a", Some(true), 30);
+        market.pass_to(3);
+        market
+    }
+
+    fn amend_both(&mut self, side: &str, hold: Option<bool>, by: u64) {
+        let amendment = Amendment { hold, settle_by: Some(self.at(by)), ..Amendment::default() };
+        self.stage.amend_offer(side, if side == "a" { "s" } else { "p" }, amendment).unwrap();
+        self.stage.amend(side, "c/t", amendment).unwrap();
+    }
+
+    fn instructions(&self, side: &str) -> Vec<ledger::InstructionStatus> {
+        let query = participant::InstructionQuery {
+            party: party(side),
+            include_finished: true,
+            include_ending: true,
+            first: None,
+            page_size: 10,
+        };
+        self.stage.ask(&party(side), |it| it.instructions(&query, &|_| false)).unwrap().0
+    }
+
+    #[track_caller]
+    fn assert_match_ends_at(&mut self, seconds: u64) {
+        assert_eq!(self.states_at(seconds - 1), [Pending; 2], "before {seconds}");
+        assert_eq!(self.states_at(seconds + 1), [Expired; 2], "after {seconds}");
+    }
+}
+
+#[test]
+fn the_deadline_of_a_counterparty_that_is_down_follows_its_close_as_far_as_it_has_consented() {
+    for (closes, end) in [(&[24][..], 24), (&[24, 27], 27), (&[24, 36], 30), (&[36], 30)] {
+        let mut market = Market::held_until_the_close();
+        market.stage.pause("a");
+        closes.iter().for_each(|it| market.close_at(*it));
+        market.assert_match_ends_at(end);
+    }
+}
+
+#[test]
+fn a_counterparty_learns_that_a_cut_deadline_has_become_the_partys_own() {
+    let mut market = Market::held_until_the_close();
+    market.close_at(24);
+    market.amend_both("a", None, 24);
+    market.close_at(30);
+    market.assert_match_ends_at(24);
+}
+
+#[test]
+fn a_deadline_follows_the_close_of_a_day_that_is_dropped_and_listed_again() {
+    for (cuts_first, close, end) in
+        [(true, 30, 30), (true, 36, 30), (true, 22, 22), (false, 24, 24)]
+    {
+        let mut market = Market::new();
+        market.offer(PURCHASE, 20, 30).unwrap();
+        market.instruct("b", 20, 30).unwrap();
+        if cuts_first {
+            market.close_at(24);
+        }
+        market.list(&[(10, 0, 10), (12, 40, 50)]);
+        market.close_at(close);
+        market.assert_expires_at(end);
+    }
+}
+
+#[test]
+fn no_calendar_changes_whether_a_trade_was_due_in_the_past() {
+    for days in [&[][..], &[(10, 5, 10), (11, 20, 30)]] {
+        let mut market = Market::new();
+        market.instruct("b", 0, 99).unwrap();
+        market.pass_to(3);
+        market.list(days);
+        let status = market.stage.instruction("b", "c/t").unwrap();
+        assert_ne!(status.controls.settle_from, Some(market.at(0)));
+        assert!(status.was_due(market.at(2)), "{days:?}");
+    }
+}
+
+#[test]
+fn offers_whose_first_attempt_outlasts_the_earlier_deadline_expire_together() {
+    for (sale, purchase) in [(99, 2), (2, 99)] {
+        let mut market = Market::new();
+        market.offer(SALE, 0, sale).unwrap();
+        market.pass_to(1);
+        market.stage.delay("mint");
+        market.offer(PURCHASE, 0, purchase).unwrap();
+        assert_eq!(market.stage.offer("a", "s").state, InstructionState::InFlight);
+        market.pass_to(9);
+        let states = [("a", "s"), ("b", "p")].map(|(side, it)| market.stage.offer(side, it).state);
+        assert_eq!(states, [Expired; 2], "{sale} {purchase}");
+    }
+}
+
+#[test]
+fn a_deadline_that_passes_on_its_way_is_too_late_though_nothing_is_in_flight() {
+    fn check<C: Command>(amend: fn(Amendment) -> C) {
+        for protocol in [Protocol::of(Version(5)), Protocol::default()] {
+            let mut market = Market::under(protocol);
+            market.offer(PURCHASE, 0, 99).unwrap();
+            market.instruct("b", 0, 99).unwrap();
+            market.stage.delay("b");
+            let soon = market.stage.now().plus(Duration::from_millis(500));
+            let to = Amendment { settle_by: Some(soon), ..Amendment::default() };
+            let mut call = PendingCommand::new(amend(to), Duration::ZERO);
+            let mut refusal = |stage: &mut Stage| {
+                stage.poll_at(member("b"), &mut call, Duration::ZERO).err().map(|it| it.code)
+            };
+            assert_eq!(refusal(&mut market.stage), None);
+            market.pass_to(1);
+            market.stage.let_through("b");
+            market.pass_to(2);
+            assert_eq!(refusal(&mut market.stage), Some(Code::TooLate));
+        }
+    }
+    check(|to| Amend::new(party("b"), key("c/t"), to));
+    check(|to| ChangeOffer::amend(party("b"), "p".parse().unwrap(), to));
+}
+
+#[test]
+fn both_sides_count_an_expiry_to_the_close_even_if_that_was_listed_once_it_had_passed() {
+    for close in [30, 24] {
+        let mut market = Market::held_until_the_close();
+        market.pass_to(25);
+        market.close_at(close);
+        assert_eq!(market.states_at(31), [Expired; 2]);
+        for side in ["a", "b"] {
+            let deadlines =
+                Vec::from_iter(market.instructions(side).iter().map(|it| it.deadline()));
+            assert_eq!(deadlines, [market.at(close); 2], "{side} {close}");
+        }
+    }
+}
+
+#[test]
+fn what_was_given_after_a_close_in_the_past_is_no_fail_of_that_day() {
+    let mut market = Market::new();
+    market.pass_to(25);
+    market.instruct("b", 20, 30).unwrap();
+    market.close_at(24);
+    assert!(market.at(25) < market.stage.instruction("b", "c/t").unwrap().deadline());
+}
+
+#[test]
+#[should_panic(expected = "known issue 3841")]
+fn an_empty_list_keeps_a_closed_day_that_is_dated_far_ahead() {
+    let mut market = Market::new();
+    market.pass_to(11);
+    let booked_on = |it: &Market| it.stage.context("a").calendar().date_at(it.at(5));
+    let before = booked_on(&market);
+    market.list(&[]);
+    assert_eq!(booked_on(&market), before, "known issue 3841");
+}
+
+#[test]
+#[should_panic(expected = "known issue 3842")]
+fn a_side_counts_an_expiry_to_the_deadline_of_a_party_with_which_it_has_no_leg() {
+    let mut market = Market::new();
+    for (side, text, by) in [
+        ("a", "a pays b 500 EUR", 10),
+        ("b", "a pays b 500 EUR, b pays c 5 EUR", 30),
+        ("c", "b pays c 5 EUR", 30),
+    ] {
+        let side =
+            Instruction { party: party(side), key: key("b/t"), legs: legs(text), sides: None };
+        market.stage.instruct_until(side, Term::SettleBy(market.at(by))).unwrap();
+    }
+    market.pass_to(11);
+    let status = market.stage.instruction("c", "b/t").unwrap();
+    assert_eq!(status.state, Expired);
+    assert_eq!(status.deadline(), market.at(10), "known issue 3842");
 }

@@ -455,3 +455,28 @@ fn nor_does_it_count_for_longer_if_the_nodes_own_report_is_late() {
     assert_eq!(told_later(&mut stage, after(14)), TradeState::Overloaded);
     assert_eq!(told_later(&mut stage, after(16).plus(STEP)), TradeState::Refused);
 }
+
+/// So many end together that the core comes to the last only later.
+#[test]
+fn a_trade_is_pending_beyond_its_deadline_only_while_its_end_is_in_doubt() {
+    let mut stage = funded();
+    let end = stage.now().plus(Duration::from_secs(3));
+    for number in 0..1100 {
+        let (key, legs) = (key(&format!("a/t{number:04}")), legs("a pays b 1 EUR"));
+        let side = Instruction { party: party("a"), key, legs, sides: None };
+        stage.instruct_until(side, Term::SettleBy(end)).unwrap();
+    }
+    stage.pace("mint", Some(20));
+    pass(&mut stage, 290);
+    stage.delay("a");
+    stage.pass_to(end);
+    let (a, last) = (party("a"), key("a/t1099"));
+    let shown = |stage: &Stage| {
+        stage.ask(&a, |it| {
+            Ok((it.status(&a, &last, Some(end))?.state, it.is_end_in_doubt(&a, &last)?))
+        })
+    };
+    assert_eq!(shown(&stage), Ok((TradeState::Pending, true)));
+    pass(&mut stage, 10);
+    assert_eq!(shown(&stage), Ok((TradeState::Overloaded, false)));
+}

@@ -172,6 +172,12 @@ impl Submission {
         Self { class: Class::Urgent, ..self }
     }
 
+    /// A change to the registry as a resumed log orders it again. No signature covers the tag or the expiry.
+    /// Nothing that is sent gets into the log with this expiry, so no sender can forge the mark.
+    pub fn replayed(self) -> Self {
+        Self { once: None, expires_at: Timestamp::ZERO, ..self }
+    }
+
     /// Whether the sequencer takes this from `sender` at all.
     pub fn check(&self, sender: MemberId) -> Result<(), Refusal> {
         if self.payload_bytes() > MAX_SUBMISSION_BYTES || self.parts.len() > MAX_RECIPIENTS {
@@ -205,6 +211,9 @@ impl Submission {
         };
         let recipients = match reader {
             MemberId::MEDIATOR => self.parts.iter().map(|(member, _)| *member).collect(),
+            _ if self.class == Class::Registry && self.expires_at == Timestamp::ZERO => {
+                vec![MemberId::SEQUENCER]
+            }
             _ => Vec::new(),
         };
         let common = self.common.clone();
@@ -233,10 +242,16 @@ pub struct Delivery {
     pub common: Bytes,
     pub part: Bytes,
     /// Attested to the mediator alone. A participant never learns who else received a trade.
+    /// For other readers, the sequencer in this list marks a [replay](Self::is_replayed).
     pub recipients: Vec<MemberId>,
 }
 
 impl Delivery {
+    /// Whether it is a change to the registry that was lost, and with which a resumed log begins. The mediator is not told.
+    pub fn is_replayed(&self) -> bool {
+        self.sender == MemberId::GOVERNANCE && self.recipients == [MemberId::SEQUENCER]
+    }
+
     /// See [`Submission::weight`].
     pub fn weight(&self) -> usize {
         weight(self.common.len() + self.part.len(), self.recipients.len())

@@ -115,6 +115,7 @@ impl From<InstructionStatus> for v1::InstructionStatus {
             netting: status.controls.netting,
             failing: status.is_failing,
             filed_at: status.filed_at.unwrap_or_default().0,
+            earliest_deadline: status.obligation.earliest_deadline.unwrap_or_default().0,
             due_dates: (status.obligation.dates.iter())
                 .map(|(since, from)| v1::DueDate { since: since.0, settle_from: from.0 })
                 .collect(),
@@ -151,6 +152,7 @@ impl TryFrom<v1::InstructionStatus> for InstructionStatus {
             term: term(status.expires_at, status.settle_by),
             filed_at: given_offset(status.filed_at),
             obligation: ledger::Obligation {
+                earliest_deadline: given_offset(status.earliest_deadline),
                 dates: (status.due_dates.iter())
                     .map(|it| (Offset(it.since), Offset(it.settle_from)))
                     .collect(),

@@ -281,3 +281,27 @@ async fn a_cancellation_in_lost_history_keeps_its_side_of_the_close() {
     has_the_resumed_log(&monday.0, "bank-b").await;
     assert_eq!(monday.fails("2031-03-03"), json!([[-8, "UNSETTLED"]]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closed_days_fail_keeps_the_order_of_its_legs_when_it_settles() {
+    let monday = Monday::begin().await;
+    for party in ["bank-a", "bank-b"] {
+        let words =
+            format!("instruct --as {party} --coordinator bank-a --id t --settle-within 1h {PAST}");
+        let legs = [
+            "3 EUR from bank-b to bank-a",
+            "1 EUR from bank-a to bank-b",
+            "2 EUR from bank-b to bank-a",
+        ];
+        success(command(&monday.0, &words).args(legs));
+        fund(monday.0.cluster(), party, "EUR", 5).await;
+    }
+    monday.close(None).await;
+    let at_the_close = monday.fails("2031-03-03");
+    assert_eq!(at_the_close.as_array().unwrap().len(), 3);
+    monday.run("coordinate --as bank-a --id t --settle-within 1h bank-a bank-b");
+    monday
+        .both_see("instructions show t --coordinator bank-a", |it| it["state"] == "settled")
+        .await;
+    assert_eq!(monday.fails("2031-03-03"), at_the_close);
+}

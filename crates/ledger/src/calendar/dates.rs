@@ -64,6 +64,11 @@ impl Calendar {
         }
     }
 
+    /// The close of the date with that midnight, if it is a business day.
+    pub fn close_of(&self, date: Offset) -> Option<Offset> {
+        self.hours_of(date_in_utc(date)).ok().map(|hours| hours.end)
+    }
+
     /// Whether a date that is no business day may have had that offset, when it was one.
     pub fn may_have_been_on(&self, date: Date, at: Offset) -> bool {
         let gap = self.opening_of(midnight(date)).err();

@@ -23,7 +23,17 @@ pub async fn get_trade(
     let expires_at = shared.timeline()?.deadline("`expires_at`", Offset(body.expires_at))?;
     let expires_at = (expires_at > Offset::ZERO).then_some(expires_at);
     reach(shared, &caller, body.min_offset).await?;
-    let mut status = shared.ask(|snapshot| snapshot.status(&party, &key, expires_at))?;
+    let mut status = loop {
+        let (status, is_early) = shared.ask(|snapshot| {
+            let has_expired = expires_at.is_some_and(|it| it <= snapshot.offset());
+            let is_early = has_expired && snapshot.is_end_in_doubt(&party, &key)?;
+            Ok((snapshot.status(&party, &key, expires_at)?, is_early))
+        })?;
+        if !is_early {
+            break status;
+        }
+        reach(shared, &caller, status.offset.0 + 1).await?;
+    };
     if let Some(in_flight) = &mut status.in_flight {
         mark_the_silent(in_flight, shared);
     }

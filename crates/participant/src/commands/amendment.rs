@@ -42,12 +42,13 @@ fn look(
     let is_ending = snapshot.is_ending(&match_state);
     let has_taken_effect = change.has_taken_effect(controls.revision, is_ending);
     let is_met = has_taken_effect || amendment.is_met_by(controls, settle_by);
+    let came_late = has_taken_effect && change.came_late(controls.revision, settle_by, now);
     let stops = match has_taken_effect {
-        true => change.still_stops(controls.is_held, settle_by, now),
+        true => change.stops() && controls.is_held || came_late,
         false => change.stops(),
     };
     let end = fate.filter(|it| it.is_final());
-    if let Some(state) = end.filter(|it| !is_met || stops && *it == State::Settled) {
+    if let Some(state) = end.filter(|it| !is_met || came_late || stops && *it == State::Settled) {
         let what = format!("The instruction is {}", state.as_str());
         return Err(Problem::new(Code::TooLate, what).into());
     }

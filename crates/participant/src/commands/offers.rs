@@ -184,8 +184,9 @@ fn look(
     let (controls, now) = (status.controls, snapshot.offset());
     let is_ending = status.state.is_final() || status.settle_by <= now;
     let has_taken_effect = call.has_taken_effect(controls.revision, is_ending);
+    let came_late = has_taken_effect && call.came_late(controls.revision, status.settle_by, now);
     let (change, stops) = match has_taken_effect {
-        true => (None, call.still_stops(controls.is_held, status.settle_by, now)),
+        true => (None, call.stops() && controls.is_held),
         false => (change_of(call, snapshot, &record)?, call.stops()),
     };
     let is_too_late = match status.state {
@@ -193,13 +194,14 @@ fn look(
             return Ok(Found::Final(Ok(status.into())));
         }
         State::Settled | State::Failed(_) if stops => true,
-        state => state.is_final() && change.is_some(),
+        state => state.is_final() && (change.is_some() || came_late),
     };
     if is_too_late {
         let message = format!("The offer is {}, and stays so.", status.state.as_str());
         return Ok(Found::Final(Err(Problem { message, ..Code::TooLate.into() })));
     }
     let next = match has_taken_effect {
+        true if came_late => return Ok(Found::Waits),
         true => Next::Answer,
         false if change.is_some() && is_ending => return Ok(Found::Waits),
         false => call.next(snapshot, controls.revision, change.is_none())?,

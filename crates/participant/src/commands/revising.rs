@@ -54,6 +54,8 @@ pub(super) struct Revising {
     is_logged: bool,
     /// The core has recorded that it took a revision.
     is_recorded: bool,
+    /// Whether it took the last one, if the store says.
+    is_last: Option<bool>,
     pub nonce: Option<u64>,
     subject: Changeable,
     id: String,
@@ -77,6 +79,7 @@ impl Revising {
             keeps_own_hold: false,
             is_logged: false,
             is_recorded: false,
+            is_last: None,
             nonce: None,
             subject,
             id: String::new(),
@@ -114,17 +117,19 @@ impl Revising {
     /// Until format 6, a notice that comes too late leaves its nonce all the same. So if what it changes
     /// `is_ending`, its `revision` must have moved on as well.
     pub fn has_taken_effect(&self, revision: u32, is_ending: bool) -> bool {
-        let made_for = self.sent.map(|it| it.0).or(self.amendment.if_revision);
         let is_sure = self.is_recorded || !is_ending;
-        self.is_logged && (is_sure || made_for.is_some_and(|it| it < revision))
+        self.is_logged && (is_sure || self.made_for().is_some_and(|it| it < revision))
     }
 
-    /// For a change that has taken effect: whether a success would say that nothing can settle, so that an attempt
-    /// in flight decides the answer. A deadline that passes on its way is stored as the time at which it was sequenced.
-    pub fn still_stops(&self, is_held: bool, settle_by: Offset, now: Offset) -> bool {
-        let came_late =
-            self.amendment.settle_by.is_some_and(|it| it < settle_by && settle_by <= now);
-        self.stops() && is_held || came_late
+    /// For a change that has taken effect: whether its deadline passed on its way. That is stored as the time at
+    /// which it was sequenced, and no change can follow it.
+    pub fn came_late(&self, revision: u32, settle_by: Offset, now: Offset) -> bool {
+        let is_last = self.is_last.unwrap_or(self.made_for() == revision.checked_sub(1));
+        is_last && self.amendment.settle_by.is_some_and(|it| it < settle_by && settle_by <= now)
+    }
+
+    fn made_for(&self) -> Option<u32> {
+        self.sent.map(|it| it.0).or(self.amendment.if_revision)
     }
 
     /// For something that has this `revision`. If it `is_met`, it is as the change asks.
@@ -193,8 +198,9 @@ impl Revising {
             None if self.id.is_empty() => rng.next_u64(),
             None => snapshot.change_nonce(&(&self.id, self.subject, asked, self.cancels)),
         });
+        let last = snapshot.last_change(self.subject)?;
+        self.is_last = last.map(|(_, by)| by == Some(nonce));
         if let Some(likeness) = likeness {
-            let last = snapshot.last_change(self.subject)?;
             self.follows_its_like =
                 last.map(|(_, by)| by.is_some_and(|it| it & LIKENESS == likeness));
         }

@@ -8,6 +8,7 @@ use store::StoreError;
 use stream::Delivery;
 
 use super::{Step, Topic};
+use crate::core::instruction::allegements::AllegedTimes;
 use crate::core::recovery::retransmit::Question;
 use crate::core::trade::look_ahead::Opened;
 use crate::state::schema::{BARRIERS, Timing};
@@ -25,6 +26,11 @@ impl OpenedNotices {
     pub fn new(delivery: &Delivery, Context { keyring, directory, .. }: &Context) -> Self {
         let mut notices = Notice::open(delivery, keyring, directory).unwrap_or_default();
         if notices.iter().filter_map(feature_of).any(|it| !keyring.protocol().allows(it)) {
+            notices.clear();
+        }
+        if !keyring.protocol().allows(Feature::BusinessDates)
+            && notices.iter().any(|it| matches!(it, Notice::CutAllegement { .. }))
+        {
             notices.clear();
         }
         notices.truncate(MAX_NOTICES);
@@ -111,16 +117,16 @@ impl Step<'_> {
                     self.defer(&(party.clone(), key.clone()), amendment, now)?;
                 }
                 Notice::RevisedAllegement { from, key, settle_by, timing, to }
+                | Notice::CutAllegement { from, key, settle_by, timing, to, .. }
                     if speaks_for(from) && has_controls =>
                 {
                     let timing = Some(Timing { as_of: timing.as_of.min(now), ..*timing });
-                    self.on_allegement(
-                        from,
-                        key,
-                        (Term::SettleBy(*settle_by), timing),
-                        to,
-                        delivery,
-                    )?;
+                    let given = match notice {
+                        Notice::CutAllegement { given, .. } => Some(*given),
+                        _ => None,
+                    };
+                    let times = AllegedTimes { term: Term::SettleBy(*settle_by), timing, given };
+                    self.on_allegement(from, key, times, to, delivery)?;
                 }
                 Notice::Turn { party, key, release } if is_own(party) => {
                     self.on_turn(&(party.clone(), key.clone()), *release, delivery.timestamp)?;
@@ -165,7 +171,8 @@ impl Step<'_> {
                     self.file_refusal(row, *is_overloaded, named, delivery.timestamp)?;
                 }
                 Notice::Allegement { from, key, term, to } if speaks_for(from) => {
-                    self.on_allegement(from, key, (*term, None), to, delivery)?;
+                    let times = AllegedTimes { term: *term, timing: None, given: None };
+                    self.on_allegement(from, key, times, to, delivery)?;
                 }
                 Notice::OptIn { from, key } if speaks_for(from) => {
                     self.on_opt_in(from, key, now)?

@@ -17,7 +17,7 @@ use crate::state::change_log;
 use crate::state::directory::StoredDirectory;
 use crate::state::legacy::v4;
 use crate::state::schema::{
-    DIRECTORY_KEY, ERAS, SEALED_DIRECTORY, SUMMARY, read_roster, write_roster,
+    DIRECTORY_KEY, ERAS, REPLAYS, SEALED_DIRECTORY, SUMMARY, read_roster, write_roster,
 };
 
 impl Step<'_> {
@@ -59,6 +59,9 @@ impl Step<'_> {
         }
         let given = DirectoryKey::open(&delivery.part, &self.context.keyring).ok();
         if let Some(change) = directory {
+            if delivery.is_replayed() && protocol.allows(Feature::BusinessDates) {
+                REPLAYS.put(&mut self.db, &delivery.timestamp, &());
+            }
             let key = if given.is_none() { DIRECTORY_KEY.get(&self.db, &())? } else { None };
             match key.map(|key| key.open_changes(std::slice::from_ref(&change))) {
                 Some(opened) if !opened.is_empty() => {

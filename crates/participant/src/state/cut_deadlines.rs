@@ -3,21 +3,37 @@
 //! **Invariant:** a row is no later than any deadline that its party has given since the cut. So a close that is
 //! put back never takes a trade beyond its party's consent.
 
-use ledger::{Offer, Offset};
-use store::{StoreError, Transaction};
+use ledger::{Offer, Offset, Party};
+use store::{Read, StoreError, Transaction};
 
-use crate::state::schema::{CUT_DEADLINES, CUT_OFFER_DEADLINES, InstructionKey, OfferName};
+use crate::state::schema::{
+    CUT_ALLEGED_DEADLINES, CUT_DEADLINES, CUT_OFFER_DEADLINES, InstructionKey, OFFERS, OfferLink,
+    OfferName,
+};
 use crate::state::table::{Key, Table};
 
 pub enum Subject<'a> {
     Instruction(&'a InstructionKey),
     Offer(&'a Offer),
+    Allegement(&'a (InstructionKey, Party)),
+}
+
+/// For an instruction, which has a `link` if an offer has filed it.
+pub fn given(
+    db: &dyn Read,
+    case: &InstructionKey,
+    link: Option<&OfferLink>,
+) -> Result<Option<Offset>, StoreError> {
+    let Some(link) = link else { return CUT_DEADLINES.get(db, case) };
+    let record = OFFERS.get(db, &(case.0.clone(), link.serial))?;
+    record.map_or(Ok(None), |it| CUT_OFFER_DEADLINES.get(db, &name(&it.offer)))
 }
 
 pub fn put(db: &mut Transaction, subject: &Subject, given: Offset) {
     match subject {
         Subject::Instruction(case) => CUT_DEADLINES.put(db, case, &given),
         Subject::Offer(offer) => CUT_OFFER_DEADLINES.put(db, &name(offer), &given),
+        Subject::Allegement(row) => CUT_ALLEGED_DEADLINES.put(db, row, &given),
     }
 }
 
@@ -25,6 +41,7 @@ pub fn take(db: &mut Transaction, subject: &Subject) -> Result<Option<Offset>, S
     match subject {
         Subject::Instruction(case) => take_row(db, &CUT_DEADLINES, case),
         Subject::Offer(offer) => take_row(db, &CUT_OFFER_DEADLINES, &name(offer)),
+        Subject::Allegement(row) => take_row(db, &CUT_ALLEGED_DEADLINES, row),
     }
 }
 

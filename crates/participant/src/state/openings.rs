@@ -47,25 +47,58 @@ pub fn note_opening(
     Ok(earlier)
 }
 
-/// Notes both closes of each date whose close moves. Returns its new close by each that it has had,
-/// unless another date was to close there.
+/// Notes both closes of each date whose close moves, and the last of each that is dropped. Returns the new close of
+/// a date that has moved or is back by each that it has had, unless another date was to close there.
 pub fn note_closes(
     db: &mut Transaction,
     old: &Calendar,
     new: &Calendar,
 ) -> Result<BTreeMap<Offset, Offset>, StoreError> {
-    let (before, mut moved) = (BTreeMap::from_iter(old.hours_beside(new)), BTreeMap::new());
-    for (date, hours) in new.hours_beside(old) {
-        if let Some(earlier) = before.get(&date).filter(|it| it.end != hours.end) {
-            CLOSING_DATES.put(db, &(earlier.end, date), &());
-            CLOSING_DATES.put(db, &(hours.end, date), &());
-            moved.insert(date, hours.end);
-        }
+    let [before, after] = [old.hours_beside(new), new.hours_beside(old)]
+        .map(|days| BTreeMap::from_iter(days.into_iter().map(|(date, hours)| (date, hours.end))));
+    for (date, close) in before.iter().filter(|(date, close)| after.get(date) != Some(close)) {
+        CLOSING_DATES.put(db, &(*close, *date), &());
     }
     let known = CLOSING_DATES.with_prefix(db, &()).map(|row| Ok(row?.0));
-    let mut dates = known.collect::<Result<BTreeMap<_, _>, StoreError>>()?;
-    dates.extend(before.into_iter().map(|(date, hours)| (hours.end, date)));
-    Ok(dates.into_iter().filter_map(|(close, date)| Some((close, *moved.get(&date)?))).collect())
+    let known = known.collect::<Result<Vec<_>, StoreError>>()?;
+    let closing = BTreeMap::from_iter(before.iter().map(|(date, close)| (*close, *date)));
+    let mut moved = BTreeMap::new();
+    for (former, date) in known {
+        if let Some(close) = after.get(&date).filter(|it| before.get(&date) != Some(it)) {
+            CLOSING_DATES.put(db, &(*close, date), &());
+            if closing.get(&former).is_none_or(|it| *it == date) {
+                moved.insert(former, *close);
+            }
+        }
+    }
+    Ok(moved)
+}
+
+/// The dates that have closed at that offset, if their closes have moved.
+fn dates_closing_at(db: &dyn Read, close: Offset) -> Result<Vec<Offset>, StoreError> {
+    CLOSING_DATES.with_prefix(db, &close).map(|row| Ok(row?.0.1)).collect()
+}
+
+/// A date that has closed at each of the two.
+fn common_date(db: &dyn Read, one: Offset, other: Offset) -> Result<Option<Offset>, StoreError> {
+    let others = dates_closing_at(db, other)?;
+    Ok(dates_closing_at(db, one)?.into_iter().rfind(|it| others.contains(it)))
+}
+
+/// What the calendar makes of a deadline that was `given`, and that it or an earlier one has `cut`.
+pub fn present_deadline(
+    db: &dyn Read,
+    calendar: &Calendar,
+    cut: Offset,
+    given: Offset,
+) -> Result<Offset, StoreError> {
+    let close = common_date(db, cut, given)?.and_then(|date| calendar.close_of(date));
+    Ok(close.map_or(cut, |close| close.min(given)))
+}
+
+/// Whether a date that was to close at that offset now closes later.
+pub fn is_put_off(db: &dyn Read, calendar: &Calendar, close: Offset) -> Result<bool, StoreError> {
+    Ok(dates_closing_at(db, close)?.into_iter().any(|date| Some(close) < calendar.close_of(date)))
 }
 
 /// The values of `settle_from` that mean the same as this one, which is among them.
@@ -81,13 +114,7 @@ pub fn equivalents(
 
 /// Whether the two are the same time, or one date has closed at each.
 pub fn is_same_deadline(db: &dyn Read, one: Offset, other: Offset) -> Result<bool, StoreError> {
-    for row in CLOSING_DATES.with_prefix(db, &one) {
-        let ((_, date), ()) = row?;
-        if CLOSING_DATES.get(db, &(other, date))?.is_some() {
-            return Ok(true);
-        }
-    }
-    Ok(one == other)
+    Ok(one == other || common_date(db, one, other)?.is_some())
 }
 
 /// The opening that this `settle_from` stands for under the calendar. A time stands for itself. So does a date

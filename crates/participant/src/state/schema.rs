@@ -303,6 +303,12 @@ pub const CLOSING_DATES: Table<(Offset, Offset), ()> = Table::new(0x0e);
 pub const CUT_DEADLINES: Table<InstructionKey, Offset> = Table::new(0x14);
 /// The same for an offer and its instructions.
 pub const CUT_OFFER_DEADLINES: Table<OfferName, Offset> = Table::new(0x15);
+/// The same for an allegement, as its sender gave it.
+pub const CUT_ALLEGED_DEADLINES: Table<(InstructionKey, Party), Offset> = Table::new(0xd0);
+/// [The deadline](ledger::Obligation::earliest_deadline) that has ended an instruction before its own.
+pub const EARLY_DEADLINES: Table<InstructionKey, Offset> = Table::new(0xd1);
+/// The offsets at which a resumed log has ordered lost changes of the directory again.
+pub const REPLAYS: Table<Offset, ()> = Table::new(0xd2);
 /// [The dates](ledger::Obligation::dates) of an instruction that has not always been due from its party's own.
 pub const DUE_DATES: Table<InstructionKey, Vec<(Offset, Offset)>> = Table::new(0x16);
 /// When an offer matched, by its first instruction.

@@ -131,7 +131,9 @@ fn ordered_first(world: &mut World, changes: &[Submission], member: usize) -> us
     let governance = world.join_from_the_beginning(MemberId::GOVERNANCE.0, leader);
     world.until("it has read as far", |it| it.members[governance].position.offset >= said_at);
     let earlier = world.members[governance].read.iter().filter(|it| it.timestamp < said_at);
-    earlier.filter(|it| changes.iter().any(|change| change.common == it.common)).count()
+    let is_lost = |it: &stream::Delivery| changes.iter().any(|change| change.common == it.common);
+    assert!(earlier.clone().all(|it| it.is_replayed() == is_lost(it)));
+    earlier.filter(|it| is_lost(it)).count()
 }
 
 /// Bug 415.

@@ -15,7 +15,8 @@ use envelope::PublicKeys;
 use ledger::{Code, Outcome, Update};
 use sequencer::{Entry, Log, Seat, Sequenced, Stamp};
 use stream::{
-    DedupKey, MemberId, ONCE_WINDOW, Position, Premise, RotationHash, RotationHashes, Timestamp,
+    Class, DedupKey, MemberId, ONCE_WINDOW, Position, Premise, RotationHash, RotationHashes,
+    Timestamp,
 };
 
 use super::clocks::Clocks;
@@ -613,7 +614,12 @@ impl TrueLog {
                 latest < timestamp && timestamp <= position.offset,
                 "the timestamp {timestamp} is out of order"
             );
-            require!(timestamp <= submission.expires_at, "{sequenced:?} had expired");
+            let is_replayed =
+                submission.class == Class::Registry && *submission == submission.clone().replayed();
+            require!(
+                is_replayed || timestamp <= submission.expires_at,
+                "{sequenced:?} had expired"
+            );
             require!(submission.check(sender).is_ok(), "{sequenced:?} should have been refused");
             let earlier =
                 submission.once.and_then(|tag| self.tags.insert((sender, tag), timestamp));

@@ -12,6 +12,7 @@ use stream::{Delivery, MemberId};
 use crate::core::{Step, Topic};
 use crate::matching::MatchState;
 use crate::notice::SharedLegs;
+use crate::state::cut_deadlines::{self, Subject};
 use crate::state::schema::{
     ALLEGED_AT, ALLEGEMENTS, ALLEGERS, Alleged, CHARGES, INSTRUCTION_RECORDS, InstructionKey,
     InstructionRecord, LAST_ALLEGED_AT, TRADES, Timer, Timing, WITHDRAWAL_CHARGES, WITHDRAWALS,
@@ -28,6 +29,15 @@ const LEG_BYTES: u32 = 256;
 /// To whom, about what, and from whom.
 type Key = (InstructionKey, Party);
 
+/// What an allegement says of its sender's times.
+#[derive(Clone, Copy)]
+pub struct AllegedTimes {
+    pub term: Term,
+    pub timing: Option<Timing>,
+    /// The deadline that the sender gave, if an earlier close has taken its place.
+    pub given: Option<Offset>,
+}
+
 impl Step<'_> {
     /// The first stands, unless a later one has a `timing`. One that finds no room is sent again if its
     /// party here instructs, and asks.
@@ -35,7 +45,7 @@ impl Step<'_> {
         &mut self,
         case @ (to, key): &InstructionKey,
         from: &Party,
-        (mut term, mut timing): (Term, Option<Timing>),
+        AllegedTimes { mut term, mut timing, mut given }: AllegedTimes,
         SharedLegs { legs, names_sides, asks }: &SharedLegs,
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
@@ -66,6 +76,7 @@ impl Step<'_> {
             }
             if is_older {
                 (term, timing) = (earlier.term, earlier.timing);
+                given = cut_deadlines::take(&mut self.db, &Subject::Allegement(&row))?;
             }
             // A question is answered once, however often the allegement is revised.
             let answered_at = INSTRUCTION_RECORDS.get(&self.db, case)?.and_then(|it| it.alleged_at);
@@ -75,6 +86,9 @@ impl Step<'_> {
         let is_over = TRADES.get(&self.db, key)?.is_some_and(|it| it.is_conclusive());
         if is_over || !self.has_room_for_allegement(charge)? {
             return Ok(());
+        }
+        if let Some(given) = given.filter(|it| term.end() < *it) {
+            cut_deadlines::put(&mut self.db, &Subject::Allegement(&row), given);
         }
         let (at, mut legs) = (delivery.timestamp, legs.clone());
         legs.sort();
@@ -179,6 +193,7 @@ impl Step<'_> {
 
     pub(crate) fn expire_allegement(&mut self, key: &Key, now: Offset) -> Result<(), StoreError> {
         let alleged = self.indexed(key)?;
+        self.note_lapse(key, now)?;
         self.discard(key, &alleged)?;
         self.note_expiry_of(&key.1, &key.0, now)?;
         let (_, bytes) = alleged.charge;
@@ -266,6 +281,7 @@ impl Step<'_> {
         alleged: &Alleged,
     ) -> Result<(), StoreError> {
         ALLEGEMENTS.delete(&mut self.db, key);
+        cut_deadlines::take(&mut self.db, &Subject::Allegement(key))?;
         ALLEGED_AT.delete(&mut self.db, &((to.clone(), alleged.at), trade.clone(), from.clone()));
         let mut allegers = ALLEGERS.get(&self.db, case)?.unwrap_or_default();
         allegers.remove(from);

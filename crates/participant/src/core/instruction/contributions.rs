@@ -20,6 +20,7 @@ use store::StoreError;
 use stream::MemberId;
 
 use crate::core::{Step, Topic};
+use crate::state::openings;
 use crate::state::schema::{
     ALLEGEMENTS, CONTRIBUTION_CHARGES, CONTRIBUTIONS, CONTRIBUTORS, DROPPED_UNTIL,
     INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Kept, PARCELS, TRADES, Timer,
@@ -158,9 +159,15 @@ impl Step<'_> {
                 || self.has_agreeing_ends() && it.is_withdrawn && now < it.term.end()
         });
         let is_over =
-            |it: Contribution| (it.release.is_some() || !is_alleged) && it.expires_at <= now;
+            |it: &Contribution| (it.release.is_some() || !is_alleged) && it.expires_at <= now;
         // The coordinator's own may be left from an instruction that its coordination overtook.
-        if *case != coordinator && !is_revised && given.is_some_and(is_over) {
+        // If its close has been put off, only the allegement says how far the side has followed.
+        if *case != coordinator
+            && !is_revised
+            && let Some(given) = given.filter(is_over)
+            && !openings::is_put_off(&self.db, self.context.calendar(), given.expires_at)?
+        {
+            self.note_lapse(&(coordinator.clone(), case.0.clone()), now)?;
             self.note_expiry_of(&case.0, &coordinator, now)?;
         }
         let life =

@@ -3,13 +3,14 @@
 //! **Invariant:** the `settle_from` of whatever is open, if it stands for a date, is that date's present opening.
 //! It is brought up to date as it is filed, and at the offset of each new calendar, which is the same at every node.
 //! So no other rule needs to know of dates. A deadline is a party's consent, and follows its day's close no further than the party gave it.
+//! Each node moves the deadlines that were alleged to it too, so that none depends on another being up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use base::version::{Feature, Protocol};
-use ledger::{Calendar, Offset};
+use ledger::{Calendar, Offset, Party, Term};
 use seal::Delta;
 use store::StoreError;
 
@@ -18,13 +19,13 @@ use crate::matching::{MatchState, offer_link};
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::openings;
 use crate::state::schema::{
-    ALLEGEMENTS, BUSINESS_DATES_SINCE, ControlRecord, DUE_DATES, ERAS, EXPIRIES,
-    INSTRUCTION_RECORDS, InstructionKey, OPENING_DATES, Timer,
+    ALLEGEMENTS, BUSINESS_DATES_SINCE, ControlRecord, DUE_DATES, EARLY_DEADLINES, ERAS, EXPIRIES,
+    INSTRUCTION_RECORDS, InstructionKey, OPENING_DATES, REPLAYS, Timer,
 };
 
 /// A hostile counterparty could allege one date after another.
 const MAX_DUE_DATES: usize = 256;
-/// A resumed log begins with the changes that it had lost, and has ordered them within this time.
+/// A resumed log that is lost again within this time may not have got beyond the changes with which it began.
 const REPLAYED_WITHIN: Duration = Duration::from_secs(2);
 
 /// What a new calendar has changed, beyond what the tables of [`openings`] show.
@@ -36,6 +37,8 @@ pub struct Moves {
     closes: BTreeMap<Offset, Offset>,
     /// Each date was the day in UTC.
     had_no_calendar: bool,
+    /// The last close that had passed, whose statement was final.
+    last_close: Option<Offset>,
 }
 
 impl Step<'_> {
@@ -58,11 +61,13 @@ impl Step<'_> {
             if since.is_some_and(|it| it <= *at) {
                 let founding = ERAS.with_prefix(&self.db, &()).next().transpose()?;
                 let founded_at = founding.map_or(*at, |it| it.0);
-                *new = Arc::new(old.followed_by(new, founded_at, self.listed_at(*at)));
+                let listed_at = self.listed_at(*at)?;
+                *new = Arc::new(old.followed_by(new, founded_at, listed_at));
                 moves = Some(Moves {
                     taken_over: openings::note(&mut self.db, &old, new)?,
                     closes: openings::note_closes(&mut self.db, &old, new)?,
                     had_no_calendar: old.days().is_empty(),
+                    last_close: old.closed_by(listed_at).last().map(|it| it.closes_at),
                 });
             } else {
                 openings::note(&mut self.db, &old, new)?;
@@ -74,11 +79,14 @@ impl Step<'_> {
     }
 
     /// A change that is played again counts as of the loss. No day has closed on this log during the halt.
-    fn listed_at(&self, delivered_at: Offset) -> Offset {
-        self.context.abandoned.iter().rev().fold(delivered_at, |at, lost| {
+    fn listed_at(&self, delivered_at: Offset) -> Result<Offset, StoreError> {
+        let mut losses = self.context.abandoned.iter().rev().filter(|it| it.before <= delivered_at);
+        let last = REPLAYS.get(&self.db, &delivered_at)?.and_then(|()| losses.next());
+        let Some(last) = last else { return Ok(delivered_at) };
+        Ok(losses.fold(last.after, |at, lost| {
             let replay = lost.before..lost.before.plus(REPLAYED_WITHIN);
             if replay.contains(&at) { lost.after } else { at }
-        })
+        }))
     }
 
     /// What becomes of the deadline of something that is open.
@@ -121,7 +129,7 @@ impl Step<'_> {
             let has_moved = match timer {
                 Timer::InstructionRecord => self.move_instruction(&case, moves, &mut ends, now)?,
                 Timer::AllegementFrom(from) => {
-                    self.move_allegement(&(case.clone(), from), moves)?
+                    self.move_allegement(&(case.clone(), from), moves, now)?
                 }
                 _ => false,
             };
@@ -147,8 +155,19 @@ impl Step<'_> {
             let before = (control.controls.settle_from, control.window);
             control.controls.settle_from = self.moved_date(before.0, moves)?;
             self.keep_to_date(control)?;
+            if let Some((old, new)) = before.0.zip(control.controls.settle_from)
+                && old != new
+                && old.min(new) <= now
+            {
+                self.keep_first_due_date(case, (life.filed_at, old))?;
+            }
             has_moved = before != (control.controls.settle_from, control.window);
+            // The party may have made a cut deadline its own, which the others would take for a cut one still.
+            if control.first_deadline.is_some() && moves.closes.contains_key(&old_end) {
+                (control.retimed_at, control.owes_allegement, has_moved) = (now, true, true);
+            }
         }
+        self.note_past_close(case, old_end, moves, now)?;
         if offer_link(&self.db, case)?.is_none() {
             let end = self.moved_deadline(&Subject::Instruction(case), old_end, moves, now)?;
             ends.extend((end != old_end).then(|| (case.clone(), end)));
@@ -161,17 +180,75 @@ impl Step<'_> {
 
     fn move_allegement(
         &mut self,
-        row: &(InstructionKey, ledger::Party),
+        row @ (case, sender): &(InstructionKey, Party),
         moves: &Moves,
+        now: Offset,
     ) -> Result<bool, StoreError> {
-        let Some(mut alleged) = ALLEGEMENTS.get(&self.db, row)? else { return Ok(false) };
-        let Some(timing) = &mut alleged.timing else { return Ok(false) };
-        let from = self.moved_date(timing.settle_from, moves)?;
-        let has_moved = std::mem::replace(&mut timing.settle_from, from) != from;
-        if has_moved {
-            ALLEGEMENTS.put(&mut self.db, row, &alleged);
+        let alleged = ALLEGEMENTS.get(&self.db, row)?;
+        let Some(mut alleged) = alleged.filter(|it| it.term.retries() && !it.is_withdrawn) else {
+            return Ok(false);
+        };
+        let before @ (old_from, old_end) =
+            (alleged.timing.and_then(|it| it.settle_from), alleged.term.end());
+        let from = self.moved_date(old_from, moves)?;
+        let end = self.moved_deadline(&Subject::Allegement(row), old_end, moves, now)?;
+        if (from, end) == before {
+            return Ok(false);
         }
-        Ok(has_moved)
+        if MatchState::awaits(&self.db, case, sender, now)? {
+            self.note_past_close(case, old_end, moves, now)?;
+        }
+        if end != old_end {
+            let timer = |at| (at, case.clone(), Timer::AllegementFrom(sender.clone()));
+            self.clear_expiry(&timer(old_end));
+            self.set_expiry(timer(end));
+        }
+        alleged.term = Term::SettleBy(end);
+        alleged.timing.iter_mut().for_each(|it| it.settle_from = from);
+        ALLEGEMENTS.put(&mut self.db, row, &alleged);
+        Ok(true)
+    }
+
+    /// A deadline cannot move into the past with its close, but statements count it there.
+    fn note_past_close(
+        &mut self,
+        case: &InstructionKey,
+        deadline: Offset,
+        moves: &Moves,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        match moves.closes.get(&deadline).copied() {
+            Some(close) if moves.last_close < Some(close) && close < now && now < deadline => {
+                self.note_early_deadline(case, close)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The allegement is about to go. If its time is over, statements must still know when that was.
+    pub(super) fn note_lapse(
+        &mut self,
+        row @ (case, sender): &(InstructionKey, Party),
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if self.context.protocol().allows(Feature::BusinessDates)
+            && let Some(life) = INSTRUCTION_RECORDS.get(&self.db, case)?
+            && let Some(alleged) = ALLEGEMENTS.get(&self.db, row)?
+            && let end = alleged.term.end()
+            && end <= now
+            && end < life.term.end()
+            && MatchState::awaits(&self.db, case, sender, end)?
+        {
+            self.note_early_deadline(case, end)?;
+        }
+        Ok(())
+    }
+
+    fn note_early_deadline(&mut self, case: &InstructionKey, at: Offset) -> Result<(), StoreError> {
+        if EARLY_DEADLINES.get(&self.db, case)?.is_none_or(|it| at < it) {
+            EARLY_DEADLINES.put(&mut self.db, case, &at);
+        }
+        Ok(())
     }
 
     /// What becomes of a `settle_from` that was filed before these moves.
@@ -221,6 +298,20 @@ impl Step<'_> {
             dates.truncate(MAX_DUE_DATES - 1);
             dates.push((now, date));
             DUE_DATES.put(&mut self.db, &match_state.case, &dates);
+        }
+        Ok(())
+    }
+
+    /// The party's own date is moving, so it no longer says when the trade was due at `first`.
+    fn keep_first_due_date(
+        &mut self,
+        case: &InstructionKey,
+        first @ (filed_at, _): (Offset, Offset),
+    ) -> Result<(), StoreError> {
+        let mut dates = DUE_DATES.get(&self.db, case)?.unwrap_or_default();
+        if dates.first().is_none_or(|(since, _)| filed_at < *since) {
+            dates.insert(0, first);
+            DUE_DATES.put(&mut self.db, case, &dates);
         }
         Ok(())
     }

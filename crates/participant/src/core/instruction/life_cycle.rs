@@ -24,18 +24,19 @@ use store::StoreError;
 use stream::Delivery;
 
 use crate::core::consequence::Consequence;
+use crate::core::instruction::allegements::AllegedTimes;
 use crate::core::instruction::controls::note_allegement;
 use crate::core::{Step, Topic};
 use crate::matching::{Assessment, MatchState, lacks, may_be_dropped};
 use crate::netting::Book;
 use crate::notice::{CoordinatorSignal, Rider, SharedLegs};
 use crate::overload;
-use crate::state::cut_deadlines;
 use crate::state::schema::{
     DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, LocalTrade,
-    OfferLink, REFUSALS, Role, Side, TIME_LIMITS, TRADES, Timer, Timing,
+    OfferLink, REFUSALS, Role, Side, TIME_LIMITS, TRADES, Timer,
 };
 use crate::state::standing::Standing;
+use crate::state::{cut_deadlines, openings};
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
 
@@ -302,7 +303,7 @@ impl Step<'_> {
         &mut self,
         from: &Party,
         key: &TradeKey,
-        (term, mut timing): (Term, Option<Timing>),
+        AllegedTimes { mut term, mut timing, given }: AllegedTimes,
         to: &BTreeMap<Party, SharedLegs>,
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
@@ -315,10 +316,22 @@ impl Step<'_> {
         self.amend(&sender, now, |life| {
             note_allegement(life, term, timing.unwrap_or_default(), now)
         })?;
+        // It may have crossed another calendar.
+        if let Some(given) = given {
+            let end =
+                openings::present_deadline(&self.db, self.context.calendar(), term.end(), given)?;
+            term = Term::SettleBy(end);
+        }
         self.correct_allegement(&sender, term.end(), now)?;
         for (party, shared) in to {
             let case = (party.clone(), key.clone());
-            self.file_allegement(&case, from, (term, timing), shared, delivery)?;
+            self.file_allegement(
+                &case,
+                from,
+                AllegedTimes { term, timing, given },
+                shared,
+                delivery,
+            )?;
             self.answer_latecomer(&case, from, term.end(), now)?;
         }
         Ok(())

@@ -62,7 +62,9 @@ impl Step<'_> {
             self.reminders.wake();
         }
         let case = (to.clone(), key.clone());
-        self.forget_allegement(&(case.clone(), from.clone()))?;
+        let row = (case.clone(), from.clone());
+        self.note_lapse(&row, now)?;
+        self.forget_allegement(&row)?;
         self.note_expiry_of(from, &case, now)
     }
 

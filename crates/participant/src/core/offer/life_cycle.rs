@@ -233,6 +233,7 @@ impl Step<'_> {
         }
         let pairing = record.pairing.as_ref().expect("it has an instruction");
         let (bond, (_, their_stance)) = (pairing.bond, pairing.their_stance);
+        let was_attempted = life.as_ref().is_some_and(|it| !it.attempts.is_empty());
         let Some(life) = life.filter(|it| !it.state.is_final()) else {
             match state {
                 InstructionState::Settled => self.count_settlement(key, record, now)?,
@@ -244,6 +245,14 @@ impl Step<'_> {
                         self.announce_withdrawal(record, now)?;
                     }
                     record.state = state;
+                }
+                // An attempt has bound both offers, though neither is alleged while that is in flight.
+                InstructionState::Expired | InstructionState::OVERLOADED
+                    if was_attempted
+                        && self.has_agreeing_ends()
+                        && (record.is_matched() || their_stance == Stance::Firm) =>
+                {
+                    record.state = state
                 }
                 _ => self.restart_offer(key, record, state, now)?,
             }

@@ -86,6 +86,12 @@ impl LedgerSnapshot<'_> {
         Ok(TradeStatus { offset: self.offset, state, in_flight })
     }
 
+    /// Whether the party's instruction is out of time, and shows as pending only until the core has written how it ended.
+    pub fn is_end_in_doubt(&self, party: &Party, key: &TradeKey) -> Answer<bool> {
+        let life = INSTRUCTION_RECORDS.get(self.db, &(party.clone(), key.clone()))?;
+        life.map_or(Ok(false), |it| Ok(self.fate(&it)? != it.fate(self.offset)))
+    }
+
     /// A party's undecided trades, oldest first.
     pub fn trades_in_flight(&self, party: &Party) -> Answer<Vec<(TradeKey, Vec<Leg>, InFlight)>> {
         self.check_hosts(party)?;

@@ -166,7 +166,7 @@ impl LedgerSnapshot<'_> {
         status.controls.is_held |= self.has_deferred_hold(&case)?;
         status.is_failing =
             !status.state.is_final() && match_state.is_failing(self.context, self.offset);
-        status.obligation = self.obligation(&case, &match_state.life)?;
+        status.obligation = self.obligation(&match_state)?;
         let MatchState { life, side, .. } = match_state;
         let (legs, named) = side.map(|it| (it.legs, it.sides)).unwrap_or_default();
         status.legs = legs;

@@ -1,11 +1,12 @@
 //! What a party owed under an instruction, and when, for the statements of days that have closed.
 
+use base::version::Feature;
 use ledger::{InstructionState, Leg, Obligation, Party, Reference, TradeState};
 
-use crate::matching::offer_link;
+use crate::matching::{MatchState, offer_link};
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
-    DUE_DATES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, MATCH_TIMES, OFFERS,
+    DUE_DATES, EARLY_DEADLINES, INSTRUCTION_RECORDS, InstructionKey, MATCH_TIMES, OFFERS,
     OfferRecord,
 };
 
@@ -19,11 +20,17 @@ impl LedgerSnapshot<'_> {
 
     pub(super) fn obligation(
         &self,
-        case: &InstructionKey,
-        life: &InstructionRecord,
+        MatchState { case, life, heard, .. }: &MatchState,
     ) -> Answer<Obligation> {
         let dates = DUE_DATES.get(self.db, case)?.unwrap_or_default();
-        let mut obligation = Obligation { dates, ..Obligation::default() };
+        // An allegement's timer may be behind many others.
+        let may_lapse =
+            !life.state.is_final() && self.context.protocol().allows(Feature::BusinessDates);
+        let lapsed =
+            heard.values().map(|it| it.term.end()).filter(|it| may_lapse && *it <= self.offset);
+        let earliest = lapsed.chain(EARLY_DEADLINES.get(self.db, case)?).min();
+        let earliest_deadline = earliest.filter(|it| *it < life.term.end());
+        let mut obligation = Obligation { dates, earliest_deadline, ..Obligation::default() };
         let Some(link) = offer_link(self.db, case)? else { return Ok(obligation) };
         let Some(record) = OFFERS.get(self.db, &(case.0.clone(), link.serial))? else {
             return Ok(obligation);

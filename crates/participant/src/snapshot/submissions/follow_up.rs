@@ -12,6 +12,7 @@ use crate::matching::{FollowUp, MatchState, may_be_dropped};
 use crate::notice::{CoordinatorSignal, Notice, SharedLegs};
 use crate::overload::Reports;
 use crate::snapshot::{Answer, LedgerSnapshot};
+use crate::state::cut_deadlines;
 use crate::state::schema::Timing;
 
 impl LedgerSnapshot<'_> {
@@ -150,12 +151,19 @@ impl LedgerSnapshot<'_> {
             let asks = !legs.is_empty() && !match_state.heard.contains_key(&other);
             (other, SharedLegs { legs, names_sides: sides.is_some(), asks })
         };
+        let given = cut_deadlines::given(self.db, &match_state.case, match_state.offer.as_ref())?
+            .filter(|_| term == match_state.life.term);
         let mut notices = self.to_hosts(match_state.addressees(), |to| {
             let to = to.into_iter().map(share).collect();
             let (from, key, settle_by) = (party.clone(), key.clone(), term.end());
-            match timing {
-                Some(timing) => Notice::RevisedAllegement { from, key, settle_by, timing, to },
-                None => Notice::Allegement { from, key, term, to },
+            match (timing, given) {
+                (Some(timing), Some(given)) => {
+                    Notice::CutAllegement { from, key, settle_by, given, timing, to }
+                }
+                (Some(timing), None) => {
+                    Notice::RevisedAllegement { from, key, settle_by, timing, to }
+                }
+                (None, _) => Notice::Allegement { from, key, term, to },
             }
         })?;
         if match_state.opts_in(self.context) {

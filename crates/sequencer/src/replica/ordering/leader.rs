@@ -231,10 +231,7 @@ impl Leader {
 
     /// See [`Request::Replay`](stream::wire::Request::Replay).
     pub fn begin_with(&mut self, changes: &[Submission]) {
-        // No signature covers the tag or the expiry.
-        let plain =
-            |it: &Submission| Submission { once: None, expires_at: Timestamp::MAX, ..it.clone() };
-        self.replay = changes.iter().map(plain).collect();
+        self.replay = changes.iter().cloned().map(Submission::replayed).collect();
     }
 
     /// Until those changes have shut out whom they should, no outbox may be welcomed.

@@ -52,7 +52,7 @@ impl Statement<'_> {
                     continue;
                 }
                 let Some(status) = self.instruction(&change.key).await? else { continue };
-                let is_of_this_date = *self.deadlines.start() <= deadline(&status);
+                let is_of_this_date = *self.deadlines.start() <= status.deadline();
                 match ending {
                     Some(reason) if is_of_this_date && status.was_owed(change.offset) => {
                         self.add_fail(change.offset, &status, reason, printer).await?;
@@ -79,7 +79,10 @@ impl Statement<'_> {
         reason: &'static str,
         printer: &mut Printer<'_>,
     ) -> Result<(), Failure> {
-        let entries = self.entries(at, &status.key, status.instructed_legs(), Some(reason));
+        // Once it has settled, its legs come in the trade's order.
+        let mut legs = status.instructed_legs().to_vec();
+        legs.sort();
+        let entries = self.entries(at, &status.key, &legs, Some(reason));
         printer.add(Section::Fails, entries).await
     }
 
@@ -90,7 +93,7 @@ impl Statement<'_> {
     }
 
     fn was_out_of_time(&self, status: &InstructionStatus) -> bool {
-        deadline(status) <= *self.deadlines.end()
+        status.deadline() <= *self.deadlines.end()
     }
 
     /// One that was out of time may still have had its last attempt in flight. This waits for that.
@@ -115,10 +118,6 @@ impl Statement<'_> {
             answer => answer.map(Some),
         }
     }
-}
-
-fn deadline(status: &InstructionStatus) -> Offset {
-    status.term.map_or(Offset::MAX, |it| it.end())
 }
 
 fn failure(state: InstructionState) -> Option<&'static str> {
