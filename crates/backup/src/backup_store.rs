@@ -17,6 +17,7 @@ use shell::objects::{self, Guard};
 use stream::{Abandoned, MemberId, Timestamp};
 
 use crate::catalog::{Catalog, LocationCache, Needs};
+use crate::claims::Claim;
 use crate::legacy::v4;
 use crate::names::{self, Hash, Listing, Name, Nonce, PARTS, PartName, Voucher};
 use crate::{BackupError, if_readable, progress};
@@ -57,6 +58,8 @@ pub struct BackupStore {
     pub(crate) objects: Arc<dyn ObjectStore>,
     pub(crate) member: MemberId,
     pub(crate) replica: u8,
+    /// With one, it deletes nothing while there is a later one.
+    pub(crate) claim: Option<Claim>,
     /// It outlasts rotations, so that a table keeps its name.
     pub(crate) naming_key: SymmetricKey,
     pub(crate) key: SymmetricKey,
@@ -95,6 +98,7 @@ impl BackupStore {
             objects,
             member,
             replica,
+            claim: None,
             naming_key: keys.own_key(NAMING_KEY),
             key: keys.own_key(KEY),
             other_keys: Vec::new(),
@@ -425,6 +429,7 @@ impl BackupStore {
     }
 
     pub(crate) async fn remove(&self, path: &Path) -> Result<(), Error> {
+        self.check_claim().await?;
         match self.objects.delete(path).await {
             Err(Error::NotFound { .. }) => Ok(()),
             deleted => deleted,

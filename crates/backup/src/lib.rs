@@ -17,7 +17,7 @@
 //! has so read its twin's backup, and is refused room, may delete its own earlier ones once the twin has a later one within the archive.
 //!
 //! A [`Keeper`] drives the writer and decides what the sequencer is promised. A [`Holder`] keeps a
-//! replica's twins from promising or deleting what it still needs.
+//! replica's twins from promising or deleting what it still needs. A [`Claimant`] sees that one process at a time acts as the replica.
 //!
 //! **Why a stolen seed forges nothing after a rotation:** a restore takes only a catalog under the
 //! announced keys, whose hashes fix every byte of its parts. A replica adds one as soon as it has read
@@ -34,6 +34,7 @@ mod abandoned;
 mod anchor;
 mod backup_store;
 mod catalog;
+mod claims;
 mod keeper;
 mod legacy;
 mod names;
@@ -49,6 +50,7 @@ mod writer;
 
 pub use abandoned::AbandonedHistories;
 pub use backup_store::{BackupStore, Damage, record_of_last_backup, voucher_for_last_backup};
+pub use claims::{Claimant, Displaced};
 pub use keeper::{HOLD_LAPSES_AFTER, Keeper, Turn};
 pub use parts::Inline;
 pub use progress::{last_change, reach, record};

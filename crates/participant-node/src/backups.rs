@@ -9,9 +9,9 @@ use std::io::{self, Write};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use backup::{BackupStore, HOLD_LAPSES_AFTER, Keeper, Limits, Need, RENEW_EVERY, Turn};
+use backup::{BackupStore, Claimant, HOLD_LAPSES_AFTER, Keeper, Limits, Need, RENEW_EVERY, Turn};
 use base::version::Protocol;
 use commit::Keyring;
 use envelope::{Keychain, SecretKeys};
@@ -30,6 +30,8 @@ use crate::{Config, STORE_DIRECTORY, earlier_stores, store_version};
 const STALLED_AFTER: Duration = Duration::from_secs(10);
 /// The sequencers keep a node's envelopes until it reports its disk, so that cannot be as rare as backups may be.
 const MAX_UNREPORTED: Duration = Duration::from_secs(10);
+/// A later process under this replica's number has gone if it stores nothing for this long, beyond two intervals.
+const SUCCESSOR_GONE_AFTER: Duration = Duration::from_secs(60);
 /// Beside the seed file, with the lines from [`voucher_for_last_backup`] for each time that a seed was added.
 pub const VOUCHERS_FILE: &str = "vouchers";
 /// Beside the seed file too, and so apart from the disk. It names the last backup that the replica has made.
@@ -194,6 +196,8 @@ async fn back_up(
     let mut reports =
         DiskReports { serving, every: interval.min(MAX_UNREPORTED), due_at: Instant::now() };
     let (mut keeper, started) = (Keeper::new(limits(), HOLD_LAPSES_AFTER), Instant::now());
+    let start_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    let mut claimant = Claimant::new(start_us, SUCCESSOR_GONE_AFTER + 2 * interval);
     // Opened when it first can be, so that a node can start while its object store is away.
     let mut backup_store = Err(String::new());
     // Or nodes that started together would go on taking their backups at the same moment.
@@ -233,7 +237,16 @@ async fn back_up(
             let next_keys = move || seed_file.unannounced(&announced);
             backup_store = (backup_store.clone())
                 .map(|it| with_keys(it, &keyring).with_next_keys(next_keys).without(&abandoned));
-            let opened = backup_store.as_ref().map_err(Clone::clone);
+            let claimed = async {
+                let opened = backup_store.as_ref().map_err(Clone::clone)?;
+                let admitted = claimant.admit(started.elapsed(), opened).await;
+                admitted.map_err(|error| error.to_string())?.map_err(|displaced| {
+                    keeper = Keeper::new(limits(), HOLD_LAPSES_AFTER);
+                    displaced.to_string()
+                })
+            };
+            let claimed = claimed.await;
+            let opened = claimed.as_ref().map_err(Clone::clone);
             keeper.take_turn(started.elapsed(), opened, &serving.store, decided_through).await
         };
         let watched = async {

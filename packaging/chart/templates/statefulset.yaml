@@ -5,7 +5,7 @@ metadata:
   name: {{ .Release.Name }}
   labels: {{- include "selector" . | nindent 4 }}
 spec:
-  # Never more. Two pods with one node.toml would delete each other's backups, so a second replica is a second release.
+  # Never more. Of two pods with one node.toml, only one would take backups, so a second replica is a second release.
   replicas: 1
   serviceName: {{ .Release.Name }}
   selector:

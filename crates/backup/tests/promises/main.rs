@@ -1,6 +1,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod ageing;
+mod claims;
 mod keeping;
 mod node;
 mod objects;

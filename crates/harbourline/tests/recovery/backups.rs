@@ -272,3 +272,34 @@ async fn a_node_that_runs_out_of_descriptors_waits_and_does_not_blame_its_keys()
     health_when(&test, ISSUER, "it is ready", |it| it.ready).await;
     commit(test.cluster(), wordy_issue(0)).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn of_two_replicas_with_one_number_only_the_later_takes_backups() {
+    let mut participants = support::participants();
+    participants.iter_mut().find(|it| it.name == "bank-a").unwrap().replicas = 2;
+    let consortium = Consortium::local(3, participants, support::instruments()).unwrap();
+    let business = Business::open(Objects::Directory, eager(consortium)).await;
+    let (test, earlier, later) = (&business.test, "bank-a", "bank-a-1");
+    business.health_when(earlier, "it has a backup", |it| it.backed_up > 0).await;
+    test.nodes.kill(later).unwrap();
+    configure(test, later, |config| config.backup.replica = 0);
+    test.bring_up(later).await;
+
+    let has_given_way = |it: &Health| {
+        it.alarms.get("BACKUP_FAILING").is_some_and(|why| why.contains("the same backup.replica"))
+    };
+    let stopped_at = business.health_when(earlier, "it gives way", has_given_way).await.backed_up;
+    let at = business.more_commits(10).await;
+    business.health_when(later, "it has a backup", |it| it.backed_up >= at.0).await;
+    let health = business.health_when(earlier, "it still gives way", has_given_way).await;
+    assert_eq!(health.backed_up, stopped_at);
+
+    for node in [earlier, later] {
+        test.nodes.kill(node).unwrap();
+        fs::remove_dir_all(test.cluster().data_dir(node)).unwrap();
+    }
+    configure(test, later, |config| config.backup.replica = 1);
+    test.bring_up(earlier).await;
+    test.bring_up(later).await;
+    business.close().await;
+}
