@@ -1,6 +1,6 @@
 //! Turns queued messages into files.
 //!
-//! A file appears whole, by a rename. Its message stays queued until the file system has been synced, so what
+//! A file is synced and then renamed, so it is whole even after a power cut. Its message stays queued until the file system has been synced, so what
 //! is queued at a start may have been published before, and is marked as a possible duplicate.
 
 use std::convert::Infallible;
@@ -55,7 +55,9 @@ impl Gateway {
         let folder = drafts.folder_or_new(&writer.to_string())?;
         for (place, message) in messages.iter().enumerate() {
             let xml = message.to_xml(self.bic.as_ref());
-            folder.new_file(&place.to_string())?.write_all(xml.as_bytes())?;
+            let mut file = folder.new_file(&place.to_string())?;
+            file.write_all(xml.as_bytes())?;
+            file.sync_data()?;
         }
         Ok(folder)
     }
