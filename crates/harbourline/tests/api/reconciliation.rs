@@ -187,7 +187,8 @@ async fn a_holding_that_has_not_been_compared_is_listed_as_such_and_counted() {
         "uncompared_count": 1,
         "unshared": [{ "owner": "central-bank", "instrument": "EUR" }],
     });
-    assert_eq!(success(&mut command("central-bank").await), expected);
+    assert_eq!(failure(&mut command("central-bank").await).0, "BOOKS_UNCOMPARED");
+    assert_eq!(success(command("central-bank").await.arg("--allow-uncompared")), expected);
     let text = String::from_utf8(command("bank-b").await.output().unwrap().stdout).unwrap();
     assert_eq!(text.matches("not compared yet").count(), 2, "{text}");
     assert!(text.contains("Not compared yet: 2."), "{text}");

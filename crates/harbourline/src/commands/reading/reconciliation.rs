@@ -13,14 +13,17 @@ use crate::output::{Output, table};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-It lists all that the party owns or issues, and exits with 1 if anything differs. A holding that is
-new, or whose node has just started, is listed as not compared.
+It lists all that the party owns or issues, and exits with 1 if anything differs, or has yet to be
+compared. That is so of a holding that is new, or whose node has just started.
 
 Example:
   harbourline reconciliation --as central-bank")]
 pub struct Arguments {
-    /// Also exit with 1 if a holding has yet to be compared
+    /// Exit with 0 although a holding has yet to be compared
     #[arg(long)]
+    allow_uncompared: bool,
+    /// Exit with 1 in that case, which is the default
+    #[arg(long, conflicts_with = "allow_uncompared")]
     require_compared: bool,
     #[command(flatten)]
     caller: Caller,
@@ -39,9 +42,10 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             let message = format!("The contracts of {differing} differ. {advice}");
             return Err(Failure::new("BOOKS_DIFFER", message));
         }
-        if arguments.require_compared && !report.uncompared.is_empty() {
+        if !arguments.allow_uncompared && !report.uncompared.is_empty() {
             let count = report.uncompared.len();
-            let message = format!("Holdings not compared yet: {count}. Ask after the next round.");
+            let message = format!(
+"Holdings not compared yet: {count}. Ask after the next round, or give --allow-uncompared.");
             return Err(Failure::new("BOOKS_UNCOMPARED", message).retryable(true));
         }
         Ok(())
