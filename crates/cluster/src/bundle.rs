@@ -13,14 +13,21 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use base::version::{Feature, Protocol};
+use futures::StreamExt;
 use ledger::Offset;
+use shell::Health;
 
 use crate::files::{self, Existing, Readers};
 use crate::governed::Governed;
 use crate::layout::{CLUSTER_FILE, NODE_FILE, OWNER_FILE};
-use crate::{Cluster, ClusterError, Node, Role};
+use crate::{Cluster, ClusterError, Node, NodeFile, Role, RoleConfig};
+
+pub(crate) const UPDATES: &str = "updates";
+const PROBES_AT_ONCE: usize = 256;
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Deals the nodes of a cluster that has just been made out to its machines.
 pub(crate) fn split(cluster: &Cluster) -> Result<(), ClusterError> {
@@ -72,7 +79,7 @@ pub(crate) fn write_update(
     offset: Offset,
 ) -> Result<Option<PathBuf>, ClusterError> {
     let Some(machine) = &node.machine else { return Ok(None) };
-    let dir = cluster.dir.join("updates").join(offset.to_string()).join(&node.name);
+    let dir = cluster.dir.join(UPDATES).join(offset.to_string()).join(&node.name);
     let (from, to) = (cluster.node_dir_anywhere(node), dir.join("nodes").join(&node.name));
     files::remove_tree(&dir)?;
     files::create_folder(&to)?;
@@ -82,6 +89,14 @@ pub(crate) fn write_update(
     }
     write_cluster_file(cluster, machine, dir.clone())?;
     files::sync_trees(std::slice::from_ref(&dir)).map(|()| Some(dir))
+}
+
+/// For an update that is made while the log is halted: after all that there are, and before any that the log will give.
+pub(crate) fn next_update(cluster: &Cluster) -> Result<Offset, ClusterError> {
+    let updates = cluster.dir.join(UPDATES);
+    let folders = if updates.exists() { list(&updates)? } else { Vec::new() };
+    let offsets = folders.iter().filter_map(|it| it.file_name()?.to_str()?.parse::<u64>().ok());
+    Ok(Offset(offsets.max().map_or(0, |it| it.saturating_add(1))))
 }
 
 /// As [`write_update`], for a change to the `settings` of a node that has run. Under a `protocol` that allows builds
@@ -174,9 +189,10 @@ impl Bundle {
 
     /// Before the ledger's first start: gives this machine's sequencers the first entries of the
     /// log, and its object servers an empty bucket. Returns the nodes that needed it.
+    /// It enters a sequencer's folder, as the node does.
     pub async fn found(&self, founding: &Path, data: &Path) -> Result<Vec<String>, ClusterError> {
         self.check_owner(founding)?;
-        let home = self.unpack(data, None)?;
+        let (home, founding) = (self.unpack(data, None)?, files::absolute(founding)?);
         let already = |why: String| {
             let message = format!("{why}. A ledger is founded once: just `run` this machine.");
             Err(ClusterError::new("ALREADY_FOUNDED", message))
@@ -188,10 +204,10 @@ impl Bundle {
                 return already(format!("{} has data", node.name));
             }
         }
-        for node in home.nodes_with(Role::Sequencer).filter(|_| !nodes.is_empty()) {
-            if shell::health::probe(&node.health).await.is_ok_and(|health| health.ready) {
-                return already(format!("{} is serving the log", node.name));
-            }
+        if !nodes.is_empty()
+            && let Some(sign) = sign_of_a_past(&home).await?
+        {
+            return already(sign);
         }
         for Node { name, role, .. } in &nodes {
             // Whole or not at all, so that it can be tried again.
@@ -212,6 +228,35 @@ impl Bundle {
         }
         Ok(nodes.iter().map(|node| node.name.clone()).collect())
     }
+}
+
+/// What shows that the ledger has run. Before its first start no node answers, and nor need the object store.
+async fn sign_of_a_past(home: &Cluster) -> Result<Option<String>, ClusterError> {
+    let mut answers =
+        futures::stream::iter(home.nodes.iter().filter(|it| it.role != Role::Objects))
+            .map(async |node| (node, shell::health::probe(&node.health).await))
+            .buffer_unordered(PROBES_AT_ONCE);
+    while let Some((Node { name, role, .. }, health)) = answers.next().await {
+        let has_log = |it: Health| it.ready || (*role != Role::Sequencer && it.offset > 0);
+        if health.is_ok_and(has_log) {
+            return Ok(Some(format!("{name} has read the log")));
+        }
+    }
+    for Node { name, .. } in home.nodes_here().filter(|it| it.role == Role::Sequencer) {
+        let RoleConfig::Sequencer(config) = NodeFile::load(&home.node_file(name))?.role else {
+            continue;
+        };
+        let folder = home.node_dir(name);
+        std::env::set_current_dir(&folder).map_err(ClusterError::io("enter", &folder))?;
+        let has_notes = async {
+            let store = config.archive.open_in_background().await.ok()?;
+            sequencer::archive::has_notes(&*store).await.ok()
+        };
+        if tokio::time::timeout(ARCHIVE_PATIENCE, has_notes).await == Ok(Some(true)) {
+            return Ok(Some("the object store has a log".to_owned()));
+        }
+    }
+    Ok(None)
 }
 
 fn list(folder: &Path) -> Result<Vec<PathBuf>, ClusterError> {

@@ -48,6 +48,7 @@ pub use self::key::Key;
 use self::key::Place;
 use self::layout::{Chunk, Directory};
 pub(crate) use self::notes::Note;
+pub use self::notes::has_notes;
 pub(crate) use self::pruning::is_covered;
 pub use self::pruning::{Backups, Findings, PrunedThrough, Pruning};
 use self::records::{FailedRead, if_found, if_sound};

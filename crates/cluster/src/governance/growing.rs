@@ -12,7 +12,7 @@ use shell::secret::{HARDWARE_FILE, Secret};
 use shell::tls::pinned_in;
 use shell::{Authority, DataDir, Identity, ObjectStoreConfig, TlsFiles, TlsKey};
 
-use super::rekeying::{PINS, UPDATES, check_pin, copies_of_the_pins};
+use super::rekeying::{PINS, check_pin, copies_of_the_pins};
 use super::{Credentials, records_of};
 use crate::files::{self, Existing, Readers};
 use crate::init::secrets::NODE_KEY;
@@ -87,7 +87,7 @@ pub async fn add_sequencers(
              or finish that change by running its command again."
         )));
     }
-    let update = cluster.dir().join(UPDATES).join(format!("{replica_count}-sequencers"));
+    let update = cluster.dir().join(bundle::UPDATES).join(format!("{replica_count}-sequencers"));
     let update = (!grown.machines.is_empty()).then_some(update);
     let mut missing_secrets = Vec::new();
     if old_count == replica_count {
@@ -224,10 +224,15 @@ fn write_settings(
     files::create_folder(&home)?;
     files::create_private_folder(&home.join("keys"))?;
     let mut shared = vec![(&mut config.archive_key, "keys/archive.key")];
-    if let ObjectStoreConfig::S3 { credentials: Some(path), .. } = &mut config.archive {
-        shared.push((path, "keys/objects.key"));
-    }
     let mut missing = Vec::new();
+    if let ObjectStoreConfig::S3 { credentials: Some(path), .. } = &mut config.archive {
+        // A file at an absolute path is the machine's own, which its operator renews there.
+        if path.is_relative() {
+            shared.push((path, "keys/objects.key"));
+        } else if node.machine.is_some() || !path.exists() {
+            missing.push(path.clone());
+        }
+    }
     for (path, own) in shared {
         let original = model.join(std::mem::replace(path, own.into()));
         if original.exists() && !original.with_file_name(HARDWARE_FILE).exists() {

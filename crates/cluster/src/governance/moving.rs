@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use base::version::{Protocol, Version};
-use ledger::Offset;
 use seal::Change;
 use shell::tls::Tls;
 use shell::{Health, Identity};
@@ -42,11 +41,15 @@ pub async fn relocate_missing_sequencer(
 ) -> Result<Option<Relocated>, ClusterError> {
     let node = sequencer(cluster, name)?;
     let others = readiness(cluster, |it| it != name).await;
-    let is_halted = others.contains(&Some(false)) && !others.contains(&Some(true));
-    if !is_halted || shell::health::probe(&node.health).await.is_ok() {
+    if others.contains(&Some(true)) || shell::health::probe(&node.health).await.is_ok() {
         return Ok(None);
     }
-    Credentials::load(cluster, folder)?;
+    let tls = Tls::load(&Credentials::load(cluster, folder)?.tls)?;
+    let is_halted = others.contains(&Some(false))
+        || (node.machine.is_some() && are_all_gone(cluster, &tls).await);
+    if !is_halted {
+        return Ok(None);
+    }
     let records = records_of(cluster, folder).join(CONSORTIUM_FILE);
     let mut next: Consortium = files::read_toml(&records)?;
     next.sequencers[node.replica] = moved(&next, node, address, health)?;
@@ -59,9 +62,8 @@ pub async fn relocate_missing_sequencer(
 
     let cluster = note_place(cluster, name, &next, &records)?;
     let settings = (&place, protocol_as_reported(&cluster).await);
-    if let Some(update) =
-        bundle::write_update_with(&cluster, node, settings, Vec::new(), Offset::ZERO)?
-    {
+    let offset = bundle::next_update(&cluster)?;
+    if let Some(update) = bundle::write_update_with(&cluster, node, settings, Vec::new(), offset)? {
         return Ok(Some(Relocated::ToCopy(update)));
     }
     crate::restart(binary, &cluster, name).await?;
@@ -94,6 +96,21 @@ async fn readiness(cluster: &Cluster, is_wanted: impl Fn(&str) -> bool) -> Vec<O
         found.push(shell::health::probe(&node.health).await.ok().map(|health| health.ready));
     }
     found
+}
+
+/// Silent health ports do not show that, since a governor need not reach those.
+async fn are_all_gone(cluster: &Cluster, tls: &Tls) -> bool {
+    for (replica, address) in (0..).zip(super::sequencer_addresses(cluster)) {
+        if answers_at(tls, Identity::Sequencer(replica), &address).await {
+            return false;
+        }
+    }
+    true
+}
+
+async fn answers_at(tls: &Tls, replica: Identity, address: &str) -> bool {
+    let dialled = tokio::time::timeout(HANDSHAKE_PATIENCE, tls.connect(address, replica)).await;
+    matches!(dialled, Ok(Ok(_)))
 }
 
 fn sequencer<'a>(cluster: &'a Cluster, name: &str) -> Result<&'a Node, ClusterError> {
@@ -130,8 +147,8 @@ impl Cluster {
     ) -> Result<Self, ClusterError> {
         let replica = Identity::Sequencer(sequencer(&self, name)?.replica as u8);
         let tls = Tls::load(&Credentials::load(&self, folder)?.tls)?;
-        let dialled = tokio::time::timeout(HANDSHAKE_PATIENCE, tls.connect(address, replica)).await;
-        if let (Ok(Ok(_)), Some(node)) = (dialled, self.nodes.iter_mut().find(|it| it.name == name))
+        if answers_at(&tls, replica, address).await
+            && let Some(node) = self.nodes.iter_mut().find(|it| it.name == name)
         {
             node.address = Some(address.to_owned());
         }

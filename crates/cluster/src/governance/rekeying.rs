@@ -13,13 +13,13 @@ use shell::tls::{Tls, pinned_in};
 use shell::{Authority, DataDir, Identity, TlsFiles, TlsKey, TlsPublicKey};
 
 use super::{Credentials, NOT_NEW, sequencer_addresses};
+use crate::bundle::UPDATES;
 use crate::files::{self, Readers};
 use crate::layout::GOVERNANCE_FOLDER;
 use crate::{Cluster, ClusterError, NodeFile, Role, RoleConfig};
 
 pub(super) const PINS: &str = "authority.pem";
 /// This has a folder for each change from which machines take files, and their pins among them.
-pub(super) const UPDATES: &str = "updates";
 pub(super) const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a replica's operator sends to governance. It is no secret, but must not be changed on its way.

@@ -11,7 +11,7 @@ use shell::{Health, health};
 use super::child::Lifetime;
 use super::pid_file::Holder;
 use super::{POLL_INTERVAL, START_PATIENCE, STOP_PATIENCE, pid_file, send};
-use crate::{Cluster, ClusterError, Node, Role, Supervisor};
+use crate::{Cluster, ClusterError, Node, Supervisor};
 
 /// Well within the usual limit of 1,024 open files.
 const CONCURRENT_PROBES: usize = 128;
@@ -105,9 +105,11 @@ pub async fn restart(binary: &Path, cluster: &Cluster, node: &str) -> Result<(),
 
 /// Stops every node that runs on this machine, whoever started it, and says how many there were.
 pub async fn down(cluster: &Cluster) -> Result<usize, ClusterError> {
-    let members = cluster.nodes.iter().filter(|node| node.role != Role::Sequencer).collect();
-    let sequencers = cluster.nodes_with(Role::Sequencer).collect();
-    Ok(stop(cluster, members).await? + stop(cluster, sequencers).await?)
+    let mut count = 0;
+    for group in super::in_stopping_order(cluster) {
+        count += stop(cluster, group).await?;
+    }
+    Ok(count)
 }
 
 async fn stop(cluster: &Cluster, nodes: Vec<&Node>) -> Result<usize, ClusterError> {

@@ -192,12 +192,10 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Members go first, so that they do not fill their logs with failed connections.
     pub async fn stop_all(&self) {
-        let (sequencers, members) =
-            self.cluster.nodes.iter().partition(|node| node.role == Role::Sequencer);
-        self.stop_together(members).await;
-        self.stop_together(sequencers).await;
+        for group in super::in_stopping_order(&self.cluster) {
+            self.stop_together(group).await;
+        }
     }
 
     async fn stop_together(&self, nodes: Vec<&Node>) {

@@ -7,8 +7,8 @@
 //! the one that is unreadable or damaged may be the latest.
 
 use base::version::Frozen;
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use shell::objects::Unreadable;
 use stream::{EpochHistory, Position, Timestamp};
@@ -21,6 +21,11 @@ use crate::legacy::v4;
 use crate::lineage::{self, Epoch, Placement};
 
 pub(super) const HEADS: &str = "heads";
+
+/// Whether any leader has ever noted a head in this archive.
+pub async fn has_notes(store: &dyn ObjectStore) -> object_store::Result<bool> {
+    Ok(!store.list_with_delimiter(Some(&HEADS.into())).await?.objects.is_empty())
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Note {
