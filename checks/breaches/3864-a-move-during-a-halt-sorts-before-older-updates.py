@@ -2,7 +2,7 @@
 """governance.md: "Copy those in the order of their offsets."
 
 A sequencer is moved, and later moved again while the log is halted. Its third machine gets the bundle from the safe, and both updates
-in the order of their offsets. That gives it the second machine's address, so it cannot start, and the halt goes on.
+in the order of their offsets. That gives it the second machine's address, which a real machine would lack.
 
 Cause: `relocate_missing_sequencer` in crates/cluster/src/governance/moving.rs always writes `updates/0`."""
 import socket

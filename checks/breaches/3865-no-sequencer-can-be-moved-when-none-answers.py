@@ -24,7 +24,8 @@ def scenario() -> str:
     if not e.becomes_ready():
         raise Broken("the ledger does not come back: " + " ".join(e.cli("status").stdout.split()))
     for n in range(4):
-        assert "offset" in (answer := e.move(n, 100 + n)), answer
+        answer = e.move(n, 100 + n)
+        assert "offset" in answer, answer
     return "all four run at new addresses, which have been announced"
 
 

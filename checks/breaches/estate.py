@@ -39,7 +39,7 @@ class Estate:
 
     def cli(self, *words: str) -> subprocess.CompletedProcess[str]:
         env = dict(os.environ, HARBOURLINE_DIR="estate")
-        return subprocess.run([BINARY, *words], cwd=self.root, env=env, capture_output=True, text=True, timeout=120)
+        return subprocess.run([BINARY, *words], cwd=self.root, env=env, capture_output=True, text=True, timeout=120, check=False)
 
     def govern(self, *words: str) -> dict[str, Any]:
         done = self.cli("govern", *words, "--json")

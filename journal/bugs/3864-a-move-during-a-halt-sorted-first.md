@@ -2,7 +2,7 @@
 
 **Who found it.** An independent, model-run test of the operator's tools, as a lead.
 
-**How it showed.** Copied in the order of their offsets, an earlier move overrode one that was made during a halt, and the sequencer did not come back.
+**How it showed.** Copied in the order of their offsets, an earlier move overrode one that was made during a halt, and the sequencer started at its former address.
 
 **The cause.** A halted log gives no offset, so the folder was always `updates/0`.
 

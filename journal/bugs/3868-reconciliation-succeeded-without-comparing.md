@@ -6,7 +6,7 @@
 
 **The cause.** Only `--require-compared` made that a failure.
 
-**The fix.** That is now the default, and `--allow-uncompared` gives the earlier behaviour. Failing only if nothing at all had been compared was rejected, since a peer that never answers would then go unnoticed.
+**The fix.** That is now the default, and `--allow-uncompared` gives the earlier behaviour. This reverses a choice of [954](954-holdings-not-compared.md), which spared a busy issuer false alarms at the price of a false success. Failing only if nothing at all had been compared was rejected, since a peer that never answers would then go unnoticed.
 
 **Which tests show it.** `a_holding_that_has_not_been_compared_is_listed_as_such_and_counted` demanded the success, and now demands the failure.
 
