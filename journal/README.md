@@ -249,7 +249,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | The fixes of format 5 | [keeping data](reviews/review-keeping-data.md), [deadlines and the upgrade](reviews/review-deadlines-and-upgrade.md), [the edges and the console](reviews/review-the-edges.md), [dates and controls](reviews/review-dates-and-controls.md), [offers](reviews/review-offers.md) |
 | Speed | [compact messages and the participant's pipeline](reviews/review-compact-messages-and-the-pipeline.md) |
 | Code and documents | [one trade](reviews/reading-one-trade.md), [one node](reviews/reading-one-node.md), [SECURITY.md against the code](reviews/reading-the-security-page.md), [advisories of dependencies](reviews/advisories-of-dependencies.md), [the shorter manual](reviews/review-the-shorter-manual.md) |
-| The promises | [the runs through format 4](reviews/review-promises-through-format-4.md), [across format 5](reviews/review-promises-across-format-5.md), [with offers and dates](reviews/review-promises-with-offers-and-dates.md), [as format 5 is frozen](reviews/review-promises-at-the-end-of-format-5.md) |
+| The promises | [the runs through format 4](reviews/review-promises-through-format-4.md), [across format 5](reviews/review-promises-across-format-5.md), [with offers and dates](reviews/review-promises-with-offers-and-dates.md), [as format 5 is frozen](reviews/review-promises-at-the-end-of-format-5.md), [verdicts on the weakened ones](reviews/verdicts-on-weakened-promises.md) |
 | Changed tests | [three tests of the sequencer](reviews/review-tests-of-the-leaders-threads.md), [fault tests that went slack](reviews/fault-tests-that-went-slack.md), [a second reading](reviews/a-second-reading-of-changed-tests.md), [the tests that the fixes changed](reviews/a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](reviews/the-last-changed-tests-and-the-fixes-for-overload.md), [the tests of resumption, and bug 1120](reviews/review-resumption.md) |
 | What the tests can catch | [planted bugs](reviews/planted-bugs.md), [taking the fixes out again](reviews/taking-the-fixes-out.md), [the seeds that failed](reviews/the-seeds-that-failed.md), [what the storm of disasters leaves out](reviews/what-the-storm-of-disasters-leaves-out.md), [what the outside check missed](reviews/what-the-outside-check-missed.md), [checking one life cycle](reviews/checking-one-life-cycle.md) |
 
@@ -1033,3 +1033,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3840: [a closed day's fail legs changed their order](bugs/3840-a-closed-days-fail-legs-changed-their-order.md)
 - 3841: [an empty calendar forgets a rehearsal's closed days](bugs/3841-an-empty-calendar-forgets-a-rehearsals-closed-days.md)
 - 3842: [a third party's deadline at the close is a fail of two days](bugs/3842-a-third-partys-deadline-at-the-close-is-a-fail-of-two-days.md)
+- 3860: [two replicas with one number deleted each other's backups](bugs/3860-two-replicas-with-one-number-deleted-backups.md)
+- 3861: [`found` began a ledger that had run again](bugs/3861-found-began-a-ledger-again.md)
+- 3862: [a power cut left empty messages in the outbox](bugs/3862-a-power-cut-left-empty-messages.md)
+- 3863: [the object server was stopped before the sequencers](bugs/3863-the-object-server-was-stopped-first.md)
+- 3864: [a move during a halt sorted before older updates](bugs/3864-a-move-during-a-halt-sorted-first.md)
+- 3865: [no sequencer could be moved when none answered](bugs/3865-no-move-when-no-sequencer-answered.md)
+- 3866: [new sequencers missed a renewal of the bucket's key](bugs/3866-new-sequencers-missed-a-renewed-key.md)
+- 3867: [a move off a shared machine takes its neighbours along](bugs/3867-a-move-takes-its-neighbours-along.md)
+- 3868: [`reconciliation` succeeded without comparing](bugs/3868-reconciliation-succeeded-without-comparing.md)
+- 3869: [every format's package had one version](bugs/3869-every-package-had-one-version.md)
