@@ -4,8 +4,16 @@
 
 **How it showed.** A side extended its deadline in time, before the coordinator had filed. The trade still expired at the old deadline.
 
-**The cause is unproved.** The coordination ended exactly at the side's old deadline, and the sides followed. The guess is that the extension found no room in an allowance at the coordinator's node, while something with the old deadline stayed.
+**The cause.** The coordinator's node kept the side's first release, and had no room for the allegement of the extension. The side made no new
+release, since its counterparty held. When the old release lapsed, the coordinator took that for the side's expiry.
 
-**What failed.** A staged trade of two sides did not show it, with the allowance for allegements, for contributions or both used up, and three timings. The seed has three sides, a date and holds, and tiny caches and windows too. No fix has been tried.
+**The fix.** From format 6 on, the node notes a revised allegement that it drops, as it does a contribution. A lapsed release of that member then
+proves nothing by itself, so the coordinator recalls the side. That answers with its present deadline, or with its expiry.
 
-**Which test shows it.** `a_trade_outlasts_a_deadline_that_was_extended_before_its_coordinator_filed` is expected to fail. It names the seed, so a change of timing can make it pass without a cure.
+**What failed.** The first staged trades did not show it. If all sides are ready, the coordinator makes an attempt, which uses up the old release.
+
+**The cost.** The note is by member. After a drop, a coordination with no allegement from that member's side hears of a true expiry a round trip
+later. If that side's node is down, it waits for the node or for its own deadline.
+
+**Which test shows it.** `a_trade_outlasts_an_old_deadline_although_its_coordinator_had_no_room_for_the_extension`, which failed without the fix.
+`a_coordinator_that_may_have_missed_an_extension_ends_with_a_side_that_made_none` guards the true expiry. The seed is back in its sweep.

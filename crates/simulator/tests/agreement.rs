@@ -250,3 +250,45 @@ fn a_request_to_cancel_is_withdrawn_at_both_ends_although_it_overtook_an_advice(
     stage.cancel_offer("a", "S").unwrap();
     assert_eq!([stage.offer("a", "S").state, stage.offer("b", "P").state], [Pending; 2]);
 }
+
+/// `b` releases for 3 s, and not again while `a` holds. `c` has no room for its allegements, and so misses that it extends
+/// the trade `extended`. It coordinates after the `delay`.
+fn coordinated_after_an_extension(extended: &str, delay: Duration) -> Stage {
+    let mut stage = Stage::default();
+    stage.fund("a", "10 EUR");
+    let disk = stage.altered_disk("c", |db| CHARGES.put(db, &member("b"), &(4 << 20)));
+    stage.restart("c", disk);
+    ["c/t", "c/other"].into_iter().for_each(|name| instruct(&mut stage, "b", name, 3 * SECOND));
+    instruct(&mut stage, "a", "c/t", HOUR);
+    set_hold(&mut stage, true);
+    assert!(stage.amend("b", extended, EXTENSION).unwrap());
+    pass(&mut stage, delay);
+    stage.coordinate_within(Some(HOUR), "c/t", &["a", "b"]).unwrap();
+    stage
+}
+
+fn set_hold(stage: &mut Stage, hold: bool) {
+    let amendment = Amendment { hold: Some(hold), ..Amendment::default() };
+    assert!(stage.amend("a", "c/t", amendment).unwrap());
+}
+
+/// Bug 3761.
+#[test]
+fn a_trade_outlasts_an_old_deadline_although_its_coordinator_had_no_room_for_the_extension() {
+    for tenths in [0, 10, 29] {
+        let mut stage = coordinated_after_an_extension("c/t", tenths * SECOND / 10);
+        stage.restart("c", stage.disk("c"));
+        pass(&mut stage, 4 * SECOND);
+        assert_eq!(["a", "b", "c"].map(|it| state(&stage, it, "c/t")), [Ok(Pending); 3]);
+        set_hold(&mut stage, false);
+        pass(&mut stage, SECOND);
+        assert_eq!(state(&stage, "c", "c/t"), Ok(Settled), "{tenths}");
+    }
+}
+
+#[test]
+fn a_coordinator_that_may_have_missed_an_extension_ends_with_a_side_that_made_none() {
+    let mut stage = coordinated_after_an_extension("c/other", SECOND);
+    pass(&mut stage, 3 * SECOND);
+    assert_eq!(["a", "b", "c"].map(|it| state(&stage, it, "c/t")), [Ok(Expired); 3]);
+}

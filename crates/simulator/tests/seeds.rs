@@ -32,8 +32,7 @@ fn exercising(seeds: impl Iterator<Item = u64>, count: usize, named: &[(Group, &
 #[test]
 fn every_guarantee_holds_with_any_features_under_any_faults_and_with_tiny_bounds() {
     exercising(
-        // That one has a test of its own.
-        (FIRST_EVEN_SEED + COMBINED_SEEDS.start..).filter(|seed| *seed != SEED_OF_3761),
+        FIRST_EVEN_SEED + COMBINED_SEEDS.start..,
         48,
         &[
             (Group::Calls, "upgrades"),
@@ -556,15 +555,4 @@ fn a_robbed_node_that_gets_an_old_disk_between_rotations_keeps_its_anchor() {
 #[test]
 fn a_survivor_of_four_sequencers_becomes_ready_without_a_witness() {
     passing([160_001_470_590], 1);
-}
-
-/// It stands for that run only until the dice shift.
-const SEED_OF_3761: u64 = 180_000_000_033;
-
-#[test]
-#[should_panic(expected = "known issue 3761")]
-fn a_trade_outlasts_a_deadline_that_was_extended_before_its_coordinator_filed() {
-    let failures = sweep(&[SEED_OF_3761], NonZeroUsize::MIN, |_| {}).failures;
-    assert!(!failures.iter().any(|it| it.message.contains("state: Expired")), "known issue 3761");
-    assert!(failures.is_empty(), "{failures:#?}");
 }

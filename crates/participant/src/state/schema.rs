@@ -243,7 +243,7 @@ pub const PARCELS: Table<(TradeKey, Party), BTreeMap<MemberId, Bytes>> = Table::
 pub const CONTRIBUTORS: Table<TradeKey, BTreeMap<Party, Kept>> = Table::new(b'K');
 /// How many bytes of those rows are charged to each member.
 pub const CONTRIBUTION_CHARGES: Table<MemberId, u64> = Table::new(b'z');
-/// The last expiry of a member's contributions for which there was no room.
+/// The last expiry of a member's contributions, and revised allegements to a coordinator, for which there was no room.
 pub const DROPPED_UNTIL: Table<MemberId, Offset> = Table::new(b'd');
 /// What a party here has heard of another's instruction, by the one and then the other.
 pub const ALLEGEMENTS: Table<(InstructionKey, Party), Alleged> = Table::new(b'a');

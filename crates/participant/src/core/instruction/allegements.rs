@@ -83,8 +83,13 @@ impl Step<'_> {
             asks = earlier.asks && answered_at < Some(earlier.at);
             self.discard(&row, &earlier)?;
         }
-        let is_over = TRADES.get(&self.db, key)?.is_some_and(|it| it.is_conclusive());
-        if is_over || !self.has_room_for_allegement(charge)? {
+        if TRADES.get(&self.db, key)?.is_some_and(|it| it.is_conclusive()) {
+            return Ok(());
+        }
+        if !self.has_room_for_allegement(charge)? {
+            if self.has_agreeing_ends() && timing.is_some() && *to == key.submitter {
+                self.note_dropped(delivery.sender, term.end())?;
+            }
             return Ok(());
         }
         if let Some(given) = given.filter(|it| term.end() < *it) {

@@ -79,9 +79,7 @@ impl Step<'_> {
             (sender, kept.charge),
             ALLOWANCE_BYTES.get() as u64,
         )? {
-            let until = DROPPED_UNTIL.get(&self.db, &sender)?.unwrap_or_default();
-            DROPPED_UNTIL.put(&mut self.db, &sender, &until.max(kept.until));
-            return Ok(());
+            return self.note_dropped(sender, kept.until);
         }
         let mut outline = side.clone();
         outline.parcels.values_mut().for_each(|parcel| *parcel = Bytes::new());
@@ -92,6 +90,16 @@ impl Step<'_> {
         self.effects.touched.extend(side.release.is_none().then_some(Topic::Trade(row.0)));
         let life = life.filter(|it| it.is_waiting(now));
         life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
+    }
+
+    pub(super) fn note_dropped(
+        &mut self,
+        sender: MemberId,
+        until: Offset,
+    ) -> Result<(), StoreError> {
+        let earlier = DROPPED_UNTIL.get(&self.db, &sender)?.unwrap_or_default();
+        DROPPED_UNTIL.put(&mut self.db, &sender, &earlier.max(until));
+        Ok(())
     }
 
     /// A coordination has asked for these, so they use no allowance, and last no longer than it does.
@@ -154,6 +162,14 @@ impl Step<'_> {
         // So does one from before an extension, or the withdrawal that has replaced that allegement.
         let alleged = ALLEGEMENTS.get(&self.db, &(coordinator.clone(), case.0.clone()))?;
         let is_alleged = alleged.is_some();
+        // The side answers a recall with its present deadline, or with its expiry.
+        if !is_alleged
+            && given.as_ref().map_or(Ok(false), |it| self.may_have_missed_extension(it))?
+        {
+            return self.amend(&coordinator, now, |life| {
+                life.must_recall |= life.coordinates.iter().any(|it| it.contains(&case.0))
+            });
+        }
         let is_revised = alleged.is_some_and(|it| {
             it.timing.is_some()
                 || self.has_agreeing_ends() && it.is_withdrawn && now < it.term.end()
@@ -173,6 +189,13 @@ impl Step<'_> {
         let life =
             INSTRUCTION_RECORDS.get(&self.db, &coordinator)?.filter(|it| it.fate(now).is_none());
         life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
+    }
+
+    fn may_have_missed_extension(&self, given: &Contribution) -> Result<bool, StoreError> {
+        let Ok(host) = self.context.directory.host(&given.party) else { return Ok(false) };
+        Ok(self.has_agreeing_ends()
+            && given.release.is_some()
+            && Some(given.expires_at) < DROPPED_UNTIL.get(&self.db, &host)?)
     }
 
     fn forget_contribution(&mut self, case: &InstructionKey) -> Result<(), StoreError> {
