@@ -15,4 +15,9 @@ two apart, so no fix keeps both promises while such clients are served.
 | New clients say that they reckoned from a span, and the log keeps that | It refuses every honest repeat by a new client of an old client's call, to catch one slip in 64,000 |
 | New clients say that they gave a plain offset | The script's request is raw, and says nothing |
 
+**What was run.** On real processes, a deadline 35 s ahead was marked by the Python client of `85bf3a9d`, and sent raw 25 s later. It had the
+script's digits, 6001, and 9.95 s left, as the script's has. `--settle-within 35s` then passed, as the manual promises. So the node gets the same two requests
+in a case that must pass and in one that must fail. A new field cannot part them, since neither first caller knows of it. The first fix
+above would close the bug at the price of that promise, and can be made once clients of format 5 are no longer served.
+
 Nobody else has checked this argument.

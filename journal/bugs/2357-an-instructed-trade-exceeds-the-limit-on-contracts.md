@@ -13,4 +13,18 @@
 | Each side tells the coordinator its count | The coordinator would learn of legs that are hidden from it |
 | A node allows only its share, by the number of legs that it sees | It would refuse an issue of 100,000 against payment, which works today |
 
-Any rule that refuses just the trades above the limit tells each side something of the others' hidden legs. Nobody else has checked this argument.
+Any rule that refuses just the trades above the limit tells each side something of the others' hidden legs.
+
+**What was run.** On real processes, the script's trade was made three times, with the same amounts and other numbers of contracts. All committed.
+
+| of cash | of bonds | it must |
+| --- | --- | --- |
+| 60,000 | 40,000 | commit |
+| 40,000 | 60,000 | commit |
+| 60,000 | 60,000 | be refused |
+
+The nodes of the cash leg, the coordinator's among them, may see nothing in the third that differs from the first. Those of the bond leg may see nothing that
+differs from the second, and mediators see no legs. So nobody can refuse only the third. A new field would have to show the content of a hidden leg,
+against promise N85. A joint computation would leak less, but still whether the sum is too large. It was not tried.
+
+Nobody else has checked this argument.
