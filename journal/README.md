@@ -1043,3 +1043,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3867: [a move off a shared machine takes its neighbours along](bugs/3867-a-move-takes-its-neighbours-along.md)
 - 3868: [`reconciliation` succeeded without comparing](bugs/3868-reconciliation-succeeded-without-comparing.md)
 - 3869: [every format's package had one version](bugs/3869-every-package-had-one-version.md)
+- 3943: [a hold with a deadline conflicted with its own Java exchange](bugs/3943-a-hold-with-a-deadline-conflicts-with-its-own-java-exchange.md)

@@ -201,6 +201,7 @@ public final class Client implements AutoCloseable {
    *
    * <p>The client numbers the calls, and retries each as if it had been made alone. Each trade
    * needs an expiry or a settle-by time. A call that fails has a {@code problem} as its answer.
+   * Amendments of one instruction or offer, and requests to cancel that offer, go in their order.
    */
   public List<ExchangeResponse> exchange(List<ExchangeRequest> requests) {
     return new Exchange(calls, requests).run();

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,11 @@ final class Exchange {
   private record Call(ExchangeRequest request, Message change, Doubt doubt) {}
 
   private final Calls calls;
+
+  /** A change waits here, under the number of the last one of the same instruction or offer. */
+  private final Map<Long, Call> successors = new HashMap<>();
+
+  private final Deque<Call> untied = new ArrayDeque<>();
   private final Deque<Call> unsent = new ArrayDeque<>();
   private final Map<Long, Call> unanswered = new LinkedHashMap<>();
   private final List<Call> toRetry = new ArrayList<>();
@@ -47,6 +53,8 @@ final class Exchange {
     this.calls = calls;
     floor = calls.seen().get();
     answers = new ExchangeResponse[requests.size()];
+    Map<List<String>, Long> lastOfSubject = new HashMap<>();
+    long number = 0;
     for (ExchangeRequest request : requests) {
       FieldDescriptor field = fieldOf(request);
       if (field == null
@@ -55,15 +63,23 @@ final class Exchange {
         throw ProblemException.of(
             "INVALID_REQUEST",
             "Nothing was sent, since call "
-                + unsent.size()
+                + number
                 + " is no change, or has neither an expiry nor a settle-by time.");
       }
       Message change = calls.complete((Message) request.getField(field));
       Need own = Need.of(change);
       need = own.format() > need.format() ? own : need;
       ExchangeRequest numbered =
-          request.toBuilder().setField(field, change).setNumber(unsent.size()).build();
-      unsent.add(new Call(numbered, change, new Doubt()));
+          request.toBuilder().setField(field, change).setNumber(number).build();
+      Call call = new Call(numbered, change, new Doubt());
+      List<String> subject = Ties.subjectOf(change);
+      Long predecessor = subject.isEmpty() ? null : lastOfSubject.put(subject, number);
+      if (predecessor == null) {
+        untied.add(call);
+      } else {
+        successors.put(predecessor, call);
+      }
+      number++;
     }
   }
 
@@ -76,13 +92,16 @@ final class Exchange {
         unsent.addAll(toRetry);
         toRetry.clear();
         if (!unsent.isEmpty() && !retries.pauseAfter(lastFailure)) {
+          Stream.concat(untied.stream(), successors.values().stream())
+              .forEach(call -> answer(call, lastFailure));
           break;
         }
+        tieEach();
       }
     } catch (RuntimeException error) {
       // The supplier of tokens has failed, or the thread was interrupted. The answers so far stand.
       unanswered.values().forEach(call -> call.doubt().raise());
-      Stream.of(unanswered.values(), unsent, toRetry)
+      Stream.of(unanswered.values(), unsent, toRetry, untied, successors.values())
           .flatMap(Collection::stream)
           .forEach(call -> answer(call, error));
     }
@@ -96,7 +115,8 @@ final class Exchange {
   /** A call whose revision cannot be read fails, and the others go on. */
   private void tieEach() {
     ProblemException outage = null;
-    for (Call call : List.copyOf(unsent)) {
+    while (!untied.isEmpty()) {
+      Call call = untied.element();
       try {
         if (outage != null && Ties.needsRevision(call.change())) {
           throw outage;
@@ -107,9 +127,17 @@ final class Exchange {
         unsent.add(new Call(request, tied, call.doubt()));
       } catch (ProblemException failure) {
         answer(call, failure);
+        admitSuccessorOf(call);
         outage = failure.problem().getRetryable() ? failure : outage;
       }
-      unsent.remove();
+      untied.remove();
+    }
+  }
+
+  private void admitSuccessorOf(Call call) {
+    Call successor = successors.remove(call.request().getNumber());
+    if (successor != null) {
+      untied.add(successor);
     }
   }
 
@@ -121,6 +149,7 @@ final class Exchange {
         send(stream, WINDOW - unanswered.size());
         // The calls that are out may all be waiting for later ones, so a lull lets more go.
         take(stream, stream.receive(retries.silence(), () -> send(stream, WINDOW / 2)));
+        tieEach();
       }
     } catch (ProblemException failure) {
       for (Call call : unanswered.values()) {
@@ -149,6 +178,8 @@ final class Exchange {
 
   private void take(Try<?, ?> stream, ExchangeResponse response) {
     Call call = unanswered.remove(response.getNumber());
+    // Even if this call is to be retried, or a quota that refuses it would keep back a hold.
+    admitSuccessorOf(call);
     if (response.hasProblem()) {
       ProblemException failure = stream.heed(new ProblemException(response.getProblem(), null));
       call.doubt().note(failure);
@@ -175,6 +206,8 @@ final class Exchange {
     if (failure.problem().getRetryable() && !Calls.needsResealing(call.change(), failure)) {
       toRetry.add(call);
       lastFailure = failure;
+    } else {
+      admitSuccessorOf(call);
     }
   }
 

@@ -4,12 +4,14 @@ import com.google.protobuf.Message;
 import harbourline.v1.LedgerGrpc;
 import harbourline.v1.LedgerOuterClass.AmendInstructionRequest;
 import harbourline.v1.LedgerOuterClass.AmendOfferRequest;
+import harbourline.v1.LedgerOuterClass.CancelOfferRequest;
 import harbourline.v1.LedgerOuterClass.GetInstructionRequest;
 import harbourline.v1.LedgerOuterClass.GetOfferRequest;
 import harbourline.v1.LedgerOuterClass.Hold;
 import harbourline.v1.LedgerOuterClass.ListMandatesRequest;
 import harbourline.v1.LedgerOuterClass.SetMandatesRequest;
 import io.grpc.MethodDescriptor;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 
@@ -35,6 +37,20 @@ final class Ties {
         && !Fields.isSet(request, "if_revision")
         && (Fields.isSet(request, "settle_by")
             || !Fields.get(request, "hold").equals(Hold.HOLD_ON.getValueDescriptor()));
+  }
+
+  /** Names the instruction or offer of which a change takes a revision. It is empty for others. */
+  static List<String> subjectOf(Message change) {
+    if (change instanceof AmendInstructionRequest it) {
+      return List.of(it.getParty(), it.getCoordinator(), it.getTradeId());
+    }
+    if (change instanceof AmendOfferRequest it) {
+      return List.of(it.getParty(), it.getReference());
+    }
+    if (change instanceof CancelOfferRequest it) {
+      return List.of(it.getParty(), it.getReference());
+    }
+    return List.of();
   }
 
   private static int revision(Calls calls, Message amendment) {
