@@ -20,6 +20,11 @@ const SAVED_HOST: &str = "127.4.4.4";
 const PROSE: [&str; 2] = ["message", "text"];
 /// The opening of the day on which format 5 was saved, which has closed since.
 const DAY_OF_SAVING: &str = "1704844800000000";
+/// The open trades in which a side other than the coordinator allows netting, and when it alleged.
+const OPTED_IN: [(&str, u64); 2] =
+    [("dated", 1_704_853_929_328_281), ("held", 1_704_853_929_205_858)];
+/// The offer that was left open on that day.
+const LEFT_OPEN: &str = "offer-9e7007532e536f845cf95475";
 /// The old and new openings of the days that governance moved under format 5.
 const MOVED_OPENINGS: [(&str, &str); 2] =
     [("4107571200000000", "4107564000000000"), ("4107657600000000", "4107664800000000")];
@@ -108,6 +113,7 @@ impl Saved {
             }
             let mut now = joined(pages.map(Result::unwrap));
             if self.format == 5 && self.is_upgraded.get() {
+                backdate_opt_in(&mut now);
                 note_moved_dates(&mut before, &mut now, words.starts_with("updates"));
             }
             assert_includes(&now, &before, &words);
@@ -143,12 +149,34 @@ fn note_the_close(line: &mut Value) {
     }
 }
 
-/// The upgrade has each open date follow its day. A stream keeps its changes, and gains only those moves.
+/// After the upgrade, a side that allows netting alleges again to tell its coordinator so. Only the offset differs.
+fn backdate_opt_in(answer: &mut Value) {
+    if let Some(instructions) = answer.get_mut("instructions").and_then(Value::as_array_mut) {
+        instructions.iter_mut().for_each(backdate_opt_in);
+    }
+    let Some(list) = answer.get_mut("allegements").and_then(Value::as_array_mut) else { return };
+    for (id, at) in OPTED_IN {
+        if let Some(it) = list.iter_mut().find(|it| it["trade_id"] == id && it["from"] == "broker")
+        {
+            assert!(it["offset"].as_u64() >= Some(at), "{it}");
+            it["offset"] = at.into();
+            list.sort_by_key(|it| it["offset"].as_u64());
+        }
+    }
+}
+
+/// The upgrade has each open date follow its day. A stream keeps its changes, and gains only those moves,
+/// and at most once [the close](note_the_close) of the day of saving.
 fn note_moved_dates(before: &mut Value, now: &mut Value, is_stream: bool) {
     for (name, list) in before.as_object_mut().unwrap() {
         if is_stream && name != "allegements" {
             let kept = list.as_array().unwrap().len();
-            let gained = now[name].as_array_mut().unwrap().split_off(kept);
+            let mut gained = now[name].as_array_mut().unwrap().split_off(kept);
+            let close = gained.iter().position(|it| {
+                let last = it["waiting_for"].as_array().and_then(|it| it.last()?["kind"].as_str());
+                it["trade_id"] == LEFT_OPEN && matches!(last, Some("closed" | "KIND_CLOSED"))
+            });
+            close.map(|at| gained.remove(at));
             assert!(gained.len() <= MOVED_OPENINGS.len(), "{gained:?}");
             for gained in gained {
                 let kind = gained["waiting_for"][0]["kind"].as_str();
