@@ -99,7 +99,7 @@ A row of several matters has the verdict of the worst.
 | c6 | A late copy of a grant undoes a revocation | fixed | [2012](../bugs/2012-lowering-a-mandate-brought-back-a-revoked-one.md) and [3462](../bugs/3462-a-suspended-replica-granted-over-a-later-revocation.md), with the same bound |
 | c7 | `REFUSED` is not final if a send had a later expiry, and `PENDING` can be lost | fixed | Where a library chose the expiry, that was [2463](../bugs/2463-a-librarys-refusal-was-not-final.md). A caller that gives two has asked for both, and `PENDING` confirms nothing |
 | c8 | A call that fails can take effect | fixed | `TOO_LARGE` after a revocation was [2652](../bugs/2652-a-change-of-mandates-was-refused-after-it-had-revoked.md), and `TOO_LATE` is b16. After `INSTRUCTION_MISMATCH`, what stands was given by other calls. A cancellation that overtakes its instruction fails, and so promises nothing |
-| c9 | After a lost log, a revocation or a change of governance can be lost, and all consent can be withdrawn | fixed | Neither is confirmed without a copy now ([2001](../bugs/2001-what-was-taken-back-is-lost-with-every-copy.md)), and a busy twin is waited for ([2650](../bugs/2650-a-busy-twin-was-taken-for-absent.md)). A lost release or a withdrawal errs towards moving nothing |
+| c9 | After a lost log, a revocation or a change of governance can be lost, and all consent can be withdrawn | open | Both can be lost if the store was away ([2001](../bugs/2001-what-was-taken-back-is-lost-with-every-copy.md)). A busy twin is waited for ([2650](../bugs/2650-a-busy-twin-was-taken-for-absent.md)). A lost release or a withdrawal errs towards moving nothing |
 | c10 | A mandate without `rights` lets the grantee send too | no fault | That is what a mandate meant before there were rights, and what a trade under mandates needs. The grantor names the grantee, the instrument and a limit. Any other default would break each such program |
 | c11 | There is one governor, and `init` sees every key | no fault | Whoever founds a ledger alone has nobody else's key to name. Founders who apply with their own give `init` none |
 | c12 | A node that restores before a rotation can take a forged backup, and a bundle keeps no record of its last | impossible | The thief has all that the node has left. The record does not choose what is restored, and a forgery in a twin's folder gets round it, as a trial in [376](../bugs/376-rotation-strands-a-node-that-has-just-been-restored.md) showed. So turning it on in bundles would protect nobody |

@@ -55,8 +55,8 @@ use crate::{Cluster, ClusterError, Consortium, Role, ServerPlan};
 const PATIENCE: Duration = Duration::from_secs(30);
 /// For ready nodes to read a change, so that whatever is tried next finds it in force.
 const READING_PATIENCE: Duration = Duration::from_secs(5);
-/// For the archive to take a change. One that it has not taken by then is in force, but unconfirmed.
-const ARCHIVING_PATIENCE: Duration = Duration::from_secs(10);
+/// For the archive to take a change. Governance must work while the object store is away.
+const ARCHIVING_PATIENCE: Duration = Duration::from_secs(3);
 /// A replacement that was cut short is repeated with the same file, so an old file cannot be refused.
 const NOT_NEW: &str = "the file's keys were in force before this command, so whoever had them still \
     has them. If you are not repeating a command that was cut short, have `new-keys` make others.";
@@ -118,8 +118,6 @@ pub struct Made {
     pub updates: BTreeMap<String, PathBuf>,
     /// What the operator must still see to, though the change is in force.
     pub warning: Option<String>,
-    /// The archive was not seen to have it, so it could be lost with most of the sequencers' disks.
-    pub is_unconfirmed: bool,
     /// Only an upgrade has these.
     pub stragglers: Option<Stragglers>,
 }
@@ -356,28 +354,37 @@ impl Governance {
         if let Change::SetCalendar(listed) = change {
             self.check_calendar(listed)?;
         }
-        let mut offset = self.changed_at;
+        let (mut offset, mut has_sent) = (self.changed_at, false);
         for piece in change.pieces() {
-            offset = self.make_piece(&piece, approve).await?;
+            let was_sent;
+            (offset, was_sent) = self.make_piece(&piece, approve).await?;
+            has_sent |= was_sent;
             // So no node meets two pieces in one batch, and trades pass between them.
             self.let_participants_catch_up(offset).await?;
         }
-        Ok(Made { offset, is_unconfirmed: !self.await_archive().await, ..Made::default() })
+        let is_exposed = has_sent && self.is_slow_to_be_archived().await;
+        let warning = is_exposed.then(|| {
+            "the archive was not seen to take this change. Until it has, the change outlasts \
+             a loss of most sequencers' disks only by its copy in this governor's folder. \
+             Look at `harbourline status`."
+                .to_owned()
+        });
+        Ok(Made { offset, warning, ..Made::default() })
     }
 
-    /// Returns an offset as of which the registry has it.
+    /// Returns an offset as of which the registry has it, and whether it had to be sent.
     async fn make_piece(
         &mut self,
         piece: &Change,
         approve: Approve<'_>,
-    ) -> Result<Offset, ClusterError> {
+    ) -> Result<(Offset, bool), ClusterError> {
         let (deadline, mut sent) = (Instant::now() + PATIENCE, None);
         loop {
             match self.governor.advance(piece, |governor, draft, _| approve(governor, draft))? {
                 Standing::Done(offset) => {
                     let made = sent.unwrap_or(self.governor.roster().charter.last);
                     changes::note_made(&self.credentials.folder, made, offset)?;
-                    return Ok(offset);
+                    return Ok((offset, sent.is_some()));
                 }
                 Standing::Send(submission) => {
                     let brief_until = self.governor.offset().plus(PATIENCE);
@@ -391,27 +398,15 @@ impl Governance {
         }
     }
 
-    /// Whether the archive comes to have the last change that it has read.
-    async fn await_archive(&mut self) -> bool {
+    /// Of the last change that it has read. A governor that the change has removed cannot tell.
+    async fn is_slow_to_be_archived(&mut self) -> bool {
         let (deadline, changed_at) = (Instant::now() + ARCHIVING_PATIENCE, self.changed_at);
         while self.link.archived_through() < changed_at {
             if Instant::now() >= deadline || self.read(deadline).await.is_err() {
-                let reported = self.until_reported_as_archived(changed_at);
-                return tokio::time::timeout_at(deadline.into(), reported).await.is_ok();
+                return Instant::now() >= deadline;
             }
         }
-        true
-    }
-
-    /// For a governor that the change has removed, and whose link has been closed.
-    async fn until_reported_as_archived(&self, offset: Offset) {
-        loop {
-            let statuses = crate::status(&self.cluster).await.unwrap_or_default();
-            if statuses.iter().flat_map(|it| &it.health).any(|it| it.archived >= offset.0) {
-                return;
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+        false
     }
 
     /// Whether the registry comes to end with the last of these. It sends any that the leader has

@@ -1,9 +1,8 @@
 //! Mirrors the journal of retractions to the object store, so that they outlast the disk as well as the log.
 //!
 //! No answer shows a revocation or a cancellation until that has been done, however long it takes, unless the object
-//! store is [away](Debt). A party must be able to protect itself then too, so the retraction takes effect, and reads
-//! show it. But its call does not succeed while it [is exposed](Mirror::is_exposed). New copies never wait for the
-//! reading or the pruning of old ones.
+//! store is [away](Debt). A party must be able to protect itself then too. New copies never wait for the reading
+//! or the pruning of old ones.
 
 mod lost;
 
@@ -21,7 +20,7 @@ use parking_lot::Mutex;
 use participant::Retraction;
 use shell::Alarm;
 use store::StoreError;
-use tokio::sync::{Notify, OnceCell, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 pub use self::lost::Lost;
@@ -51,8 +50,6 @@ pub struct Mirror {
     /// One call at a time writes all of those.
     turn_to_write: tokio::sync::Mutex<()>,
     progress: watch::Sender<Progress>,
-    /// The journal, as first read while earlier runs' copies were in doubt.
-    inherited: OnceCell<BTreeSet<Retraction>>,
     has_queued: Notify,
     must_compare: Notify,
     /// The twins that have renewed their holds since the core was last told.
@@ -103,8 +100,6 @@ struct Progress {
     uncompared: Option<Debt>,
     /// Since the journal was last read.
     has_overflowed: bool,
-    /// Since the object store last had all of the journal.
-    lacks_overflow: bool,
 }
 
 /// Work that the object store has yet to do. The store counts as away once that has stood still for too long.
@@ -138,7 +133,6 @@ impl Mirror {
             unlogged: Arc::default(),
             turn_to_write: Default::default(),
             progress: Default::default(),
-            inherited: OnceCell::new(),
             has_queued: Notify::new(),
             must_compare: Notify::new(),
             busy_twins: Mutex::default(),
@@ -200,7 +194,7 @@ impl Mirror {
                 progress.uncopied.get_or_insert_with(Debt::new);
                 self.has_queued.notify_one();
             } else {
-                (progress.has_overflowed, progress.lacks_overflow) = (true, true);
+                progress.has_overflowed = true;
                 progress.uncompared.get_or_insert_with(Debt::new);
                 self.must_compare.notify_one();
             }
@@ -221,30 +215,6 @@ impl Mirror {
             let Some(at) = away_at(&progress.borrow_and_update()) else { return };
             let _ = timeout_at(at, progress.changed()).await;
         }
-    }
-
-    /// Whether a retraction that `is_meant` may have no copy in the object store. Ask after [`Self::until_kept`].
-    pub async fn is_exposed(
-        &self,
-        is_meant: impl Fn(&Retraction) -> bool,
-    ) -> Result<bool, StoreError> {
-        {
-            let progress = self.progress.borrow();
-            if progress.lacks_overflow || progress.queue.iter().any(&is_meant) {
-                return Ok(true);
-            }
-            if progress.uncompared.is_none() {
-                return Ok(false);
-            }
-        }
-        let read = || async { self.read_journal().await.map(|it| it.1) };
-        Ok(self.inherited.get_or_try_init(read).await?.iter().any(is_meant))
-    }
-
-    async fn read_journal(&self) -> Result<(Offset, BTreeSet<Retraction>), StoreError> {
-        let journal = self.journal.clone();
-        let reading = tokio::task::spawn_blocking(move || journal.lock().read_all());
-        reading.await.map_err(|error| StoreError::Unavailable(error.to_string()))?
     }
 
     pub async fn keep_mirroring(&self, config: &Config, serving: &Serving) -> Infallible {
@@ -357,7 +327,9 @@ impl Mirror {
         self.found.get_or_init(|| Found { whole_after: start, retractions: retractions.clone() });
 
         self.progress.send_modify(|it| it.has_overflowed = false);
-        let (whole_after, journalled) = self.read_journal().await?;
+        let journal = self.journal.clone();
+        let reading = tokio::task::spawn_blocking(move || journal.lock().read_all());
+        let (whole_after, journalled) = reading.await??;
         let lacked = journalled.difference(&retractions);
         let lacked = lacked.filter(|it| start.is_none_or(|start| it.at > start));
         let renew = |it: &mut Progress| it.uncompared = it.uncompared.map(|_| Debt::new());
@@ -368,10 +340,7 @@ impl Mirror {
             let head = *self.first_head.get().expect("a batch follows a head");
             backup_store.start_retractions_after(whole_after.min(head)).await?;
         }
-        self.progress.send_modify(|it| {
-            (it.uncompared, it.lacks_overflow) =
-                (it.has_overflowed.then(Debt::new), it.has_overflowed);
-        });
+        self.progress.send_modify(|it| it.uncompared = it.has_overflowed.then(Debt::new));
         Ok(())
     }
 

@@ -130,31 +130,10 @@ impl Shared {
 
     /// Call it before a client is told of a revocation or a cancellation that the store has.
     pub async fn keep_retractions(&self) -> Result<(), Problem> {
-        self.serving_once_kept().await.map(drop)
-    }
-
-    async fn serving_once_kept(&self) -> Result<Arc<Serving>, Problem> {
         let offset = self.ask(|snapshot| Ok(snapshot.offset())).map_err(|_| reopening())?;
         let serving = self.serving.read().clone().ok_or_else(reopening)?;
-        let kept = serving.stop.run_until_cancelled(serving.mirror.until_kept(offset)).await;
-        kept.map(|()| serving).ok_or_else(reopening)
-    }
-
-    /// Call it before a call succeeds that may have made, or repeated, the retractions that `is_meant` picks.
-    pub async fn confirm_retractions(
-        &self,
-        is_meant: impl Fn(&Retraction) -> bool,
-    ) -> Result<(), Problem> {
-        let serving = self.serving_once_kept().await?;
-        let archived_through = serving.link.archived_through();
-        match serving.mirror.is_exposed(|it| archived_through < it.at && is_meant(it)).await {
-            Ok(false) => Ok(()),
-            Ok(true) => Err(unconfirmed()),
-            Err(error) => {
-                serving.fail(error);
-                Err(reopening())
-            }
-        }
+        let kept = serving.stop.run_until_cancelled(serving.mirror.until_kept(offset));
+        kept.await.ok_or_else(reopening)
     }
 
     pub async fn lost_retractions(&self) -> Result<Arc<Lost>, Problem> {
@@ -170,7 +149,6 @@ impl Shared {
     pub async fn retract<T>(
         &self,
         call: impl Future<Output = Result<T, Problem>>,
-        is_meant: impl Fn(&Retraction) -> bool,
         unlogged: impl FnOnce(&LedgerSnapshot) -> Result<Option<Retraction>, CallError>,
     ) -> Result<T, Problem> {
         let (opening, answer) = (self.opening(), call.await);
@@ -189,7 +167,7 @@ impl Shared {
             serving.fail(error);
             return Err(reopening());
         }
-        self.confirm_retractions(is_meant).await.and(answer)
+        self.keep_retractions().await.and(answer)
     }
 
     pub fn uptime(&self) -> Duration {
@@ -419,13 +397,6 @@ impl Shared {
 
 fn reopening() -> Problem {
     Problem::new(Code::Unavailable, "The node is opening its store again")
-}
-
-fn unconfirmed() -> Problem {
-    let message = "The change is in force, but is not confirmed, as the object store has no copy that would \
-        outlast a loss of disks. Make the same call again until it succeeds.";
-    Problem { message: message.into(), ..Code::Unavailable.into() }
-        .retry_after(Duration::from_millis(500))
 }
 
 pub fn not_ready(waiting_for: &str) -> Problem {

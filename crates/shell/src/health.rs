@@ -38,8 +38,6 @@ pub struct Health {
     pub leader: bool,
     /// Sequencers only: the bytes of all submissions in the committed log.
     pub sequenced_bytes: u64,
-    /// Sequencers only: the log could be resumed from the archive alone up to this offset.
-    pub archived: u64,
     /// Sequencers only: the format version that governance has put in force.
     pub protocol_version: Option<u32>,
     /// Participants only: its disk has every change up to here. While it is busy that is up to

@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use ledger::{
     Amendment, Amount, Code, Instruction, InstructionState, Mandate, MandateTerms, Offer,
-    OfferDirection, OfferTerms, Offset, Problem, Revocation, Rights, Term, Trade, TradeState,
+    OfferDirection, OfferTerms, Offset, Revocation, Rights, Term, Trade, TradeState,
 };
 use seal::{Draft, Registry};
 use shell::tls::Tls;
@@ -43,31 +43,8 @@ async fn begin_the_loss(test: &TestCluster) {
 }
 
 async fn revoke(test: &TestCluster) {
-    try_to_revoke(&test.client("bank-a").await).await.unwrap();
-}
-
-async fn try_to_revoke(client: &Client) -> Result<(), Problem> {
     let revocation = Revocation { grantee: party("bank-c"), instruments: Vec::new() };
-    client.set_mandates(&party("bank-a"), &[], &[revocation]).await.map(drop)
-}
-
-/// Repeats the call until the node says that it is in force, and unconfirmed.
-async fn is_unconfirmed(test: &TestCluster, call: impl AsyncFn(&Client) -> Result<(), Problem>) {
-    let client = test.client("bank-a").await.with_timeout(Duration::from_secs(4));
-    eventually("it is in force", async || {
-        let problem = call(&client).await.expect_err("it was confirmed without a copy");
-        (problem.code == Code::Unavailable && problem.message.contains("is not confirmed"))
-            .then_some(())
-    })
-    .await;
-}
-
-/// For a change of governance while the archive is away.
-fn unconfirmed(command: &mut Command) -> serde_json::Value {
-    let output = command.arg("--json").output().unwrap();
-    let error = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.code() == Some(1) && error.contains("NOT_CONFIRMED"), "{error}");
-    serde_json::from_slice(&output.stdout).unwrap()
+    test.client("bank-a").await.set_mandates(&party("bank-a"), &[], &[revocation]).await.unwrap();
 }
 
 fn mirrored(test: &TestCluster) -> Vec<PathBuf> {
@@ -83,17 +60,6 @@ async fn is_mirrored(test: &TestCluster) {
 
 fn taking(id: &str) -> Trade {
     trade("bank-c", id, vec![leg("bank-a", "bank-c", "EUR", 400)])
-}
-
-fn delivery() -> OfferTerms {
-    OfferTerms {
-        party: party("bank-a"),
-        direction: OfferDirection::Deliver,
-        counterparty: party("bank-c"),
-        instrument: "XS0001".parse().unwrap(),
-        quantity: Amount::new(10).unwrap(),
-        cash: None,
-    }
 }
 
 /// Why it did not commit.
@@ -211,7 +177,14 @@ async fn what_was_cancelled_or_held_after_it_had_expired_on_anothers_word_does_n
     let (a, c) = (test.client("bank-a").await, test.client("bank-c").await);
     let (me, other) = (party("bank-a"), party("bank-c"));
     let settle_by = a.now().await.unwrap().plus(Duration::from_secs(3600));
-    let terms = delivery();
+    let terms = OfferTerms {
+        party: me.clone(),
+        direction: OfferDirection::Deliver,
+        counterparty: other.clone(),
+        instrument: "XS0001".parse().unwrap(),
+        quantity: Amount::new(10).unwrap(),
+        cash: None,
+    };
     let names =
         ["cancelled", "held"].map(|it| (taking(it).key, it.parse::<ledger::Reference>().unwrap()));
     for (key, reference) in &names {
@@ -379,43 +352,24 @@ async fn a_revocation_holds_though_the_object_store_has_lost_it_as_well_as_the_d
     assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
 }
 
-/// Bug 2001.
+/// The other tests wait for the copy themselves, lest a stalled machine fail them.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn what_is_taken_back_while_the_object_store_is_away_takes_effect_and_is_confirmed_later() {
-    let test = with_a_mandate().await;
-    let (client, me) = (test.client("bank-a").await, party("bank-a"));
-    let Trade { key, legs } = taking("instructed");
-    let side = Instruction { party: me.clone(), key: key.clone(), legs, sides: None };
-    let settle_by = client.now().await.unwrap().plus(Duration::from_secs(3600));
-    client.instruct(&side, Term::SettleBy(settle_by), Wait::No).await.unwrap();
-    let offer = Offer::new("offered".parse().unwrap(), delivery(), settle_by);
-    client.make_offer(&offer, Wait::No).await.unwrap();
-    let store = test.cluster().objects_dir();
-    std::fs::rename(&store, store.with_extension("away")).unwrap();
+async fn a_revocation_and_a_cancellation_wait_for_an_object_store_that_is_away_but_not_for_ever() {
+    for is_revocation in [true, false] {
+        let test = with_a_mandate().await;
+        let (client, me) = (test.client("bank-a").await, party("bank-a"));
+        let Trade { key, legs } = taking("instructed");
+        let side = Instruction { party: me.clone(), key: key.clone(), legs, sides: None };
+        client.instruct(&side, Term::SettleBy(Offset::MAX), Wait::No).await.unwrap();
+        let store = test.cluster().objects_dir();
+        std::fs::rename(&store, store.with_extension("away")).unwrap();
 
-    let hold = Amendment { hold: Some(true), ..Amendment::default() };
-    let call = async |client: &Client, number| match number {
-        0 => try_to_revoke(client).await,
-        1 => client.amend_instruction(&me, &key, hold).await.map(drop),
-        2 => client.amend_offer(&me, &offer.reference, hold).await.map(drop),
-        3 => client.cancel_instruction(&me, &key).await.map(drop),
-        _ => client.cancel_offer(&me, &offer.reference).await.map(drop),
-    };
-    for number in 0..5 {
-        is_unconfirmed(&test, async |it| call(it, number).await).await;
-    }
-    assert_eq!(take(&test, "meanwhile").await, Some(Code::NoMandate));
-    let status = client.instruction(&me, &key).await.unwrap();
-    assert!(status.controls.is_held && status.state == InstructionState::Cancelled);
-
-    test.nodes.kill("bank-a").unwrap();
-    test.bring_up("bank-a").await;
-    is_unconfirmed(&test, try_to_revoke).await;
-    trust(test.cluster(), "bank-a", "bank-c", &["XS0001"]).await;
-
-    std::fs::rename(store.with_extension("away"), &store).unwrap();
-    for number in [0, 3, 4] {
-        eventually("it is confirmed", async || call(&client, number).await.ok()).await;
+        let began = Instant::now();
+        match is_revocation {
+            true => revoke(&test).await,
+            false => drop(client.cancel_instruction(&me, &key).await.unwrap()),
+        }
+        assert!(began.elapsed() >= Duration::from_secs(2));
     }
 }
 
@@ -459,11 +413,12 @@ async fn no_other_call_shows_a_revocation_or_a_cancellation_before_it_has_been_k
         (began.elapsed() < Duration::from_secs(2)).then_some(call)
     };
     let calls = ["ListMandates", "GetInstruction", "ListInstructions", "FollowUpdates", "Instruct"];
-    let (early, (), ()) = tokio::join!(
+    let (early, (), cancelled) = tokio::join!(
         join_all(calls.map(watch)),
-        is_unconfirmed(&test, try_to_revoke),
-        is_unconfirmed(&test, async |it| it.cancel_instruction(&me, &key).await.map(drop))
+        revoke(&test),
+        client.cancel_instruction(&me, &key)
     );
+    cancelled.unwrap();
     assert_eq!(Vec::from_iter(early.into_iter().flatten()), [""; 0]);
 }
 
@@ -475,8 +430,7 @@ async fn nor_does_a_node_that_has_restarted_between_its_journal_and_the_upload()
     trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
     let label = test.cluster().objects_dir().join("backups/label");
     std::fs::rename(&label, label.with_extension("aside")).unwrap();
-    take_the_archive_away(&test);
-    is_unconfirmed(&test, try_to_revoke).await;
+    revoke(&test).await;
     test.nodes.kill("bank-a").unwrap();
 
     let began = Instant::now();
@@ -669,9 +623,8 @@ async fn lost_changes_come_back_once_more_if_every_disk_is_lost_before_they_have
     let test = market(support::consortium(3)).await;
     begin_the_loss(&test).await;
     take_the_archive_away(&test);
-    let suspend = ["govern", "suspend", "--party", "pension-fund", "--dir"];
-    let made = unconfirmed(harbourline().args(suspend).arg(test.dir()));
-    unconfirmed(harbourline().args(suspend).arg(test.dir()));
+    let (_, made) = run(&test, &["govern", "suspend", "--party", "pension-fund"]);
+    assert!(made["warning"].as_str().unwrap().starts_with("the archive was not seen"));
     let made = made["offset"].as_u64();
     health_when(&test, "bank-a", "it has read it", |it| it.offset >= made.unwrap()).await;
     let before = test.client("bank-a").await.refresh_registry().await.unwrap();
@@ -681,7 +634,6 @@ async fn lost_changes_come_back_once_more_if_every_disk_is_lost_before_they_have
     pay(&test, "after", 1).await;
     let after = test.client("bank-a").await.refresh_registry().await.unwrap();
     assert_eq!(after.directory, before.directory);
-    success(harbourline().args(suspend).arg(test.dir()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -714,7 +666,7 @@ async fn another_governors_change_comes_back_after_the_signature_that_it_was_sen
     begin_the_loss(&test).await;
     take_the_archive_away(&test);
     let suspend = ["govern", "suspend", "--party", "pension-fund", "--dir"];
-    let made = unconfirmed(harbourline().args(suspend).arg(&alice))["offset"].as_u64().unwrap();
+    let made = success(harbourline().args(suspend).arg(&alice))["offset"].as_u64().unwrap();
     for seconds in [10, 20, 30] {
         let time = Offset(made).plus(Duration::from_secs(seconds));
         health_when(&test, "bank-a", "the signature lapses", |it| it.offset > time.0).await;
@@ -736,7 +688,7 @@ fn lay_over(from: &Path, to: &Path) {
 async fn lost_changes_come_back_that_are_too_large_for_one_request() {
     let (test, sent_bytes) = with_a_large_change_to_lose().await;
     resume_from_the_third(&test).await;
-    assert_eq!(add_securities(&test, success), sent_bytes, "some had to be made again");
+    assert_eq!(add_securities(&test), sent_bytes, "some had to be made again");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -770,17 +722,17 @@ async fn with_a_large_change_to_lose() -> (TestCluster, usize) {
     begin_the_loss(&test).await;
     take_the_archive_away(&test);
     ["bank-a", "bank-c", "central-bank"].iter().for_each(|it| test.nodes.kill(it).unwrap());
-    let sent_bytes = add_securities(&test, unconfirmed);
+    let sent_bytes = add_securities(&test);
     assert!(sent_bytes > stream::wire::MAX_REQUEST_BYTES);
     (test, sent_bytes)
 }
 
 /// Returns how many bytes of changes the governor has sent so far.
-fn add_securities(test: &TestCluster, ending: fn(&mut Command) -> serde_json::Value) -> usize {
+fn add_securities(test: &TestCluster) -> usize {
     let rows = (0..200_000).map(|number| format!("BOND-SERIES-{number:07},bond,central-bank\n"));
     let file = test.dir().join("securities.csv");
     std::fs::write(&file, format!("name,kind,issuer\n{}", String::from_iter(rows))).unwrap();
-    ending(
+    success(
         harbourline().args(["govern", "add-instruments"]).arg(&file).arg("--dir").arg(test.dir()),
     );
     let copies = files(&test.dir().join("governance/changes"));

@@ -42,8 +42,17 @@ impl Scene {
         }
     }
 
+    /// The node reads a batch with so many cancellations.
     fn read(&self, at: u64, count: usize) -> Vec<Retraction> {
-        read(&self.mirror, at, count)
+        let (mut effects, party) = (Effects::default(), "a".parse::<Party>().unwrap());
+        for number in 0..count {
+            let key =
+                TradeKey { submitter: party.clone(), id: format!("t{number}").parse().unwrap() };
+            effects.note_cancellation(&party, &key, Offset(at));
+        }
+        self.mirror.write_ahead(&effects.retractions).unwrap();
+        self.mirror.note(effects.retractions.clone(), Offset(at), true);
+        effects.retractions
     }
 
     async fn is_copied_when_answered(&self, at: u64, count: usize) -> bool {
@@ -53,18 +62,6 @@ impl Scene {
         let stored = copies.iter().flat_map(|it| decode::<Vec<Retraction>>(it).unwrap());
         BTreeSet::from_iter(stored).is_superset(&read.into_iter().collect())
     }
-}
-
-/// The node reads a batch with so many cancellations.
-fn read(mirror: &Mirror, at: u64, count: usize) -> Vec<Retraction> {
-    let (mut effects, party) = (Effects::default(), "a".parse::<Party>().unwrap());
-    for number in 0..count {
-        let key = TradeKey { submitter: party.clone(), id: format!("t{number}").parse().unwrap() };
-        effects.note_cancellation(&party, &key, Offset(at));
-    }
-    mirror.write_ahead(&effects.retractions).unwrap();
-    mirror.note(effects.retractions.clone(), Offset(at), true);
-    effects.retractions
 }
 
 #[tokio::test]
@@ -146,30 +143,4 @@ async fn a_twin_counts_as_busy_only_if_it_renews_its_hold() {
         assert_eq!(*scene.mirror.busy_twins.lock(), [2].into());
     })
     .await;
-}
-
-/// Bug 2001.
-#[tokio::test]
-async fn what_has_no_copy_is_exposed_whether_it_is_queued_found_no_room_or_is_an_earlier_runs() {
-    let folder = tempfile::tempdir().unwrap();
-    let start = || {
-        let mirror = Mirror::new(folder.path());
-        mirror.on_head(Offset(1)).unwrap();
-        mirror.note(Vec::new(), Offset(1), true);
-        mirror
-    };
-    let is_exposed =
-        async |mirror: &Mirror, at| mirror.is_exposed(|it| it.at == Offset(at)).await.unwrap();
-    let mirror = start();
-    read(&mirror, 2, MAX_QUEUED);
-    assert!(is_exposed(&mirror, 2).await && !is_exposed(&mirror, 3).await);
-    read(&mirror, 3, 1);
-    assert!(is_exposed(&mirror, 3).await);
-
-    let mirror = start();
-    assert!(is_exposed(&mirror, 3).await && !is_exposed(&mirror, 4).await);
-    let keys = SecretKeys::derive(&Seed::random(&mut rand::rng()));
-    let backup_store = BackupStore::new(Arc::new(InMemory::new()), MemberId(7), 0, &keys);
-    mirror.catch_up(&backup_store).await.unwrap();
-    assert!(!is_exposed(&mirror, 3).await);
 }

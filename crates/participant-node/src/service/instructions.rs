@@ -93,11 +93,7 @@ pub async fn cancel_instruction(
     let_in(shared, &party, &key).await;
     let call = shared.run(&caller.account, Cancellation::new(party.clone(), key.clone()));
     shared
-        .retract(
-            call,
-            |it| it.is_of_instruction(&party, &key),
-            |it| Retraction::of_ended_instruction(it, &party, &key, None),
-        )
+        .retract(call, |it| Retraction::of_ended_instruction(it, &party, &key, None))
         .await
         .map(|it| caller.shown_instruction(it))
 }
@@ -112,7 +108,6 @@ pub async fn amend_instruction(
     let v1::AmendInstructionRequest { hold, priority, settle_by, if_revision, .. } = body;
     let amendment =
         api::parse_amendment(hold, priority, settle_by, if_revision, shared.timeline()?)?;
-    let purpose = Purpose::of_amendment(body.hold(), settle_by);
     let arrival = Arrival::now(shared)?;
     let_in(shared, &party, &key).await;
     let command = Amend::new(party.clone(), key.clone(), amendment).for_call(arrival.into_call(
@@ -121,12 +116,8 @@ pub async fn amend_instruction(
         0,
     ));
     let call = shared.run(&caller.account, command);
-    let is_meant =
-        |it: &Retraction| purpose == Purpose::Retraction && it.is_of_instruction(&party, &key);
     shared
-        .retract(call, is_meant, |it| {
-            Retraction::of_ended_instruction(it, &party, &key, Some(amendment))
-        })
+        .retract(call, |it| Retraction::of_ended_instruction(it, &party, &key, Some(amendment)))
         .await
         .map(|it| caller.shown_instruction(it))
 }

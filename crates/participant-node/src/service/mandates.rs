@@ -27,11 +27,10 @@ pub async fn set_mandates(
     let id = id.unwrap_or_else(|| rand::random::<u128>().to_string());
     let change = MandateChange { grantor, revoke, grant, id, expires_at };
     let as_of = timeline.lower_bound("`as_of`", Offset(body.as_of))?;
-    let command =
-        ChangeMandates::new(change.clone()).as_of(Some(as_of).filter(|it| *it != Offset::ZERO));
+    let command = ChangeMandates::new(change).as_of(Some(as_of).filter(|it| *it != Offset::ZERO));
     let command = command.for_call(&arrival.into_call(shared, String::new(), 0));
     let offset = shared.run(&caller.account, command).await?;
-    shared.confirm_retractions(|it| it.at <= offset && it.is_of_mandates(&change)).await?;
+    shared.keep_retractions().await?;
     Ok(v1::SetMandatesResponse { offset: offset.0 })
 }
 

@@ -114,11 +114,7 @@ pub async fn cancel_offer(
     let command = command.for_call(arrival.into_call(shared, body.change_id, body.min_offset));
     let call = shared.run(&caller.account, command);
     shared
-        .retract(
-            call,
-            |it| it.is_of_offer(&party, &reference),
-            |it| Retraction::of_ended_offer(it, &party, &reference, None),
-        )
+        .retract(call, |it| Retraction::of_ended_offer(it, &party, &reference, None))
         .await
         .map(|it| caller.shown_offer(it))
 }
@@ -144,16 +140,12 @@ pub async fn amend_offer(
     let_in(shared, &party, &reference).await;
     let command = ChangeOffer::amend(party.clone(), reference.clone(), amendment)
         .keeping_own_hold_if(body.withdraw_cancellation);
-    let purpose = Purpose::of_amendment(body.hold(), body.settle_by);
-    reach_for(purpose, shared, &caller, body.min_offset).await?;
+    reach_for(Purpose::of_amendment(body.hold(), body.settle_by), shared, &caller, body.min_offset)
+        .await?;
     let command = command.for_call(arrival.into_call(shared, body.change_id, body.min_offset));
     let call = shared.run(&caller.account, command);
-    let is_meant =
-        |it: &Retraction| purpose == Purpose::Retraction && it.is_of_offer(&party, &reference);
     shared
-        .retract(call, is_meant, |it| {
-            Retraction::of_ended_offer(it, &party, &reference, Some(amendment))
-        })
+        .retract(call, |it| Retraction::of_ended_offer(it, &party, &reference, Some(amendment)))
         .await
         .map(|it| caller.shown_offer(it))
 }

@@ -13,8 +13,7 @@ use crate::process::this_binary;
 
 /// It also starts the nodes that the change has left to be started, if they are on this machine.
 pub async fn change(cluster: &Cluster, made: Made, output: Output) -> Result<ExitCode, Failure> {
-    let Made { what, offset, profiles, governors, to_start, updates, warning, stragglers, .. } =
-        made;
+    let Made { what, offset, profiles, governors, to_start, updates, warning, stragglers } = made;
     let mut text = format!("{what}, as of offset {offset}.");
     for profile in &profiles {
         text += &format!("\nA client's profile is in {}.", profile.display());
@@ -62,12 +61,6 @@ pub async fn change(cluster: &Cluster, made: Made, output: Output) -> Result<Exi
         (json["behind"], json["unanswered"]) = (json!(behind), json!(unanswered));
     }
     output.print(text, json)?;
-    if made.is_unconfirmed {
-        let message = "the change is in force, but the archive was not seen to take it, so it could be lost with \
-            most of the sequencers' disks. Look at `harbourline status`, and have a present governor repeat \
-            the command until it succeeds.";
-        return Err(Failure::new("NOT_CONFIRMED", message).retryable(true));
-    }
     Ok(ExitCode::SUCCESS)
 }
 

@@ -27,7 +27,7 @@ use crate::core::recovery::lost_history::Accounting;
 use crate::state::schema::{
     EXPIRIES, InstructionKey, MANDATES, MandateKey, OFFERS, OPEN_OFFERS, Timer, hosted_parties,
 };
-use crate::{CallError, Context, MandateChange};
+use crate::{CallError, Context};
 
 const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Twice this is well within what one change of mandates may have.
@@ -68,26 +68,6 @@ const OFFER_ENDED: (Amendment, bool) =
     (Amendment { hold: None, priority: None, settle_by: None, if_revision: None }, false);
 
 impl Retraction {
-    pub fn is_of_instruction(&self, party: &Party, key: &TradeKey) -> bool {
-        self.party == *party
-            && matches!(&self.of, Consent::Instruction(it) | Consent::Restricted(it, _) if it == key)
-    }
-
-    pub fn is_of_offer(&self, party: &Party, reference: &Reference) -> bool {
-        self.party == *party && matches!(&self.of, Consent::Offer(it, _) if it == reference)
-    }
-
-    /// Whether it takes back a mandate that the `change` names.
-    pub fn is_of_mandates(&self, change: &MandateChange) -> bool {
-        let Consent::Mandates { grantee, instruments } = &self.of else { return false };
-        let overlaps = |named: &[Instrument]| named.iter().any(|it| instruments.contains(it));
-        let mut revoked = change.revoke.iter().filter(|it| it.grantee == *grantee);
-        let mut granted = change.grant.iter().filter(|it| it.grantee == *grantee);
-        self.party == change.grantor
-            && (revoked.any(|it| it.instruments.is_empty() || overlaps(&it.instruments))
-                || granted.any(|it| overlaps(&it.instruments)))
-    }
-
     /// The offer that has ended as cancelled, if any.
     pub fn cancelled_offer(&self) -> Option<(Party, Reference)> {
         self.withheld_offer()

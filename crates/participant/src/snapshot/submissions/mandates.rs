@@ -25,7 +25,6 @@ use crate::state::schema::{
 };
 
 /// One call's changes. The revocations apply first.
-#[derive(Clone)]
 pub struct MandateChange {
     pub grantor: Party,
     pub revoke: Vec<Revocation>,
