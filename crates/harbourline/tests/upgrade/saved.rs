@@ -23,8 +23,9 @@ const DAY_OF_SAVING: &str = "1704844800000000";
 /// The open trades in which a side other than the coordinator allows netting, and when it alleged.
 const OPTED_IN: [(&str, u64); 2] =
     [("dated", 1_704_853_929_328_281), ("held", 1_704_853_929_205_858)];
-/// The offer that was left open on that day.
-const LEFT_OPEN: &str = "offer-9e7007532e536f845cf95475";
+/// The offer that was left open on that day, and its instruction.
+const LEFT_OPEN: [(&str, &str); 2] =
+    [("reference", "S/205"), ("trade_id", "offer-9e7007532e536f845cf95475")];
 /// The old and new openings of the days that governance moved under format 5.
 const MOVED_OPENINGS: [(&str, &str); 2] =
     [("4107571200000000", "4107564000000000"), ("4107657600000000", "4107664800000000")];
@@ -174,7 +175,8 @@ fn note_moved_dates(before: &mut Value, now: &mut Value, is_stream: bool) {
             let mut gained = now[name].as_array_mut().unwrap().split_off(kept);
             let close = gained.iter().position(|it| {
                 let last = it["waiting_for"].as_array().and_then(|it| it.last()?["kind"].as_str());
-                it["trade_id"] == LEFT_OPEN && matches!(last, Some("closed" | "KIND_CLOSED"))
+                LEFT_OPEN.iter().any(|(field, name)| it[field] == *name)
+                    && matches!(last, Some("closed" | "KIND_CLOSED"))
             });
             close.map(|at| gained.remove(at));
             assert!(gained.len() <= MOVED_OPENINGS.len(), "{gained:?}");
