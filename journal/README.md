@@ -1044,3 +1044,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3868: [`reconciliation` succeeded without comparing](bugs/3868-reconciliation-succeeded-without-comparing.md)
 - 3869: [every format's package had one version](bugs/3869-every-package-had-one-version.md)
 - 3943: [a hold with a deadline conflicted with its own Java exchange](bugs/3943-a-hold-with-a-deadline-conflicts-with-its-own-java-exchange.md)
+- 3770: [a side outlived a coordinator that had passed a cancellation on](bugs/3770-a-side-outlived-a-coordinator-that-had-passed-a-cancellation-on.md)
+- 3771: [a late coordinator waited beside an expired side](bugs/3771-a-late-coordinator-waited-beside-an-expired-side.md)

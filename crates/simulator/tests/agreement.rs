@@ -292,3 +292,32 @@ fn a_coordinator_that_may_have_missed_an_extension_ends_with_a_side_that_made_no
     pass(&mut stage, 3 * SECOND);
     assert_eq!(["a", "b", "c"].map(|it| state(&stage, it, "c/t")), [Ok(Expired); 3]);
 }
+
+/// Bug 3770.
+#[test]
+fn a_side_expires_with_a_coordinator_that_shortened_its_time_after_passing_a_cancellation_on() {
+    let mut stage = Stage::default();
+    let payment = || trade("c/t", "c pays b 1 EUR");
+    stage.coordinate_within(Some(HOUR), "c/t", &["a", "b", "c"]).unwrap();
+    stage.instruct_within(Some(HOUR), "a", trade("c/t", "a pays c 1 EUR")).unwrap();
+    stage.instruct_within(Some(HOUR), "b", payment()).unwrap();
+    pass(&mut stage, SECOND);
+    assert!(stage.cancel("a", "c/t").unwrap());
+    pass(&mut stage, SECOND);
+    stage.instruct_within(Some(2 * SECOND), "c", payment()).unwrap();
+    pass(&mut stage, 4 * SECOND);
+    assert_eq!(["b", "c"].map(|it| state(&stage, it, "c/t")), [Ok(Expired); 2]);
+}
+
+/// Bug 3771.
+#[test]
+fn a_late_coordinator_does_not_take_the_release_of_an_expired_side_for_an_instruction() {
+    let mut stage = Stage::default();
+    instruct(&mut stage, "a", "c/t", 2 * SECOND);
+    instruct(&mut stage, "b", "c/t", HOUR);
+    pass(&mut stage, 4 * SECOND);
+    stage.pause("a");
+    stage.coordinate_within(Some(HOUR), "c/t", &["a", "b"]).unwrap();
+    pass(&mut stage, 4 * SECOND);
+    assert_eq!(["b", "c"].map(|it| state(&stage, it, "c/t")), [Ok(Expired); 2]);
+}

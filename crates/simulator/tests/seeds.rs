@@ -556,3 +556,9 @@ fn a_robbed_node_that_gets_an_old_disk_between_rotations_keeps_its_anchor() {
 fn a_survivor_of_four_sequencers_becomes_ready_without_a_witness() {
     passing([160_001_470_590], 1);
 }
+
+/// Bugs 3770 and 3771.
+#[test]
+fn nobody_goes_on_waiting_for_a_party_that_has_expired() {
+    passing([3_000_000_182, 170_000_000_004], 2);
+}

@@ -106,6 +106,10 @@ impl Step<'_> {
         self.keep(&row, &alleged)
     }
 
+    pub(super) fn passes_on_cancellations(&self, life: &InstructionRecord) -> bool {
+        self.has_standings() && life.coordinates.as_ref().is_some_and(|it| it.len() > 2)
+    }
+
     /// A side that cancels tells only the parties that it names. So a coordinator that has this among its
     /// `obstacles` withdraws the trade from the other sides, in its own name.
     pub(super) fn pass_on_cancellation(
@@ -115,11 +119,12 @@ impl Step<'_> {
         obstacles: &[Obstacle],
         now: Offset,
     ) -> Result<(), StoreError> {
-        let Some(sides) = life.coordinates.as_ref().filter(|it| it.len() > 2) else {
+        let Some(sides) = life.coordinates.as_ref().filter(|_| self.passes_on_cancellations(life))
+        else {
             return Ok(());
         };
         let has_cancelled = |side: &Party| obstacles.contains(&Obstacle::CancelledBy(side.clone()));
-        if !self.has_standings() || !sides.iter().any(has_cancelled) {
+        if !sides.iter().any(has_cancelled) {
             return Ok(());
         }
         let rest =

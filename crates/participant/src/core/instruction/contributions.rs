@@ -191,6 +191,19 @@ impl Step<'_> {
         life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
     }
 
+    /// The side has expired. A later coordination must miss it, or would never ask and be told so.
+    pub(super) fn forget_release(
+        &mut self,
+        side: &Party,
+        trade: &TradeKey,
+    ) -> Result<(), StoreError> {
+        let given = CONTRIBUTIONS.get(&self.db, &(trade.clone(), side.clone()))?;
+        if given.is_some_and(|it| it.release.is_some()) {
+            self.forget_contribution(&(side.clone(), trade.clone()))?;
+        }
+        Ok(())
+    }
+
     fn may_have_missed_extension(&self, given: &Contribution) -> Result<bool, StoreError> {
         let Ok(host) = self.context.directory.host(&given.party) else { return Ok(false) };
         Ok(self.has_agreeing_ends()

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use base::version::Feature;
-use ledger::{InstructionState, Offset, Party, TradeKey};
+use ledger::{InstructionState, Obstacle, Offset, Party, TradeKey};
 use store::StoreError;
 
 use crate::core::Step;
@@ -65,6 +65,9 @@ impl Step<'_> {
         let row = (case.clone(), from.clone());
         self.note_lapse(&row, now)?;
         self.forget_allegement(&row)?;
+        if self.has_agreeing_ends() && *to == key.submitter {
+            self.forget_release(from, key)?;
+        }
         self.note_expiry_of(from, &case, now)
     }
 
@@ -78,8 +81,13 @@ impl Step<'_> {
         let given = DEADLINES.get(&self.db, &(case.clone(), Role::Side))?;
         let alleged_to = life.alleged_at.map(|_| match_state.addressees()).unwrap_or_default();
         let has_sent_nothing = life.lack.is_some() && life.released.is_none();
+        // The withdrawal that it has passed on keeps the deadline that it had then.
+        let has_withdrawn = self.passes_on_cancellations(life)
+            && (heard.values().any(|it| it.is_withdrawn)
+                || life.waiting_for.iter().any(|it| matches!(it, Obstacle::CancelledBy(_))));
         for other in match_state.named().into_iter().filter(|it| !life.lapsed.contains(it)) {
             let waits_until = match alleged_to.contains(other) {
+                _ if has_withdrawn => Offset::MAX,
                 true if life.control.as_ref().is_some_and(|it| it.owes_allegement) => Offset::MAX,
                 true => given.map_or(Offset::ZERO, |it| it.at).max(life.term.end()),
                 // The coordinator may have asked before the party instructed, and asks only once.
