@@ -6,7 +6,7 @@
 
 **The cause.** The gateway went only by its stream, and the node had no offer on which to repeat its copy of the hold.
 
-**The fix.** With `UNKNOWN_OFFER`, the node says when its copies last held or cancelled that offer in lost time. If the gateway had not read that far, the instruction begins on hold, and no void release lifts that. It needs nothing of the state, so it also holds for one that is lost or of format 5 (3422). Holding every lost instruction would have stopped banks that follow the manual (argued).
+**The fix.** With `UNKNOWN_OFFER`, the node says when its copies last held or cancelled that offer in lost time. If the gateway had not read that far, the instruction begins on hold. That needs nothing of the state, so it also holds for one that is lost or of format 5 (3422). Only a gateway that has kept its state stops a void release from lifting that hold (3945). Holding every lost instruction would have stopped banks that follow the manual (argued).
 
 **Which test shows it.** `a_lost_instruction_begins_on_hold_if_only_the_node_knows_of_its_hold`.
 

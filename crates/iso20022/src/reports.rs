@@ -85,7 +85,7 @@ fn number_of(date: Date) -> i32 {
 }
 
 /// The dates that have closed since the last one whose statements were begun, each with its close. Governance may move
-/// a close to an offset that the stream has passed, and an earlier date may follow a rehearsal.
+/// a close to an offset that the stream has passed, and the same date or an earlier one may follow a rehearsal.
 fn closes_to_state(
     place: &Place,
     calendar: &Calendar,
@@ -97,7 +97,7 @@ fn closes_to_state(
         let close = calendar.span_of(date)?.end;
         let is_new = match number_of(date).cmp(&place.closed_date) {
             Ordering::Less => place.closed_at.is_some() || place.offset < close,
-            Ordering::Equal => !closes.is_empty(),
+            Ordering::Equal => !closes.is_empty() || place.closed_at.is_some_and(|it| it < close),
             Ordering::Greater => true,
         };
         closes.extend(is_new.then_some((date, close)));

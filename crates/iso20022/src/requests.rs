@@ -3,7 +3,7 @@
 //! **Invariant: the requests about one reference take effect in their order, and each is answered once.** One
 //! begins only when the last has been answered, and an answer is queued in the transaction that ends its task.
 //! So a restart repeats only calls that were under way, and every such call is safe to repeat. A hold or a
-//! cancellation may pass a request that has the same effect before it and after it.
+//! cancellation may pass a request that has the same effect before it and after it, or a priority that it replaces.
 
 mod changes;
 mod instruct;
@@ -162,7 +162,8 @@ impl Session {
         }
     }
 
-    /// Those of these tasks whose offers have been made, after a pause. Any problem is left for the task itself to meet.
+    /// Those of these tasks whose offers have been made, after a pause, each noted as passing.
+    /// Any problem is left for the task itself to meet.
     fn whose_offers_stand(&self, numbers: Vec<u64>) -> impl Stream<Item = u64> {
         let numbers = stream::once(tokio::time::sleep(PASS_AFTER).map(|()| stream::iter(numbers)));
         numbers.flatten().filter_map(move |number| async move {
@@ -171,8 +172,17 @@ impl Session {
                 Some(party) => party.clone(),
                 None => self.owner(None, &case).await.ok()?.party,
             };
-            let offer = self.client.before_change().offer(&owner, &case.request.reference).await;
-            offer.is_ok().then_some(number)
+            let Request { reference, action, .. } = case.request;
+            self.client.before_change().offer(&owner, &reference).await.ok()?;
+            let sets_priority =
+                matches!(action, Action::Modify(Ok(Amendment { priority: Some(_), .. })));
+            let noted = self.state.change(move |tables| {
+                let key = (owner.as_str(), reference.as_str());
+                let mut note = tables.notes.get(key)?.unwrap_or_default();
+                note.passers.insert(number, sets_priority);
+                tables.notes.put(key, &note)
+            });
+            noted.await.is_ok().then_some(number)
         })
     }
 

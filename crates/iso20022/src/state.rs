@@ -115,6 +115,9 @@ pub struct Note {
     pub read_through: Offset,
     #[serde(default)]
     pub consent: Consent,
+    /// The tasks of the holds and cancellations that were let pass others, each with whether it sets a priority.
+    #[serde(default)]
+    pub passers: BTreeMap<u64, bool>,
 }
 
 /// An allegement without a date.

@@ -140,9 +140,22 @@ async fn an_offer_without_a_date_is_matched_after_the_last_close() {
 async fn a_date_before_that_of_a_rehearsal_has_statements() {
     let test = market().await;
     let (mut bank, client) = (Bank::start(&test, "bank-a", ""), test.client("bank-a").await);
-    for date in ["2090-01-09", "2090-01-02"] {
+    for date in ["2090-01-09", "2090-01-02", "2090-01-02"] {
         list(&test, &[(date, client.now().await.unwrap().0 + 3_000_000 - HOUR)]);
         bank.expect("semt.002", &[date]).await;
         list(&test, &[]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holiday_before_an_instructions_date_is_no_repeat_of_it() {
+    let test = market().await;
+    let now = test.client("bank-a").await.now().await.unwrap().0;
+    list(&test, &[("2090-01-02", now), ("2090-01-05", now + 3 * HOUR)]);
+    let mut seller = Bank::start(&test, "bank-b", "");
+    let dated = |date| with(SELL, &[(DATE.0, date)]);
+    seller.send(&dated("2090-01-05"));
+    seller.expect("sese.024", &["<AckdAccptd>"]).await;
+    seller.send(&dated("2090-01-03"));
+    seller.expect("sese.024", &["<Rjctd>", "REFE"]).await;
 }

@@ -436,3 +436,28 @@ async fn a_party_that_a_token_adds_gets_the_statements_that_it_has_missed() {
     bank.restart();
     bank.expect("camt.053", &["pension-fund", "2090-01-02", ">1.00<"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_instruction_that_a_restart_takes_up_begins_on_hold_if_it_was_held() {
+    let test = market().await;
+    let mut seller = Bank::start(&test, "bank-b", "--accept-gaps");
+    let (client, owner) = (test.client("bank-b").await, party("bank-b"));
+    let reference: ledger::Reference = "1".parse().unwrap();
+    begin_to_lose(&test).await;
+    seller.kill();
+    (1..=200).for_each(|id| seller.send(&named(SELL, &id.to_string())));
+    seller.start_again();
+    // Without a pause, so that the kill comes before the answer.
+    let is_made = async { while client.offer(&owner, &reference).await.is_err() {} };
+    tokio::time::timeout(Duration::from_secs(60), is_made).await.unwrap();
+    seller.kill();
+    run(&test, "offers amend 1 --hold --as bank-b");
+    resume_from_the_last_replica(&test).await;
+    has_the_resumed_log(&test, "bank-b").await;
+
+    seller.restart();
+    seller.send(&named(SELL, "1"));
+    seller.send(&modification("urge", "1", "<Prty><Nmrc>0001</Nmrc></Prty>"));
+    seller.expect("sese.031", &[">urge<"]).await;
+    assert_eq!(run(&test, "offers show 1 --as bank-b")["hold"], true);
+}

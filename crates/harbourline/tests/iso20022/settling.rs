@@ -270,8 +270,7 @@ async fn a_hold_passes_instructions_that_wait_for_a_quota() {
     seller.expect("sese.031", &["<Cmpltd>"]).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_hold_passes_a_repeat_and_a_priority_of_its_own_that_wait_for_a_quota() {
+async fn sale_of_a_member_at_its_quota() -> (crate::support::TestCluster, Bank) {
     let test = market().await;
     let mut seller = Bank::start(&test, "bank-b", "");
     seller.send(SELL);
@@ -286,6 +285,36 @@ async fn a_hold_passes_a_repeat_and_a_priority_of_its_own_that_wait_for_a_quota(
         String::from_utf8_lossy(&said).find("QUOTA_EXCEEDED")
     })
     .await;
+    (test, seller)
+}
+
+/// The sale's priority once two holds have passed a request for a high one.
+async fn priority_after_holds(second: &str) -> String {
+    let (test, mut seller) = sale_of_a_member_at_its_quota().await;
+    seller.send(&modification("urge", "S/204", "<Prty><Nmrc>0001</Nmrc></Prty>"));
+    for (id, change) in [("first", HOLD), ("second", second)] {
+        seller.send(&modification(id, "S/204", change));
+        seller.expect("sese.031", &[&format!(">{id}<"), "<Cmpltd>"]).await;
+    }
+    run(&test, "govern set-quota custodian");
+    seller.expect("sese.031", &[">urge<", "<Cmpltd>"]).await;
+    run(&test, "offers show S/204 --as bank-b")["priority"].to_string().to_lowercase()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_priority_that_two_holds_have_passed_takes_effect() {
+    assert!(priority_after_holds(HOLD).await.contains("high"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_priority_does_not_undo_that_of_a_hold_which_has_passed_it() {
+    let hold = format!("<Prty><Nmrc>0009</Nmrc></Prty>{HOLD}");
+    assert!(priority_after_holds(&hold).await.contains("low"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_passes_a_repeat_and_a_priority_of_its_own_that_wait_for_a_quota() {
+    let (test, mut seller) = sale_of_a_member_at_its_quota().await;
     seller.send(&modification("urge", "S/204", "<Prty><Nmrc>0001</Nmrc></Prty>"));
     seller.send(SELL);
     seller.send(&modification("hold", "S/204", HOLD));

@@ -154,6 +154,12 @@ impl Session {
         Ok(self.state.change(move |tables| tables.tasks.put(number, &task)).await?)
     }
 
+    /// For each later request that was let pass this one, whether it sets a priority.
+    fn passers(&self, case: &Case, owner: &Holder) -> Result<Vec<bool>, GatewayError> {
+        let note = self.state.note(&owner.party, &case.request.reference)?.unwrap_or_default();
+        Ok(note.passers.range(case.number + 1..).map(|it| *it.1).collect())
+    }
+
     async fn amend(
         &self,
         case: &Case,
@@ -167,6 +173,12 @@ impl Session {
         let tied =
             self.persist(|| self.client.tie_to_offer(&owner.party, reference, noted)).await?;
         self.note_revision(case, tied.if_revision).await?;
+        // A hold that is noted later than this takes effect after the tie, which then guards its priority.
+        if amendment.hold.is_none() && self.passers(case, owner)?.contains(&true) {
+            let offer = self.latest(&case.request, owner).await?;
+            let is_over = offer.state.is_final();
+            return Ok((if is_over { too_late(offer.state) } else { Verdict::Done }, offer));
+        }
         let id = change_id(case, key);
         let client = self.client.with_optional_ties();
         let send = || client.amend_offer_as(&id, &owner.party, reference, tied);
@@ -178,11 +190,14 @@ impl Session {
             Err(conflict @ Problem { code: Code::IdConflict, .. }) if amendment.hold.is_none() => {
                 let Controls { revision, is_held, priority, .. } =
                     self.latest(&case.request, owner).await?.controls;
-                let is_next = revision.checked_sub(1) == tied.if_revision;
-                if !is_next || !is_held || Some(priority) == amendment.priority {
+                let changes = tied.if_revision.map_or(0, |it| revision.saturating_sub(it)) as usize;
+                let is_one_hold = changes == 1 && Some(priority) != amendment.priority;
+                let are_passers = (1..=self.passers(case, owner)?.len()).contains(&changes);
+                let is_passed = is_held && (is_one_hold || are_passers);
+                if !is_passed {
                     return Err(conflict.into());
                 }
-                // The one change since its tie was not this priority, but a hold that has passed it.
+                // Only holds and requests to cancel have come since its tie.
                 self.note_revision(case, Some(revision)).await?;
                 let case = Case::of((case.number, self.state.task(case.number)?))?;
                 Box::pin(self.amend(&case, owner, amendment, key)).await

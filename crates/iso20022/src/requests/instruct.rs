@@ -10,6 +10,7 @@ use prost::Message;
 
 use super::{Case, Stop};
 use crate::GatewayError;
+use crate::consent::Consent;
 use crate::directory::{Asset, Holder};
 use crate::read::{Action, Instruction, QuantityForm, Reason, Request, When};
 use crate::session::Session;
@@ -30,6 +31,19 @@ fn tolerance(currency: &Asset, amount: Amount) -> u64 {
 /// If a later release prints an instruction otherwise, the node judges the repeat.
 fn digest_of(instruction: &Instruction) -> u64 {
     digest(&format!("{instruction:?}"))
+}
+
+fn stored_form(offer: &Offer) -> String {
+    hex::encode(MakeOfferRequest::from(offer).encode_to_vec())
+}
+
+/// For an offer that the ledger has lost, and that the node last knew to be `withheld_at` that offset.
+fn consent_after_loss(lost: &Note, withheld_at: Option<Offset>) -> Consent {
+    let mut consent = lost.consent.clone().begun_again();
+    if Some(lost.read_through) < withheld_at {
+        consent.withhold();
+    }
+    consent
 }
 
 /// What has become of a task's instruction, once it has been compared with the note under its reference.
@@ -64,10 +78,7 @@ impl Session {
             let key = (party.as_str(), reference.as_str());
             let mut note = tables.notes.get(key)?;
             let lost = note.take_if(|_| is_lost).unwrap_or_default();
-            let mut consent = lost.consent.begun_again();
-            if Some(lost.read_through) < withheld_at {
-                consent.withhold();
-            }
+            let consent = consent_after_loss(&lost, withheld_at);
             let stands = |it: &Note| it.instruction == instruction && it.changed_at != Offset::ZERO;
             let (mut offer, unlisted) = match offer {
                 _ if note.as_ref().is_some_and(stands) => return Ok(Noted::Repeat),
@@ -98,7 +109,7 @@ impl Session {
                     tables.owners.put((key.1, key.0), &ids)?;
                 }
             }
-            task.offer = Some(hex::encode(MakeOfferRequest::from(&offer).encode_to_vec()));
+            task.offer = Some(stored_form(&offer));
             tables.tasks.put(number, &task).map(|()| Noted::ToMake(offer))
         });
         match noted.await? {
@@ -168,7 +179,26 @@ impl Session {
     /// Goes on with an offer that an earlier session may have sent.
     pub(super) async fn resume(&self, case: &Case, stored: &str) -> Result<(), Stop> {
         let request = MakeOfferRequest::decode(&*hex::decode(stored).map_err(broken)?);
-        let offer = request.map_err(broken)?.try_into().map_err(broken)?;
+        let mut offer: Offer = request.map_err(broken)?.try_into().map_err(broken)?;
+        let owner = self.holder(&offer.terms.party).await?;
+        let (is_lost, withheld_at) = match self.loss(&case.request, &owner).await {
+            // Only `make` can tell whether an earlier send has taken effect.
+            Err(Stop::Rejected(_)) => (false, None),
+            loss => loss?,
+        };
+        if is_lost {
+            let (number, mut task) = (case.number, case.task.clone());
+            let begun_again = self.state.change(move |tables| {
+                let key = (offer.terms.party.as_str(), offer.reference.as_str());
+                let mut note = tables.notes.get(key)?.unwrap_or_default();
+                note.consent = consent_after_loss(&note, withheld_at);
+                tables.notes.put(key, &note)?;
+                offer.controls.is_held |= note.consent.is_withheld;
+                task.offer = Some(stored_form(&offer));
+                tables.tasks.put(number, &task).map(|()| offer)
+            });
+            offer = begun_again.await?;
+        }
         Ok(self.make_and_answer(case, offer, true).await?)
     }
 
@@ -251,6 +281,7 @@ impl Session {
         &self,
         request: &Request,
         owner: &Holder,
+        given: &Instruction,
         date: Date,
     ) -> Result<(Offset, Option<Reason>), Stop> {
         let calendar = self.calendar().await?;
@@ -259,6 +290,11 @@ impl Session {
             Err(problem) => Reason::new("DDAT", problem.message),
         };
         let now = self.now().await?;
+        let first =
+            self.state.note(&owner.party, &request.reference)?.and_then(|it| it.instruction);
+        if first.is_some_and(|it| it != digest_of(given)) {
+            return Ok((now, Some(unlisted)));
+        }
         match self.latest(request, owner).await.map(|it| it.controls.settle_from) {
             Ok(Some(from)) if calendar.may_have_been_on(date, from) => Ok((from, None)),
             Ok(None) => Ok((now, None)),
@@ -339,7 +375,7 @@ impl Session {
         }
         let (settle_from, unlisted) = match given.settles {
             When::At(offset) => (offset, None),
-            When::On(date) => self.opening(request, owner, date).await?,
+            When::On(date) => self.opening(request, owner, given, date).await?,
         };
         let tolerance = cash.as_ref().map_or(0, |(currency, amount)| tolerance(currency, *amount));
         let terms = OfferTerms {

@@ -1,0 +1,112 @@
+#!/usr/bin/env python3
+"""docs/integrate/iso20022.md: "It waits out an outage or overload of the node", and a hold "passes ... a priority with its own" TxId.
+
+A gateway's token is at its quota. A sese.030 makes an instruction's priority high, and two holds follow it. Nobody else changes the offer.
+The priority is rejected, where the last release carried it out.
+
+Cause: `amend` in crates/iso20022/src/requests/changes.rs ties a priority again only if exactly one change has passed it (2409), but the
+queue lets any number of holds and cancellations pass. CONTROL=1 leaves out the quota."""
+import os
+import re
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import harness
+from harness import Broken, Cluster, run, until
+
+CONTROL = bool(os.environ.get("CONTROL"))
+
+
+def sese023(reference, own, other, movement, quantity, date, cash=None, more=""):
+    """`date` is a day, or a time with its zone."""
+    party = lambda name: f"<Pty1><Id><PrtryId><Id>{name}</Id><Issr>Harbourline</Issr></PrtryId></Id></Pty1>"
+    deliverer, receiver, sign = (own, other, "CRDT") if movement == "DELI" else (other, own, "DBIT")
+    when = f"<DtTm>{date}</DtTm>" if "T" in date else f"<Dt>{date}</Dt>"
+    amount = f'<SttlmAmt><Amt Ccy="EUR">{cash}</Amt><CdtDbtInd>{sign}</CdtDbtInd></SttlmAmt>' if cash else ""
+    return f"""<Document xmlns="urn:iso:std:iso:20022:tech:xsd:sese.023.001.11"><SctiesSttlmTxInstr><TxId>{reference}</TxId>
+<SttlmTpAndAddtlParams><SctiesMvmntTp>{movement}</SctiesMvmntTp><Pmt>{"APMT" if cash else "FREE"}</Pmt></SttlmTpAndAddtlParams>
+<TradDtls><SttlmDt><Dt>{when}</Dt></SttlmDt></TradDtls><FinInstrmId><OthrId><Id>XS1</Id><Tp><Prtry>Harbourline</Prtry></Tp></OthrId></FinInstrmId>
+<QtyAndAcctDtls><SttlmQty><Qty><FaceAmt>{quantity}</FaceAmt></Qty></SttlmQty><SfkpgAcct><Id>{own}</Id></SfkpgAcct></QtyAndAcctDtls>
+<SttlmParams><SctiesTxTp><Cd>TRAD</Cd></SctiesTxTp>{more}</SttlmParams><DlvrgSttlmPties>{party(deliverer)}</DlvrgSttlmPties>
+<RcvgSttlmPties>{party(receiver)}</RcvgSttlmPties>{amount}</SctiesSttlmTxInstr></Document>"""
+
+
+def headed(id, definition, body):
+    side = "<FIId><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></FIId>"
+    return f"""<RequestPayload><AppHdr xmlns="urn:iso:std:iso:20022:tech:xsd:head.001.001.03"><Fr>{side}</Fr><To>{side}</To>
+<BizMsgIdr>{id}</BizMsgIdr><MsgDefIdr>{definition}</MsgDefIdr><CreDt>2027-01-01T09:30:00Z</CreDt></AppHdr>
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:{definition}">{body}</Document></RequestPayload>"""
+
+
+def sese030(id, reference, own, change):
+    return headed(id, "sese.030.001.09", f"""<SctiesSttlmCondsModReq><SfkpgAcct><Id>{own}</Id></SfkpgAcct>
+<ReqDtls><Ref><AcctOwnrTxId>{reference}</AcctOwnrTxId></Ref>{change}</ReqDtls></SctiesSttlmCondsModReq>""")
+
+
+class Gateway:
+    def __init__(self, c, name, *words):
+        self.c, self.name, self.folder, self.count = c, "gateway-" + name, Path(f"{c.root}/gateway-{name}"), 0
+        self.words = words or ("--as", name, "--accept-gaps")
+        os.makedirs(self.folder / "inbox")
+        self.start()
+
+    def start(self):
+        with open(f"{self.folder}.log", "w") as log:
+            words = [harness.BINARY, "iso20022", self.folder, "--dir", self.c.dir, *self.words]
+            self.process = self.c.processes[self.name] = subprocess.Popen(words, stdout=log, stderr=log)
+        assert until(lambda: "is running" in self.log(), 30), self.log()
+
+    def stop(self):
+        time.sleep(2.5)  # Its outbox is synced by then.
+        self.c.kill(self.name, number=signal.SIGTERM)
+
+    def log(self):
+        return Path(f"{self.folder}.log").read_text()
+
+    def put(self, text):
+        self.count += 1
+        (self.folder / "draft").write_text(text)
+        os.rename(self.folder / "draft", self.folder / f"inbox/{self.count:06d}.xml")
+
+    def got(self, kind, *texts, party=""):
+        """The outbox's messages of a kind that have all of these texts, in the order of their names."""
+        found = (it.read_text() for it in sorted((self.folder / "outbox" / party).glob(f"*{kind}.xml")))
+        return [text for text in found if all(it in text for it in texts)]
+
+    def empty(self):
+        for file in (self.folder / "outbox").rglob("*.xml"):
+            file.unlink()
+
+
+def day(ahead=0):
+    return time.strftime("%Y-%m-%d", time.gmtime(time.time() + 86400 * ahead))
+
+
+def scenario():
+    c = Cluster({"registrar": 1, "bank-a": 1, "bank-b": 1}, sequencers=4)
+    if not CONTROL:
+        file = Path(c.dir + "/nodes/bank-b/node.toml")
+        text = re.sub(r"\[role.participant.api.\w*quota\][^[]*", "", file.read_text())
+        tables = (f"\n[role.participant.api.{it}]\ncalls_per_s = 20\nburst_seconds = 1\n" for it in ("quota", "all_parties_quota"))
+        file.write_text(text + "".join(tables))
+    c.up()
+    seller, references = Gateway(c, "bank-b"), [f"S-{n}" for n in range(10)]
+    for reference in references:
+        seller.put(sese023(reference, "bank-b", "bank-a", "DELI", 100, day()))
+    assert until(lambda: len(seller.got("sese.024")) >= 10, 20)
+    for n in range(200):
+        seller.put(sese023(f"BULK-{n}", "bank-b", "bank-a", "DELI", 1, day()))
+    time.sleep(1)
+    hold = "<HldInd><Ind>true</Ind></HldInd>"
+    for reference in references:
+        for n, change in enumerate(["<Prty><Nmrc>0001</Nmrc></Prty>", hold, hold]):
+            seller.put(sese030(f"{reference}-{n}", reference, "bank-b", change))
+    assert until(lambda: len(seller.got("sese.031")) == 30, 60)
+    if refused := [it for it in seller.got("sese.031") if "Cmpltd" not in it]:
+        raise Broken(f"{len(refused)} of 10 priorities got {re.search('<PrcgSts>.*</PrcgSts>', refused[0]).group(0)}")
+    return "all were completed"
+
+
+run(scenario)

@@ -1,0 +1,15 @@
+# 3940: an instruction that a restart took up forgot its lost hold
+
+**Who found it.** An independent, model-run test of the latest fixes.
+
+**How it showed.** A gateway was killed between making an offer and answering. A desk held the offer, and the ledger gave up both. The restarted gateway made it again off hold.
+
+**The cause.** A stored offer was sent as it was, which passed by the fix of 3632.
+
+**The fix.** A stored offer gets the same check as a new one, and is stored again with its hold.
+
+**Which test shows it.** `a_lost_instruction_that_a_restart_takes_up_begins_on_hold_if_it_was_held`, if its kill comes before the answer. Only the script was run without the fix.
+
+**What it cost.** On a ledger that has ever lost history, one more read for each instruction that a restart takes up.
+
+**What is left.** The retries of one send within a session are not checked again. Whether one can outlast `resume-log` has not been tried.

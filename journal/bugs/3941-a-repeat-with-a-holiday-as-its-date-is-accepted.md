@@ -1,0 +1,15 @@
+# 3941: an instruction for a holiday passed for a repeat
+
+**Who found it.** An independent, model-run test of the latest fixes.
+
+**How it showed.** An instruction stood for a Monday. Another under its `TxId` named the Saturday before, and was answered as accepted.
+
+**The cause.** The fix of 3629 took an unlisted date for a former business day even if the state knew the first instruction.
+
+**The fix.** An unlisted date gets that benefit only if the state knows no other instruction under the `TxId`.
+
+**Which test shows it.** `a_holiday_before_an_instructions_date_is_no_repeat_of_it`. Only the script was run without the fix.
+
+**What it cost.** Nothing.
+
+**What is left.** By the code, a gateway that has lost its state still answers so, with the status of the instruction that stands.
