@@ -250,7 +250,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | Speed | [compact messages and the participant's pipeline](reviews/review-compact-messages-and-the-pipeline.md) |
 | Code and documents | [one trade](reviews/reading-one-trade.md), [one node](reviews/reading-one-node.md), [SECURITY.md against the code](reviews/reading-the-security-page.md), [advisories of dependencies](reviews/advisories-of-dependencies.md), [the shorter manual](reviews/review-the-shorter-manual.md) |
 | The promises | [the runs through format 4](reviews/review-promises-through-format-4.md), [across format 5](reviews/review-promises-across-format-5.md), [with offers and dates](reviews/review-promises-with-offers-and-dates.md), [as format 5 is frozen](reviews/review-promises-at-the-end-of-format-5.md), [verdicts on the weakened ones](reviews/verdicts-on-weakened-promises.md) |
-| Changed tests | [three tests of the sequencer](reviews/review-tests-of-the-leaders-threads.md), [fault tests that went slack](reviews/fault-tests-that-went-slack.md), [a second reading](reviews/a-second-reading-of-changed-tests.md), [the tests that the fixes changed](reviews/a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](reviews/the-last-changed-tests-and-the-fixes-for-overload.md), [the tests of resumption, and bug 1120](reviews/review-resumption.md) |
+| Changed tests | [those of priorities, syncs and combined runs](reviews/a-reading-of-the-tests-changed-for-format-6.md), [three tests of the sequencer](reviews/review-tests-of-the-leaders-threads.md), [fault tests that went slack](reviews/fault-tests-that-went-slack.md), [a second reading](reviews/a-second-reading-of-changed-tests.md), [the tests that the fixes changed](reviews/a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](reviews/the-last-changed-tests-and-the-fixes-for-overload.md), [the tests of resumption, and bug 1120](reviews/review-resumption.md) |
 | What the tests can catch | [planted bugs](reviews/planted-bugs.md), [taking the fixes out again](reviews/taking-the-fixes-out.md), [the seeds that failed](reviews/the-seeds-that-failed.md), [what the storm of disasters leaves out](reviews/what-the-storm-of-disasters-leaves-out.md), [what the outside check missed](reviews/what-the-outside-check-missed.md), [checking one life cycle](reviews/checking-one-life-cycle.md) |
 
 ## Bugs
@@ -1046,3 +1046,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3943: [a hold with a deadline conflicted with its own Java exchange](bugs/3943-a-hold-with-a-deadline-conflicts-with-its-own-java-exchange.md)
 - 3770: [a side outlived a coordinator that had passed a cancellation on](bugs/3770-a-side-outlived-a-coordinator-that-had-passed-a-cancellation-on.md)
 - 3771: [a late coordinator waited beside an expired side](bugs/3771-a-late-coordinator-waited-beside-an-expired-side.md)
+- 3902: [an address before a currency and a value was refused](bugs/3902-an-address-before-a-currency-was-refused.md)
+- 3940: [an instruction that a restart took up forgot its lost hold](bugs/3940-an-instruction-that-a-killed-gateway-resumes-forgets-its-lost-hold.md)
+- 3941: [an instruction for a holiday passed for a repeat](bugs/3941-a-repeat-with-a-holiday-as-its-date-is-accepted.md)
+- 3942: [a priority undid that of a hold which had passed it](bugs/3942-a-hold-with-a-priority-is-undone-by-the-priority-that-it-passed.md)
+- 3944: [a priority that two holds had passed was rejected](bugs/3944-a-priority-that-two-holds-have-passed-is-rejected.md)
+- 3945: [with a new state, a void release lifts a later hold](bugs/3945-with-a-new-state-a-void-release-lifts-the-hold-of-a-lost-instruction.md)
+- 3946: [a date that was rehearsed twice got no second statements](bugs/3946-a-date-that-is-rehearsed-twice-gets-no-second-statements.md)

@@ -13,3 +13,20 @@ virtual machine of 32 AMD EPYC cores that did nothing else, and were built with 
 The waits are within each other's spread. CPU was 4% higher in two runs of three, mostly at the participants, and 1% lower in the other.
 The host also held the processors back most in those two, so three runs do not settle whether the fixes cost that.
 No fix was timed alone. This job has no offers, dates or netting, where most of the fixes are.
+
+## With two syncs for each write
+
+`a31811e5` was timed in the same way. Every guarantee held.
+
+| | `85bf3a9d` | `a31811e5` |
+| --- | --- | --- |
+| p50, ms | 10.9, 9.8, 9.5 | 15.7, 12.3, 13.2 |
+| p99, ms | 25.9, 20.6, 19.7 | 31.9, 24.4, 29.3 |
+| goodput, of 4,000/s | 3,894, 3,915, 3,907 | 3,921, 3,944, 3,921 |
+| CPU for a trade, ms | 3.04, 2.95, 2.88 | 3.02, 2.85, 2.91 |
+
+A trade waits about a third longer. The second sync of bug 3340 is the likely cause, but it was not timed alone.
+
+A netting wave of 3,000 trades settled 89 and 92% of the best value at `2ef4e15d`, against 98% twice at `85bf3a9d`. That machine was very
+busy, and the older build differed from itself by up to nine points on smaller waves, so it must be repeated on an idle one:
+`bench --participants 6 --contracts 5000 --rate 20 --seconds 40 --wave 15000:3000:22000 --netting --seed 7`.

@@ -10,7 +10,7 @@
 row vanish or refused a sound file. The two have the same shape.
 
 **Fix.** A line within quotes counts as a row only if it also names something that exists: a host, a kind of instrument, or for `import` an
-owner or an instrument.
+owner.
 
 **Test.** A case of `an_address_of_several_lines_is_read_wherever_it_stands` in `crates/input/src/csv.rs` fails without it. The script holds.
 

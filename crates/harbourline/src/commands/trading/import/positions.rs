@@ -1,6 +1,6 @@
 //! Reads a file of positions, and checks every row against the registry.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use client::Client;
@@ -19,14 +19,10 @@ const AMOUNT: Column = Column::Optional(&["amount", "quantity"]);
 const UNITS: Column = Column::Optional(&["units"]);
 
 fn shape(directory: &Directory) -> Shape {
-    let isins = directory.details.instruments.values().filter_map(|it| it.isin.as_ref());
-    let names = directory.instruments.iter().map(|(name, _)| name.to_string());
-    let instruments = HashSet::<String>::from_iter(names.chain(isins.map(Isin::to_string)));
     let parties = directory.parties.clone();
     Shape {
         names_something: Box::new(move |text| {
             text(OWNER).parse().is_ok_and(|it: Party| parties.get(&it).is_some())
-                || [INSTRUMENT, ISIN].into_iter().any(|it| instruments.contains(&text(it)))
         }),
         least_headings: 2,
         may_be_row: |text| {
