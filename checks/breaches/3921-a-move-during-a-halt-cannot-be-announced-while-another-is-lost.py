@@ -8,7 +8,7 @@ with NOT_READY for as long as the retired one stays away. So no member learns th
 Cause: the fix of 3640. `note_place` in crates/cluster/src/governance/moving.rs puts the new health port into `cluster.toml` at once. So
 `check_can_be_spared` takes the announcement for the move of a running replica, and asks for all the others, a retired one too.
 
-CONTROL=1 replaces the other at its old address. SEQUENCERS=6 retires nobody: three are lost, one is moved, and one replaced."""
+CONTROL=1 replaces the other at its old address. EARLIER=1 has it lost and retired before the halt."""
 from harness import *
 
 CONTROL = os.environ.get("CONTROL")
@@ -87,20 +87,22 @@ class Estate:
 
 
 def scenario():
-    count = int(os.environ.get("SEQUENCERS", "4"))
-    e = Estate(count)
-    e.lose(*range(2, 2 + count // 2))
+    e, earlier = Estate(4), os.environ.get("EARLIER") and not CONTROL
+    if earlier:
+        e.lose(3)
+        time.sleep(3)
+        e.cli("govern", "retire-sequencer", "sequencer-3")
+        time.sleep(2)
+    e.lose(*([2] if earlier else [2, 3]))
     time.sleep(8)
     e.copy(e.move(2)["bundle"], 2)
     e.start(2)
     time.sleep(5)
     if CONTROL:
-        e.start(*range(3, 2 + count // 2))
-    elif count == 6:
         e.start(3)
-    else:
+    elif not earlier:
         e.cli("govern", "retire-sequencer", "sequencer-3")
-    assert until(lambda: all(e.health(n)["ready"] for n in e.runs if n < count), 45), e.waiting()
+    assert until(lambda: all(e.health(n)["ready"] for n in e.runs if n < 4), 45), e.waiting()
     if not until(lambda: "error" not in e.move(2), 15):
         raise Broken(f"the move cannot be announced: {e.move(2)}. Nodes that wait: {e.waiting()}")
     return "the move was announced"
