@@ -83,3 +83,5 @@ All passed, and no call was held. Half of the trades took under 134 ms in both, 
 
 That load came from `scripts/test` itself, which ran the outside check and three others, each with its own clusters, beside these tests. Those now follow the tests in real time.
 No test's load, limit or seed has changed.
+
+That was not enough. At `835567c2` the test of a million mandates failed for a refused call, after its watcher had twice seen a node starved by the other tests. The floods and the costly envelopes now run with no other test in real time beside them.
