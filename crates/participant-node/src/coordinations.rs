@@ -18,15 +18,23 @@ pub struct OpenCoordination {
     all: OpenCoordinations,
     key: TradeKey,
     /// That of the first call which is still open.
-    pub deadline: Deadline,
+    deadline: Deadline,
+}
+
+fn first_open(entered: &[Deadline], read_through: Offset) -> Option<Deadline> {
+    entered.iter().copied().find(|it| read_through < it.at)
 }
 
 impl OpenCoordinations {
+    pub fn standing(&self, key: &TradeKey, read_through: Offset) -> Option<Deadline> {
+        first_open(self.0.lock().get(key)?, read_through)
+    }
+
     /// For a call with the `given` deadline, at a node that has read through that offset.
     pub fn enter(&self, key: &TradeKey, given: Deadline, read_through: Offset) -> OpenCoordination {
         let mut all = self.0.lock();
         let open = all.entry(key.clone()).or_default();
-        let deadline = open.iter().copied().find(|it| read_through < it.at).unwrap_or(given);
+        let deadline = first_open(open, read_through).unwrap_or(given);
         open.push(deadline);
         OpenCoordination { all: self.clone(), key: key.clone(), deadline }
     }

@@ -108,7 +108,7 @@ pub enum Notice {
         release: Option<Release>,
         rider: Rider,
     },
-    /// From format 6, this takes back a [`Self::CoordinationHeld`] whose call has been turned away.
+    /// From format 6, this takes back a [`Self::CoordinationHeld`] whose call has ended without an outcome.
     CoordinationDropped { key: TradeKey, held: Deadline },
     /// It follows the allegement of a side that allows netting, to its own host and the coordinator's.
     OptIn { from: Party, key: TradeKey },

@@ -454,3 +454,57 @@ fn a_suspension_is_named_as_the_obstacle_for_as_long_as_it_lasts() {
         assert_eq!(states(&stage), [Settled; 3]);
     }
 }
+
+fn twins_before_and_after_the_upgrade() -> [Stage; 2] {
+    [Protocol::of(Version(5)), Protocol::default()].map(with_twin_coordinators)
+}
+
+#[test]
+fn a_coordination_that_has_forgotten_a_side_can_be_corrected_with_a_fresh_expiry() {
+    for mut stage in twins_before_and_after_the_upgrade() {
+        stage.fund("a", "10 EUR");
+        let term = Term::Once(stage.now().plus(HOUR));
+        let slip = Coordination { key: key("c/t"), sides: [party("a")].into() };
+        let slip = stage.ask(&party("c"), |it| it.coordinate(slip, term)).unwrap();
+        let mut call = PendingCommand::new(SubmitCommand::new(slip, true), Duration::ZERO);
+        stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
+        give(&mut stage, "a", term).unwrap();
+        assert_eq!(finish(&mut stage, call).0, Err(Code::InstructionMismatch));
+        let mut call = PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO);
+        stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
+        give(&mut stage, "b", term).unwrap();
+        finish(&mut stage, call).0.unwrap();
+        assert_eq!(stage.balance("b", "EUR", "b"), 10);
+    }
+}
+
+#[test]
+fn a_coordination_whose_client_hangs_up_takes_back_an_expiry_that_was_still_on_its_way() {
+    for mut stage in twins_before_and_after_the_upgrade() {
+        let mut call = PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO);
+        stage.delay("c");
+        stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
+        let mut withdrawal = call.withdrawal(Duration::ZERO).unwrap();
+        stage.poll_at(member("c"), &mut withdrawal, Duration::ZERO).unwrap();
+        stage.let_through("c");
+        finish(&mut stage, withdrawal).0.unwrap_err();
+        let fresh = Term::Once(stage.now().plus(HOUR));
+        assert_eq!(give(&mut stage, "c", fresh), Ok(TradeState::Pending));
+    }
+}
+
+#[test]
+fn no_settle_by_time_takes_the_place_of_a_coordination_that_stands() {
+    for mut stage in twins_before_and_after_the_upgrade() {
+        let [soon, end] = [SECOND, HOUR].map(|it| stage.now().plus(it));
+        give(&mut stage, "c", Term::Once(end)).unwrap();
+        for term in [soon, end].map(Term::SettleBy) {
+            let legs = legs("c pays b 1 EUR");
+            let side = Instruction { party: party("c"), key: key("c/t"), legs, sides: None };
+            for answer in [give(&mut stage, "c", term), stage.instruct_until(side, term)] {
+                assert_eq!(answer.unwrap_err().code, Code::IdConflict);
+            }
+        }
+        assert_eq!(give(&mut stage, "c", Term::Once(end)), Ok(TradeState::Pending));
+    }
+}

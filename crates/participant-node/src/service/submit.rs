@@ -72,8 +72,10 @@ pub async fn instruct(
     let outline = |context: &_| admission::of_instruction(&instruction, term, context);
     let _deferred = shared.glance(caller.terms(), subject, outline).await?;
     let term = or_default(term, shared)?;
-    let mut trade_command =
-        shared.ask(|snapshot| snapshot.instruct_with(instruction, term, controls))?;
+    let (standing, mut trade_command) = shared.ask(|snapshot| {
+        let standing = shared.coordinations.standing(&instruction.key, snapshot.offset());
+        Ok((standing, snapshot.instruct_with(instruction, term, controls)?))
+    })?;
     let mut release = None;
     if let Some(Half::Instruction(carrier)) = half
         && let Some((rider, waiting)) = carrier.pick_up(|| caller.claims.check_live()).await?
@@ -82,7 +84,7 @@ pub async fn instruct(
         release = Some(waiting);
     }
     let command = command(shared, trade_command, waits, given == (0, 0))?.closing_if(closes);
-    run(shared, caller, command, None, release).await
+    run(shared, caller, command.beside(standing), None, release).await
 }
 
 pub async fn coordinate(
@@ -101,17 +103,22 @@ pub async fn coordinate(
     let outline = |context: &_| admission::of_coordination(&coordination, term, context);
     let _deferred = shared.glance(caller.terms(), subject, outline).await?;
     let term = or_default(term, shared)?;
-    let mut entry = None;
-    if let Term::Once(at) = term {
-        let deadline = Deadline { at, given_at: shared.now() };
-        let read_through = shared.ask(|it| Ok(it.offset()))?;
-        entry = Some(shared.coordinations.enter(&coordination.key, deadline, read_through));
+    let (mut read_through, logged) = shared.ask(|it| Ok((it.offset(), it.held_coordination(key)?)))?;
+    // The twin may have taken that expiry back.
+    if logged.is_some_and(|it| term != Term::Once(it.at)) {
+        Box::pin(caller.while_live(shared.catch_up())).await?;
+        read_through = shared.ask(|it| Ok(it.offset()))?;
     }
+    let entry = (!term.retries()).then(|| {
+        let deadline = Deadline { at: term.end(), given_at: shared.now() };
+        shared.coordinations.enter(key, deadline, read_through)
+    });
+    let standing = shared.coordinations.standing(key, read_through);
     let trade_command =
         shared.ask(|snapshot| snapshot.coordinate_with(coordination, term, netting))?;
     let rider = half.as_ref().and_then(|_| trade_command.as_rider());
     let mut command = command(shared, trade_command, waits, given == (0, 0))?.closing_if(closes);
-    command = command.beside(entry.as_ref().map(|it| it.deadline));
+    command = command.beside(standing);
     if let (Some(Half::Coordination(carried)), Some(rider)) = (half, rider) {
         command = command.carried_if(carried.ride(rider, || caller.claims.check_live()).await?);
     }
@@ -130,6 +137,25 @@ fn command(
     Ok(if has_default_expiry { command.with_default_expiry() } else { command })
 }
 
+/// If this is dropped while it has its command, the node takes back what that has told the replica's twin.
+struct Unanswered<'a> {
+    shared: &'a Arc<Shared>,
+    caller: &'a Caller,
+    command: Option<PendingCommand<SubmitCommand>>,
+}
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        if let Some(mut it) = self.command.take().and_then(|it| it.withdrawal(self.shared.uptime())) {
+            let (shared, caller) = (self.shared.clone(), self.caller.clone());
+            tokio::spawn(async move {
+                let _ = shared.drive(&caller.account, &mut it).await;
+                drop(caller);
+            });
+        }
+    }
+}
+
 async fn run(
     shared: &Arc<Shared>,
     caller: Caller,
@@ -137,14 +163,16 @@ async fn run(
     entry: Option<OpenCoordination>,
     release: Option<Release>,
 ) -> Taken {
-    let mut command = PendingCommand::new(command.brief_if(caller.is_brief), shared.uptime());
-    let answer = shared.drive(&caller.account, &mut command).await;
+    let mut call = Unanswered { shared, caller: &caller, command: None };
+    let command = call.command.insert(PendingCommand::new(command.brief_if(caller.is_brief), shared.uptime()));
+    let answer = shared.drive(&caller.account, command).await;
     release.into_iter().for_each(|it| it.tell(command.has_sent_rider()));
     if answer.as_ref().is_err_and(|it| it.code == Code::Cancelled) {
         Box::pin(shared.keep_retractions()).await?;
     }
     let answer = answer?;
-    let remainder = command.remainder(&answer, shared.uptime());
+    let remainder = call.command.take().and_then(|it| it.remainder(&answer, shared.uptime()));
+    drop(call);
     let status = caller.shown_trade(answer.status);
     if let Some(mut remainder) = remainder {
         let shared = shared.clone();

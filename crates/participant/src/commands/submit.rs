@@ -17,6 +17,7 @@ use crate::commands::barrier::SEND_AGAIN_AFTER;
 use crate::commands::{Command, LOOK_AGAIN, Node, PendingCommand, Step};
 use crate::snapshot::DEFAULT_EXPIRY;
 use crate::snapshot::submissions::admission::refusal;
+use crate::snapshot::submissions::held_coordinations::{Dropping, LoggedExpiry};
 use crate::{LedgerSnapshot, Progress, Topic, TradeCommand};
 
 /// If an expiry of the node's choosing is earlier than it should be by more than this, the caller is
@@ -42,10 +43,8 @@ pub struct SubmitCommand {
     was_carried: bool,
     /// Its notice is in the log, so the core keeps its time.
     is_filed: bool,
-    /// It is a coordination that has sent its expiry to the log, for the replica's twin.
-    has_told_twin: bool,
-    /// Such a call that has been turned away gets this once the log is rid of its expiry.
-    turned_away: Option<Box<Problem>>,
+    /// A coordination that has failed gets this once the log is rid of its expiry.
+    failure: Option<Box<Problem>>,
 }
 
 /// How far the call goes before it answers, unless the outcome is final sooner.
@@ -80,8 +79,7 @@ impl SubmitCommand {
             held: None,
             was_carried: false,
             is_filed: false,
-            has_told_twin: false,
-            turned_away: None,
+            failure: None,
         }
     }
 
@@ -146,7 +144,7 @@ impl Command for SubmitCommand {
         age: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<SubmitResult>, Problem> {
-        self.go_on(node, age, rng).map_err(|problem| match problem.code {
+        self.go_on_or_withdraw(node, age, rng).map_err(|problem| match problem.code {
             Code::NotReady | Code::Overloaded | Code::QuotaExceeded | Code::NodeSilent
                 if self.was_carried =>
             {
@@ -162,18 +160,51 @@ impl Command for SubmitCommand {
 }
 
 impl SubmitCommand {
+    /// A call that fails changes nothing, so it takes back the expiry that it has logged.
+    fn go_on_or_withdraw(
+        &mut self,
+        node: &mut impl Node,
+        age: Duration,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Step<SubmitResult>, Problem> {
+        let Some(problem) = self.failure.as_deref() else {
+            return self.go_on(node, age, rng).or_else(|problem| {
+                // With no client listening, the node goes on trying.
+                let goes_on = problem.retryable() && matches!(self.until, Until::Sequenced);
+                let is_cut_off = matches!(problem.code, Code::Unavailable | Code::NotReady);
+                if self.trade_command.logged.is_none() || goes_on || is_cut_off {
+                    return Err(problem);
+                }
+                self.failure = Some(problem.into());
+                Ok(Step::Held(Duration::ZERO))
+            });
+        };
+        let (dropping, offset, is_removed) = node.ask(|it| {
+            let dropping = it.drop_coordination(&self.trade_command)?;
+            Ok((dropping, it.offset(), it.removes_held_coordinations()))
+        })?;
+        match dropping {
+            Dropping::Send(notice) => node.send(notice)?,
+            Dropping::Wait => {}
+            Dropping::Done => {
+                self.trade_command.logged = None;
+                if problem.retryable() && !is_removed {
+                    let what = "A side's node is silent or overloaded, and no earlier expiry than \
+                                this call's can be given";
+                    return Err(Problem::new(Code::Unavailable, what));
+                }
+                return Err(problem.clone());
+            }
+        }
+        Ok(Step::WaitingAt(offset))
+    }
+
     fn go_on(
         &mut self,
         node: &mut impl Node,
         age: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<SubmitResult>, Problem> {
-        if let Some(problem) = &self.turned_away {
-            let (notice, offset) =
-                node.ask(|it| Ok((it.dropped_coordination(&self.trade_command)?, it.offset())))?;
-            node.send(notice.ok_or_else(|| Problem::clone(problem))?)?;
-            return Ok(Step::WaitingAt(offset));
-        }
         let trade_command = &mut self.trade_command;
         let advance = |snapshot: &LedgerSnapshot| {
             let progress = snapshot.advance(trade_command, rng)?;
@@ -208,7 +239,7 @@ impl SubmitCommand {
         }
         let admitted = match &progress.send {
             // A refusal would not be true while an earlier copy is on its way.
-            Some(_) if progress.awaits_twin && self.has_told_twin => Ok(()),
+            Some(_) if progress.awaits_twin && trade_command.logged.is_some() => Ok(()),
             Some(submission) if progress.awaits_twin => match node.hears(&progress.awaited) {
                 silent @ Err(AdmissionError::Silent(_)) => silent,
                 _ => node.admit(submission, trade_command.work()),
@@ -227,17 +258,15 @@ impl SubmitCommand {
             } else {
                 trade_command.was_not_sent();
             }
-            // With no client listening, the node goes on trying.
-            if wait.is_none() && self.has_told_twin && !matches!(self.until, Until::Sequenced) {
-                self.turned_away = Some(refusal(shut, rng).into());
-                return Ok(Step::Held(Duration::ZERO));
-            }
             return wait.map(Step::Held).ok_or_else(|| refusal(shut, rng));
         }
         if let Some(submission) = progress.send {
+            let sent = LoggedExpiry::SentUntil(submission.expires_at);
             node.send(submission).inspect_err(|_| trade_command.was_not_sent())?;
+            if progress.awaits_twin {
+                trade_command.logged = Some(sent.into());
+            }
         }
-        self.has_told_twin |= progress.awaits_twin;
         self.is_filed = progress.is_sequenced && trade_command.sends_notice();
         let is_final = progress.status.state.is_final();
         let is_complete = is_final || progress.is_sequenced;
@@ -257,6 +286,14 @@ impl PendingCommand<SubmitCommand> {
     /// Whether the coordination that it was to [carry](TradeCommand::carry) is in the log, or may yet get there.
     pub fn has_sent_rider(&self) -> bool {
         self.command.trade_command.has_sent_rider()
+    }
+
+    /// What the node must still do if the call has ended with no answer, as when its client has hung up.
+    pub fn withdrawal(self, now: Duration) -> Option<Self> {
+        self.command.trade_command.logged.is_some().then(|| {
+            let failure = Some(Problem::from(Code::Cancelled).into());
+            Self { retry_at: Some(now), ..Self::new(SubmitCommand { failure, ..self.command }, now) }
+        })
     }
 
     /// What the node must still do after this answer. A call that does not wait is answered before its

@@ -7,6 +7,7 @@ mod change_log;
 pub(crate) mod dedup;
 mod deferrals;
 pub(crate) mod follow_up;
+pub(crate) mod held_coordinations;
 pub(crate) mod mandates;
 pub(crate) mod notices;
 pub(crate) mod offers;

@@ -288,6 +288,14 @@ fn given_a_time(TradeKey { submitter, id }: &TradeKey) -> Problem {
     Problem { message, ..Code::IdConflict.into() }
 }
 
+pub(super) fn given_an_expiry(TradeKey { submitter, id }: &TradeKey, end: Offset) -> Problem {
+    let message = format!(
+        "The id {id} of {submitter} is being coordinated without a settle-by time until {end}, and \
+         so cannot be used with one. This call has changed nothing."
+    );
+    Problem { message, ..Code::IdConflict.into() }
+}
+
 fn still_instructed(TradeKey { submitter, id }: &TradeKey, end: Offset) -> Problem {
     let message = format!(
         "This call's time has passed, but what {submitter} gave earlier under the id {id} stands \

@@ -18,10 +18,11 @@ use stream::{AdmissionError, MemberId, Submission, Work};
 
 use crate::matching::may_be_dropped;
 use crate::snapshot::submissions::admission;
-use crate::snapshot::submissions::dedup::DedupStatus;
+use crate::snapshot::submissions::dedup::{DedupStatus, given_an_expiry};
+use crate::snapshot::submissions::held_coordinations::LoggedExpiry;
 use crate::snapshot::submissions::request::{stale, unsound};
 use crate::snapshot::{Answer, LedgerSnapshot};
-use crate::state::schema::{CONTRIBUTORS, HELD_COORDINATIONS, InstructionKey, OfferLink, Role};
+use crate::state::schema::{CONTRIBUTORS, InstructionKey, OfferLink, Role};
 use crate::{CoordinatorSignal, Notice, Rider, overload};
 
 /// The longest time to retry for a coordination that a backlog turns away.
@@ -37,6 +38,8 @@ pub struct TradeCommand {
     pub(crate) has_adopted_expiry: bool,
     /// The expiry of the coordination that this replica was seeing through when the call came.
     pub(crate) held_here: Option<Box<Deadline>>,
+    /// What a coordination knows of its expiry in the log, if that may be there.
+    pub(crate) logged: Option<Box<LoggedExpiry>>,
     task: Task,
     /// Until the node has read past this, what the trade command last sent may yet be sequenced.
     sent_until: Option<Offset>,
@@ -145,6 +148,10 @@ impl TradeCommand {
         self.sent_until.is_some()
     }
 
+    pub(super) fn is_on_its_way(&self, now: Offset) -> bool {
+        self.sent_until.is_some_and(|until| now < until)
+    }
+
     pub(crate) fn was_not_sent(&mut self) {
         self.sent_until = None;
     }
@@ -160,17 +167,24 @@ impl TradeCommand {
         }
     }
 
-    /// A repeat of a coordination that stands cannot change its expiry.
+    /// Neither a repeat of a coordination that stands nor its coordinator's own instruction can change its time.
     fn keep_to(&mut self, standing: Deadline) -> Result<(), Problem> {
-        if let Task::Coordinate(_, Term::Once(until), _) = &mut self.task
-            && *until != standing.at
-        {
-            if !self.has_default_expiry {
+        match &mut self.task {
+            Task::Coordinate(_, Term::Once(until), _) if *until == standing.at => {}
+            Task::Coordinate(_, Term::Once(until), _) if self.has_default_expiry => {
+                (*until, self.expires_at, self.has_adopted_expiry) = (standing.at, standing.at, true);
+            }
+            Task::Coordinate(_, Term::Once(_), _) => {
                 return Err(Problem::other_deadline(&self.key, standing));
             }
-            (*until, self.expires_at, self.has_adopted_expiry) = (standing.at, standing.at, true);
+            _ => return Err(given_an_expiry(&self.key, standing.at)),
         }
         Ok(())
+    }
+
+    /// Whether it could take the place of a coordination that has no settle-by time.
+    fn rivals_a_coordination(&self) -> bool {
+        self.is_of_the_coordinator() && !matches!(self.task, Task::Instruct(_, Term::Once(_), _))
     }
 
     fn new(key: &TradeKey, expires_at: Offset, task: Task) -> Self {
@@ -180,6 +194,7 @@ impl TradeCommand {
             has_default_expiry: false,
             has_adopted_expiry: false,
             held_here: None,
+            logged: None,
             task,
             sent_until: None,
             was_lost: false,
@@ -348,7 +363,7 @@ impl LedgerSnapshot<'_> {
             let status = TradeStatus { offset: self.offset, state, in_flight: None };
             Ok(Progress { status, send, awaited: Vec::new(), is_sequenced, awaits_twin: false })
         };
-        let is_on_its_way = trade_command.sent_until.is_some_and(|until| self.offset < until);
+        let is_on_its_way = trade_command.is_on_its_way(self.offset);
         match standing {
             DedupStatus::Sequenced(state) => {
                 if !state.is_final()
@@ -367,18 +382,20 @@ impl LedgerSnapshot<'_> {
             let what = "An id with `offer-` and 24 hexadecimal digits is kept for offers, so choose another";
             return Err(Problem::new(Code::InvalidRequest, what).into());
         }
-        let held = match &trade_command.task {
-            Task::Coordinate(it, Term::Once(_), _) if self.logs_held_coordinations() => {
-                HELD_COORDINATIONS.get(self.db, &it.key)?
+        let mut held = None;
+        if trade_command.rivals_a_coordination() {
+            held = self.held_coordination(&trade_command.key)?;
+            let logged = match held {
+                Some(it) if self.is_outlasted(it, trade_command)? => None,
+                held => held,
+            };
+            let here = trade_command.held_here.as_deref().filter(|it| self.offset < it.at);
+            if let Some(standing) = logged.or(here.copied()).filter(|_| !is_on_its_way) {
+                trade_command.keep_to(standing)?;
             }
-            _ => None,
-        };
-        let standing = held
-            .into_iter()
-            .chain(trade_command.held_here.as_deref().copied())
-            .find(|it| self.offset < it.at);
-        if let Some(standing) = standing.filter(|_| !is_on_its_way) {
-            trade_command.keep_to(standing)?;
+            if !trade_command.sends_notice() && held.is_some_and(|it| it.at == trade_command.expires_at) {
+                trade_command.logged = Some(LoggedExpiry::Seen.into());
+            }
         }
         if self.offset >= trade_command.expires_at {
             if trade_command.is_of_the_coordinator()
@@ -429,15 +446,18 @@ impl LedgerSnapshot<'_> {
             }
             Task::Coordinate(it, term, _) => {
                 let awaited = self.awaited_hosts(it)?;
+                let until = term.end();
+                // A call with the earlier expiry must not be refused while this one can commit.
+                if self.logs_held_coordinations()
+                    && held.map_or(!awaited.is_empty(), |it| it.at < until)
+                {
+                    let notice = Notice::CoordinationHeld { key: it.key.clone(), until };
+                    let subject = ("held", &it.key, until, self.offset);
+                    let send = self.note_to_self(notice, &subject, until)?;
+                    return progress(TradeState::Pending, Some(send), false)
+                        .map(|progress| Progress { awaited, awaits_twin: true, ..progress });
+                }
                 if !awaited.is_empty() {
-                    let until = term.end();
-                    if self.logs_held_coordinations() && held.is_none_or(|it| it.at < until) {
-                        let notice = Notice::CoordinationHeld { key: it.key.clone(), until };
-                        let subject = ("held", &it.key, until, self.offset);
-                        let send = self.note_to_self(notice, &subject, until)?;
-                        return progress(TradeState::Pending, Some(send), false)
-                            .map(|progress| Progress { awaited, awaits_twin: true, ..progress });
-                    }
                     let lost =
                         may_be_dropped(self.db, self.context, &it.key, &it.sides, self.offset)?;
                     let recall = (!lost.is_empty())
@@ -487,25 +507,6 @@ impl LedgerSnapshot<'_> {
         let named = trade_command.named().into_iter().filter(|it| **it != party).cloned().collect();
         let notice = Notice::Refusal { party, key, role, is_overloaded, named };
         Ok(Submission { once, ..self.note_to_self(notice, &(), Offset::MAX)? })
-    }
-
-    /// The notice that takes back the expiry which a coordination has logged. `None` once the log is rid of that.
-    pub(crate) fn dropped_coordination(&self, of: &TradeCommand) -> Answer<Option<Submission>> {
-        let held = HELD_COORDINATIONS.get(self.db, &of.key)?;
-        let Some(held) = held.filter(|it| it.at == of.expires_at && self.offset < it.at) else {
-            return Ok(None);
-        };
-        if !self.context.protocol().allows(Feature::StandingCoordinations) {
-            let what = "A side's node is silent or overloaded, and this call's expiry stands";
-            return Err(Problem::new(Code::Unavailable, what).into());
-        }
-        let notice = Notice::CoordinationDropped { key: of.key.clone(), held };
-        Ok(Some(self.note_to_self(notice, &("dropped", &of.key, held), held.at)?))
-    }
-
-    fn logs_held_coordinations(&self) -> bool {
-        self.context.replica_count() > 1
-            && self.context.protocol().allows(Feature::HeldCoordinations)
     }
 
     fn awaited_hosts(&self, coordination: &Coordination) -> Answer<Vec<MemberId>> {
