@@ -1053,3 +1053,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3944: [a priority that two holds had passed was rejected](bugs/3944-a-priority-that-two-holds-have-passed-is-rejected.md)
 - 3945: [with a new state, a void release lifts a later hold](bugs/3945-with-a-new-state-a-void-release-lifts-the-hold-of-a-lost-instruction.md)
 - 3946: [a date that was rehearsed twice got no second statements](bugs/3946-a-date-that-is-rehearsed-twice-gets-no-second-statements.md)
+- 3900: [a mismatched coordination blocked its correction at twins](bugs/3900-a-mismatched-coordination-blocked-its-correction.md)
+- 3901: [a repeat with a settle-by time replaced a coordination](bugs/3901-a-settle-by-time-replaced-a-coordination.md)
+- 3903: [a retried release freed an instruction that was given again](bugs/3903-a-retried-release-freed-what-was-given-again.md)
+- 3904: [two withdrawn requests cancelled a trade after `resume-log`](bugs/3904-two-withdrawn-requests-cancelled-a-trade.md)
+- 3905: [a withdrawal that was given again left the offer on hold](bugs/3905-a-repeated-withdrawal-left-a-hold.md)

@@ -11,3 +11,5 @@
 **Which test shows it.** `a_lost_hold_is_made_again_even_if_the_release_before_it_was_lost_too` and `a_hold_in_a_resumed_log_takes_no_revision_that_was_lost` failed without the fix.
 
 **What it cost.** A release, an extension or a new priority is now written ahead and copied as a hold is. A resumption takes one trip through the log for each lost revision of the most amended instruction. The retry of a lost release gets `ID_CONFLICT`. Lost ids are not restored, so a raw release with a `change_id` and no `if_revision` is a new call after a resumption.
+
+[3903](3903-a-retried-release-freed-what-was-given-again.md) has since closed that case.

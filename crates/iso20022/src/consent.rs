@@ -35,6 +35,9 @@ impl Entry {
     }
 }
 
+/// The revision of an offer that is made afresh, until the stream shows at which it has begun.
+const UNSEEN: u32 = u32::MAX;
+
 /// What has followed a void release.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Overruled {
@@ -56,11 +59,14 @@ pub struct Consent {
 impl Consent {
     pub fn note_streamed(&mut self, offer: &OfferStatus) {
         self.is_withheld = offer.controls.is_held || offer.state == InstructionState::Cancelled;
+        if self.revision == UNSEEN {
+            self.revision = offer.controls.revision;
+        }
     }
 
     /// The ledger has lost the whole offer, and it is made afresh.
     pub fn begun_again(self) -> Self {
-        Self { revision: 0, ..self }
+        Self { revision: UNSEEN, ..self }
     }
 
     /// The gateway has answered a request `at` that offset, and the `offer` stood like this after it.

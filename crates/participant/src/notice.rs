@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use stream::{DedupKey, MemberId};
 
 use crate::Statement;
-use crate::state::schema::{Role, TimeLimit, Timing};
+use crate::state::change_log::Changeable;
+use crate::state::schema::{MadeChange, Role, TimeLimit, Timing};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Notice {
@@ -121,6 +122,8 @@ pub enum Notice {
         timing: Timing,
         to: BTreeMap<Party, SharedLegs>,
     },
+    /// From format 6, from a party's host to itself: an abandoned history had this change.
+    LostChange { party: Party, subject: Changeable, change: MadeChange },
 }
 
 /// What a coordination adds to its coordinator's own instruction, which has the same id and settle-by time.

@@ -19,7 +19,7 @@ const HOLD: Amendment =
 const RELEASE: Amendment = Amendment { hold: Some(false), ..HOLD };
 const FIRST_RELEASE: Amendment = Amendment { if_revision: Some(0), ..RELEASE };
 
-/// A call at the node of `a`, which ages with the log.
+/// A call that ages with the log. It is at the node of `a` unless it names another.
 struct Call<C>(PendingCommand<C>, Offset);
 
 impl<C: Command> Call<C> {
@@ -27,9 +27,13 @@ impl<C: Command> Call<C> {
         Self(PendingCommand::new(command, Duration::ZERO), stage.now())
     }
 
-    fn finish(mut self, stage: &mut Stage) -> Result<C::Answer, Code> {
+    fn finish(self, stage: &mut Stage) -> Result<C::Answer, Code> {
+        self.finish_at("a", stage)
+    }
+
+    fn finish_at(mut self, node: &str, stage: &mut Stage) -> Result<C::Answer, Code> {
         for _ in 0..100 {
-            let polled = stage.poll_at(member("a"), &mut self.0, stage.now().since(self.1));
+            let polled = stage.poll_at(member(node), &mut self.0, stage.now().since(self.1));
             stage.pass_to(stage.now().plus(MOMENT));
             if let Poll::Ready(answer) = polled.map_err(|it| it.code)? {
                 return Ok(answer);
@@ -58,6 +62,11 @@ fn of_offer(id: &str, to: Amendment) -> ChangeOffer {
 /// `a` has an instruction and a matched offer on hold.
 fn held(protocol: Protocol) -> Stage {
     let mut stage = Stage::founded_under(protocol);
+    give_on_hold(&mut stage);
+    stage
+}
+
+fn give_on_hold(stage: &mut Stage) {
     let controls = Controls { is_held: true, ..Controls::default() };
     let side = Instruction {
         party: party("a"),
@@ -70,7 +79,6 @@ fn held(protocol: Protocol) -> Stage {
     stage.make_offer(Offer { controls, ..offer("s", "a delivers b 1 BOND for 9 EUR") }).unwrap();
     stage.make_offer(offer("p", "b receives a 1 BOND for 9 EUR")).unwrap();
     (0..100).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
-    stage
 }
 
 fn before_and_after_the_upgrade() -> [Stage; 2] {
@@ -555,4 +563,135 @@ fn a_trade_that_was_sealed_with_the_names_of_a_lost_history_is_sealed_again() {
         });
         assert_eq!(progress.err().map(|it| it.code), refusal);
     }
+}
+
+/// The log goes on without all that `history` does, which the nodes of `a` and `b` have read.
+fn lose_all(stage: &mut Stage, history: impl FnOnce(&mut Stage)) {
+    let mut abandoned = stage.fork();
+    history(&mut abandoned);
+    stage.pass_to(abandoned.now().plus(MOMENT));
+    ["a", "b"].into_iter().for_each(|it| stage.come_back_from(&abandoned, it));
+    (0..200).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
+}
+
+const SALE: (&str, &str) = ("a", "s");
+const PURCHASE: (&str, &str) = ("b", "p");
+
+fn ask_to_cancel(stage: &mut Stage, (name, reference): (&str, &str), id: &str) {
+    let request = ChangeOffer::cancel(party(name), reference.parse().unwrap());
+    Call::begin(stage, request.for_call(under(id))).finish_at(name, stage).unwrap();
+}
+
+fn withdraw(stage: &mut Stage, (name, reference): (&str, &str)) {
+    let withdrawal = ChangeOffer::amend(party(name), reference.parse().unwrap(), RELEASE);
+    Call::begin(stage, withdrawal.keeping_own_hold_if(true)).finish_at(name, stage).unwrap();
+}
+
+#[test]
+fn a_lost_withdrawal_of_a_request_to_cancel_leaves_no_hold_if_it_is_given_again() {
+    for (is_request_lost, asks_again) in [(false, false), (true, false), (true, true)] {
+        let mut stage = held(Protocol::default());
+        if !is_request_lost {
+            ask_to_cancel(&mut stage, PURCHASE, "1");
+        }
+        lose_all(&mut stage, |lost| {
+            ask_to_cancel(lost, PURCHASE, "1");
+            withdraw(lost, PURCHASE);
+        });
+        assert!(stage.offer("b", "p").controls.is_held);
+        if asks_again {
+            ask_to_cancel(&mut stage, PURCHASE, "1");
+        }
+        withdraw(&mut stage, PURCHASE);
+        assert!(!stage.offer("b", "p").controls.is_held, "{is_request_lost}, {asks_again}");
+    }
+}
+
+#[test]
+fn two_requests_that_never_stood_together_cancel_nothing_in_a_resumed_log() {
+    for (is_first_kept, is_second_withdrawn) in
+        [(false, true), (false, false), (true, true), (true, false)]
+    {
+        for mut stage in before_and_after_the_upgrade() {
+            if is_first_kept {
+                ask_to_cancel(&mut stage, SALE, "1");
+            }
+            lose_all(&mut stage, |lost| {
+                ask_to_cancel(lost, SALE, "1");
+                withdraw(lost, SALE);
+                ask_to_cancel(lost, PURCHASE, "1");
+                if is_second_withdrawn {
+                    withdraw(lost, PURCHASE);
+                }
+            });
+            let purchase = stage.offer("b", "p");
+            assert_eq!(
+                (
+                    purchase.state.is_final(),
+                    purchase.controls.is_held,
+                    purchase.is_cancel_requested
+                ),
+                (false, true, !is_first_kept && !is_second_withdrawn)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_lost_request_to_cancel_is_made_again_although_an_earlier_one_was_withdrawn() {
+    for mut stage in before_and_after_the_upgrade() {
+        lose_all(&mut stage, |lost| {
+            ask_to_cancel(lost, PURCHASE, "1");
+            withdraw(lost, PURCHASE);
+            ask_to_cancel(lost, PURCHASE, "2");
+        });
+        assert!(stage.offer("b", "p").is_cancel_requested);
+    }
+}
+
+#[test]
+fn no_retry_of_a_lost_release_lifts_a_later_hold_even_if_all_was_lost_and_given_again() {
+    for is_kept in [false, true] {
+        let mut stage = if is_kept { held(Protocol::default()) } else { Stage::default() };
+        lose_all(&mut stage, |lost| {
+            if !is_kept {
+                give_on_hold(lost);
+            }
+            assert_eq!(amend_both(lost, "r", FIRST_RELEASE), [Ok(()); 2]);
+            assert_eq!(amend_both(lost, "h", HOLD), [Ok(()); 2]);
+        });
+        if !is_kept {
+            give_on_hold(&mut stage);
+        }
+        let tied_afresh = Amendment { if_revision: Some(2), ..RELEASE };
+        for (id, retry) in
+            [("r", FIRST_RELEASE), ("", FIRST_RELEASE), ("r", RELEASE), ("r", tied_afresh)]
+        {
+            assert_eq!(amend_both(&mut stage, id, retry), [Err(Code::IdConflict); 2]);
+        }
+        assert_eq!(amend_both(&mut stage, "new", tied_afresh), [Ok(()); 2]);
+        assert_eq!(standing(&stage), [(false, 3); 2]);
+    }
+}
+
+#[test]
+fn a_lost_release_can_be_given_again_under_its_id_unless_a_new_hold_has_come() {
+    for (hold_id, answer) in [("1", Ok(())), ("new", Err(Code::IdConflict))] {
+        let mut stage = held(Protocol::default());
+        lose(&mut stage, &[HOLD, RELEASE]);
+        assert_eq!(amend_both(&mut stage, hold_id, HOLD), [Ok(()); 2]);
+        assert_eq!(amend_both(&mut stage, "2", RELEASE), [answer; 2]);
+        assert_eq!(standing(&stage).map(|it| it.0), [answer.is_err(); 2]);
+    }
+}
+
+#[test]
+fn a_lost_extension_that_has_only_an_id_does_not_undo_the_deadline_that_followed_it() {
+    let mut stage = held(Protocol::default());
+    let [extension, back] = [7200, 600].map(|it| Amendment {
+        settle_by: Some(stage.now().plus(Duration::from_secs(it))),
+        ..Amendment::default()
+    });
+    lose(&mut stage, &[extension, back]);
+    assert_eq!(amend_both(&mut stage, "1", extension), [Err(Code::IdConflict); 2]);
 }

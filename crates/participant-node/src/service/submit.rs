@@ -103,7 +103,8 @@ pub async fn coordinate(
     let outline = |context: &_| admission::of_coordination(&coordination, term, context);
     let _deferred = shared.glance(caller.terms(), subject, outline).await?;
     let term = or_default(term, shared)?;
-    let (mut read_through, logged) = shared.ask(|it| Ok((it.offset(), it.held_coordination(key)?)))?;
+    let (mut read_through, logged) =
+        shared.ask(|it| Ok((it.offset(), it.held_coordination(key)?)))?;
     // The twin may have taken that expiry back.
     if logged.is_some_and(|it| term != Term::Once(it.at)) {
         Box::pin(caller.while_live(shared.catch_up())).await?;
@@ -146,7 +147,8 @@ struct Unanswered<'a> {
 
 impl Drop for Unanswered<'_> {
     fn drop(&mut self) {
-        if let Some(mut it) = self.command.take().and_then(|it| it.withdrawal(self.shared.uptime())) {
+        if let Some(mut it) = self.command.take().and_then(|it| it.withdrawal(self.shared.uptime()))
+        {
             let (shared, caller) = (self.shared.clone(), self.caller.clone());
             tokio::spawn(async move {
                 let _ = shared.drive(&caller.account, &mut it).await;
@@ -164,7 +166,9 @@ async fn run(
     release: Option<Release>,
 ) -> Taken {
     let mut call = Unanswered { shared, caller: &caller, command: None };
-    let command = call.command.insert(PendingCommand::new(command.brief_if(caller.is_brief), shared.uptime()));
+    let command = call
+        .command
+        .insert(PendingCommand::new(command.brief_if(caller.is_brief), shared.uptime()));
     let answer = shared.drive(&caller.account, command).await;
     release.into_iter().for_each(|it| it.tell(command.has_sent_rider()));
     if answer.as_ref().is_err_and(|it| it.code == Code::Cancelled) {

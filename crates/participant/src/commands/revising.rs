@@ -62,6 +62,8 @@ pub(super) struct Revising {
     start: CallStart,
     /// The last change may have come after the call began.
     is_overtaken: bool,
+    /// It took effect in an abandoned history, and would now undo a change that came after that.
+    is_superseded: bool,
     /// For a hold without an id: whether the last change was the very same request, if the store says.
     follows_its_like: Option<bool>,
     /// The revision for which it was last sent, and until when that may yet be sequenced.
@@ -85,6 +87,7 @@ impl Revising {
             id: String::new(),
             start: CallStart::default(),
             is_overtaken: false,
+            is_superseded: false,
             follows_its_like: None,
             sent: None,
             sends: 0,
@@ -162,6 +165,9 @@ impl Revising {
         let may_be_new_hold =
             self.stops() && (!self.id.is_empty() || self.follows_its_like.is_some());
         match self.amendment.if_revision {
+            _ if self.is_superseded && !is_met => {
+                conflict("This change was lost with the log, and another has followed it")
+            }
             Some(_) if is_met && self.follows_its_like == Some(true) => Ok(Next::Answer),
             Some(named) if may_be_retry(named) && !may_be_new_hold => Ok(Next::Answer),
             Some(named) if named != revision && !may_be_retry(named) => {
@@ -206,6 +212,7 @@ impl Revising {
         }
         self.is_recorded |= snapshot.was_amended_by(self.subject, nonce)?;
         self.is_logged |= self.is_recorded || snapshot.has_old_nonce(nonce)?;
+        self.is_superseded = snapshot.is_superseded(self.subject, nonce, &self.amendment)?;
         self.is_overtaken =
             self.start.reckon(snapshot.offset(), age) < snapshot.last_changed_at(self.subject)?;
         self.is_fresh |= self.is_logged

@@ -292,7 +292,10 @@ impl PendingCommand<SubmitCommand> {
     pub fn withdrawal(self, now: Duration) -> Option<Self> {
         self.command.trade_command.logged.is_some().then(|| {
             let failure = Some(Problem::from(Code::Cancelled).into());
-            Self { retry_at: Some(now), ..Self::new(SubmitCommand { failure, ..self.command }, now) }
+            Self {
+                retry_at: Some(now),
+                ..Self::new(SubmitCommand { failure, ..self.command }, now)
+            }
         })
     }
 

@@ -60,6 +60,7 @@ impl OpenedNotices {
 fn feature_of(notice: &Notice) -> Option<Feature> {
     Some(match notice {
         Notice::ToSides { word: CoordinatorSignal::TimeLimit(_), .. } => Feature::SharedTimeLimits,
+        Notice::LostChange { .. } => Feature::OrderedChanges,
         Notice::CoordinationDropped { .. } => Feature::StandingCoordinations,
         Notice::OptIn { .. } | Notice::ToSides { word: CoordinatorSignal::AllOptedIn, .. } => {
             Feature::NettingConsent
@@ -222,6 +223,11 @@ impl Step<'_> {
                     if delivery.sender == self.context.me() =>
                 {
                     self.on_account(ends, *replica, *has_withdrawn, delivery.timestamp)?;
+                }
+                Notice::LostChange { party, subject, change }
+                    if delivery.sender == self.context.me() =>
+                {
+                    self.on_lost_change(party, *subject, *change, now)?;
                 }
                 Notice::Netting(notice) => {
                     self.scheduler.netting.on_notice(notice, delivery, self.context)

@@ -5,6 +5,7 @@
 
 pub(crate) mod advices;
 mod census;
+mod change_records;
 mod dates;
 pub(crate) mod life_cycle;
 pub(crate) mod outbox;

@@ -2,6 +2,7 @@
 
 pub(crate) mod deferrals;
 pub(crate) mod key_claims;
+mod lost_changes;
 pub(crate) mod lost_history;
 pub(crate) mod lost_keys;
 pub(crate) mod missing_legs;

@@ -1,15 +1,22 @@
 //! What the log has decided about amendments, requests to cancel and changes of mandates: which have taken
-//! effect, and when each thing was last changed. The core writes it, and only calls read it.
+//! effect, when each thing was last changed, and what an abandoned history did to it.
 
 use ledger::{Instrument, Offset, Party, Reference, TradeKey};
 use store::{Read, StoreError, Transaction};
 use stream::DedupKey;
 
 use crate::Context;
-use crate::state::schema::{AMENDMENTS, BARRIERS, HELD_TO_CANCEL, LAST_CHANGES};
+use crate::state::schema::{
+    AMENDMENTS, BARRIERS, HELD_TO_CANCEL, LAST_CHANGES, LOST_CHANGES, LostChanges, MadeChange,
+};
+
+/// Stands in the place of a nonce in a repetition that puts on no hold but that of a request to cancel.
+pub const ONLY_TO_CANCEL: u64 = 0;
 
 /// Something that its party can change. It is a hash of its names, so the rows are small.
-#[derive(Clone, Copy, serde::Serialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub struct Changeable(DedupKey);
 
 impl Changeable {
@@ -47,6 +54,16 @@ impl Changeable {
         Ok(AMENDMENTS.get(db, &(self.0, nonce))?.is_some())
     }
 
+    pub fn lost_changes(self, db: &dyn Read) -> Result<LostChanges, StoreError> {
+        Ok(LOST_CHANGES.get(db, &self.0)?.unwrap_or_default())
+    }
+
+    pub fn note_loss(self, db: &mut Transaction, change: &MadeChange) -> Result<(), StoreError> {
+        let lost = self.lost_changes(db)?.with_lost(change);
+        LOST_CHANGES.put(db, &self.0, &lost);
+        Ok(())
+    }
+
     pub fn held_to_cancel_at(self, db: &dyn Read) -> Result<Option<u32>, StoreError> {
         HELD_TO_CANCEL.get(db, &self.0)
     }
@@ -73,13 +90,17 @@ impl Changeable {
         self,
         db: &mut Transaction,
         context: &Context,
-        nonce: Option<u64>,
-        now: Offset,
-    ) {
-        self.note_change(db, context, nonce, now);
-        if let Some(nonce) = nonce.filter(|_| is_kept(context)) {
+        change: &MadeChange,
+    ) -> Result<(), StoreError> {
+        self.note_change(db, context, change.nonce, change.at);
+        if let Some(nonce) = change.nonce {
             AMENDMENTS.put(db, &(self.0, nonce), &());
+            let lost = LOST_CHANGES.get(db, &self.0)?;
+            if let Some(lost) = lost.filter(|it| !it.made_at.contains_key(&nonce)) {
+                LOST_CHANGES.put(db, &self.0, &lost.followed_by(change));
+            }
         }
+        Ok(())
     }
 }
 

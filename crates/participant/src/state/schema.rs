@@ -54,7 +54,7 @@ pub use self::offers::{
     OfferKey, OfferLink, OfferRecord, Pairing, Serial, Stance,
 };
 pub use self::overloads::{Bottleneck, Episode};
-pub use self::recovery::{Accounts, Deferral, KeyFate};
+pub use self::recovery::{Accounts, Deferral, KeyFate, LostChanges, MadeChange};
 pub use self::requests::{
     Draw, LocalBatch, LocalTrade, LocalVerdict, PendingRequest, oldest_possible,
 };
@@ -167,10 +167,12 @@ pub const LAST_CHANGES: Table<DedupKey, (Offset, Option<u64>)> = Table::new(0x1a
 /// The nonces of the amendments and requests to cancel that have taken effect. None is ever pruned, since a
 /// copy may come at any time.
 pub const AMENDMENTS: Table<(DedupKey, u64), ()> = Table::new(0x1b);
-/// The last revision at which a request to cancel put an offer on hold that was not held before.
+/// The last revision at which an offer was on hold for no other reason than a request to cancel.
 pub const HELD_TO_CANCEL: Table<DedupKey, u32> = Table::new(0x1c);
 /// How far the member has accounted for each abandoned history, by the offset at which the log went on.
 pub const LOST_HISTORIES: Table<Offset, Accounts> = Table::new(b'J');
+/// The changes that those histories had, from format 6 on. A row may precede its instruction or offer. None is ever pruned.
+pub const LOST_CHANGES: Table<DedupKey, LostChanges> = Table::new(0xd8);
 /// What was lost together with the upgrade from format 4. No vote depends on these rows, and earlier builds write none.
 pub const DEFERRALS: Table<InstructionKey, Deferral> = Table::new(0x09);
 /// The nonces of the latest read barriers that this node has sent itself, oldest first.

@@ -13,9 +13,27 @@ use crate::core::Step;
 use crate::matching::window;
 use crate::state::change_log::Changeable;
 use crate::state::cut_deadlines::{self, Subject};
-use crate::state::schema::{INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Timer, Timing};
+use crate::state::schema::{
+    INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, MadeChange, Timer, Timing,
+};
 
 impl Step<'_> {
+    /// One that an abandoned history had amended goes on from where it stood there.
+    pub(super) fn new_record(
+        &self,
+        (party, key): &InstructionKey,
+        term: Term,
+    ) -> Result<InstructionRecord, StoreError> {
+        let mut life = InstructionRecord::new(term);
+        if term.retries()
+            && let lost = Changeable::instruction(party, key).lost_changes(&self.db)?
+            && lost.revision > 0
+        {
+            life.control.get_or_insert_default().controls = lost.resume(Controls::default());
+        }
+        Ok(life)
+    }
+
     /// A hold that the party has put on its coordination stays. So does a priority, unless it gives another.
     /// A second hold takes a revision, which ends any release of the first that is on its way.
     pub(crate) fn file_controls(
@@ -33,7 +51,7 @@ impl Step<'_> {
                 if given.priority == Priority::Unspecified {
                     control.controls.priority = priority;
                 }
-                if is_held && given.is_held {
+                if is_held && given.is_held && life.coordinates.is_some() {
                     control.controls.revision = revision.saturating_add(1);
                     let subject = Changeable::instruction(&side.party, &side.key);
                     subject.note_change(&mut self.db, self.context, None, now);
@@ -55,21 +73,20 @@ impl Step<'_> {
         nonce: Option<u64>,
         now: Offset,
     ) -> Result<(), StoreError> {
-        let revision = |step: &Self| {
-            INSTRUCTION_RECORDS
-                .get(&step.db, case)
-                .map(|life| life.map(|it| it.controls().revision))
+        let controls = |step: &Self| {
+            INSTRUCTION_RECORDS.get(&step.db, case).map(|life| life.map(|it| it.controls()))
         };
-        let before = revision(self)?;
+        let before = controls(self)?.map(|it| it.revision);
         self.on_controls_amended(case, amendment, now)?;
         self.review_deferral(case, now)?;
-        if revision(self)? != before {
-            Changeable::instruction(&case.0, &case.1).note_amendment(
-                &mut self.db,
-                self.context,
-                nonce,
-                now,
-            );
+        if let Some(Controls { revision, is_held, .. }) = controls(self)?
+            && Some(revision) != before
+        {
+            let (holds, sets_deadline) =
+                (amendment.hold == Some(true), amendment.settle_by.is_some());
+            let change =
+                MadeChange { at: now, revision, nonce, holds, sets_deadline, leaves_held: is_held };
+            self.record_change(&case.0, Changeable::instruction(&case.0, &case.1), change)?;
         }
         nonce.map_or(Ok(()), |it| self.pass_barrier(it))
     }

@@ -207,7 +207,7 @@ impl Step<'_> {
                 Some(it) if it.is_conclusive() && it.has_party(party, &self.context.names) => {
                     return Ok(None);
                 }
-                _ => InstructionRecord::new(term),
+                _ => self.new_record(case, term)?,
             },
         };
         self.set_expiry((term.end(), case.clone(), Timer::InstructionRecord));

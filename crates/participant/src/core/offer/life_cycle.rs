@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use base::version::Feature;
 use ledger::{
-    Amendment, Code, Coordination, InstructionState, Obstacle, Offer, OfferStatus, OfferTerms,
-    Offset, Party, Term, TradeKey,
+    Code, Coordination, InstructionState, Obstacle, Offer, OfferStatus, OfferTerms, Offset, Party,
+    Term, TradeKey,
 };
 use seal::Release;
 use store::{Read, StoreError};
@@ -110,6 +110,8 @@ impl Step<'_> {
         let mut record = OfferRecord::new(offer.clone(), id, now);
         record.offer.controls.settle_from = self.present_date(offer.controls.settle_from)?;
         let advice = record.advice();
+        let lost = Changeable::offer(&name.0, &name.1).lost_changes(&self.db)?;
+        record.offer.controls = lost.resume(record.offer.controls);
         if offer.terms.delivers() {
             self.note_advice(&mut record, advice.disclosure, now)?;
             self.instruct_remainder(&key, &record, release, now)?;
@@ -136,7 +138,8 @@ impl Step<'_> {
         if !is_next || record.state.is_final() || record.offer.settle_by < now {
             return Ok(());
         }
-        if change.settle_by != OfferChange::SAME_DEADLINE {
+        let sets_deadline = change.settle_by != OfferChange::SAME_DEADLINE;
+        if sets_deadline {
             cut_deadlines::take(&mut self.db, &Subject::Offer(&record.offer))?;
         }
         let mut change = *change;
@@ -145,15 +148,7 @@ impl Step<'_> {
         {
             change.settle_by = record.offer.settle_by;
         }
-        let subject = Changeable::offer(&record.offer.terms.party, &record.offer.reference);
-        subject.note_amendment(&mut self.db, self.context, nonce, now);
-        // One without a nonce repeats what a lost history had, which may have been a hold as well.
-        if change.is_cancel_requested && !record.offer.controls.is_held && nonce.is_some() {
-            subject.note_held_to_cancel(&mut self.db, self.context, change.controls.revision);
-        }
-        let (restriction, cancels) = change.retraction(record).unwrap_or_default();
-        let kept = Amendment { if_revision: Some(change.controls.revision), ..restriction };
-        self.effects.note_offer_change(&record.offer, (kept, cancels), now);
+        self.record_offer_change(record, change, sets_deadline, nonce, now)?;
         OfferChange { settle_by: change.settle_by.max(now), ..change }.apply_to(record);
         match case_of(record) {
             Some(case) => self.on_controls_amended(&case, &change.amendment(), now),

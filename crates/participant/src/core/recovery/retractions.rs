@@ -12,6 +12,7 @@
 mod missed;
 mod repetition;
 mod unlogged;
+mod withdrawn;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,10 +23,14 @@ use store::{Read, StoreError};
 use stream::{Abandoned, DedupKey, Submission};
 
 use self::repetition::{Repetition, Revocations};
+pub(crate) use self::withdrawn::Asker;
+use self::withdrawn::WithdrawnRequests;
 use crate::core::Effects;
 use crate::core::recovery::lost_history::Accounting;
+use crate::state::change_log::Changeable;
 use crate::state::schema::{
-    EXPIRIES, InstructionKey, MANDATES, MandateKey, OFFERS, OPEN_OFFERS, Timer, hosted_parties,
+    EXPIRIES, InstructionKey, MANDATES, MadeChange, MandateKey, OFFERS, OPEN_OFFERS, Timer,
+    hosted_parties,
 };
 use crate::{CallError, Context};
 
@@ -58,8 +63,11 @@ enum Consent {
     /// If the upgrade that allowed it was lost too, it is repeated as a cancellation.
     /// `if_revision` is the revision that it took, which the resumed log must reach even if there is nothing else.
     Restricted(TradeKey, Amendment),
-    /// The same for an offer, and whether it is a request to cancel. Or else [`OFFER_ENDED`].
+    /// The same for an offer, and whether it is a request to cancel. Its `hold` is `Some(false)` if it left none.
+    /// Or else [`OFFER_ENDED`], or the withdrawal of an [`Asker`].
     Offer(Reference, (Amendment, bool)),
+    /// From format 6, this goes with each of those two that has taken a revision.
+    Changed(Changeable, MadeChange),
 }
 
 /// The party has cancelled the offer, and that is over. It has the form of a change that changes nothing,
@@ -138,6 +146,17 @@ impl Effects {
         self.note_offer_change(offer, OFFER_ENDED, at);
     }
 
+    pub(crate) fn note_change(
+        &mut self,
+        party: &Party,
+        subject: Changeable,
+        change: MadeChange,
+        at: Offset,
+    ) {
+        let of = Consent::Changed(subject, change);
+        self.retractions.push(Retraction { at, party: party.clone(), of });
+    }
+
     pub fn note_cancellation(&mut self, party: &Party, key: &TradeKey, at: Offset) {
         let of = Consent::Instruction(key.clone());
         self.retractions.push(Retraction { at, party: party.clone(), of });
@@ -155,6 +174,7 @@ fn allows_all(new: MandateTerms, old: MandateTerms) -> bool {
 pub struct Repetitions {
     /// Each with the time from which it may be sent again, and the tag under which it last was.
     pending: Vec<(Retraction, Offset, Option<DedupKey>)>,
+    withdrawn: WithdrawnRequests,
     /// No request up to here gets this node's approval.
     pub fence: Offset,
     accounting: Option<Accounting>,
@@ -181,6 +201,8 @@ impl Repetitions {
     }
 
     fn await_all(&mut self, lost: BTreeSet<Retraction>) {
+        let is_lost = |at| self.accounting.as_ref().is_none_or(|it| it.needs(at));
+        self.withdrawn = WithdrawnRequests::among(&lost, is_lost);
         self.pending = lost.into_iter().map(|it| (it, Offset::ZERO, None)).collect();
     }
 
@@ -246,7 +268,7 @@ impl Repetitions {
                 _ => waiting < MAX_AT_ONCE,
             };
             if has_room {
-                match retraction.repetition(db, context) {
+                match retraction.repetition(db, context, &self.withdrawn) {
                     Ok(None) => continue,
                     Ok(Some(Repetition::Revoke(it))) => revocations.add(&retraction, it, is_due),
                     Ok(Some(Repetition::Send(withdrawal))) => {

@@ -1,12 +1,12 @@
 //! What a call asks of [the record of changes](crate::state::change_log).
 
-use ledger::{Mandate, Offer, Offset};
+use ledger::{Amendment, Mandate, Offer, Offset, Party};
 use serde::Serialize;
 
-use crate::MandateChange;
-use crate::snapshot::{Answer, LedgerSnapshot};
+use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
 use crate::state::change_log::{Changeable, is_kept, nonce_of};
-use crate::state::schema::{BUDGETS, MANDATE_CHANGES, MANDATES};
+use crate::state::schema::{BUDGETS, MANDATE_CHANGES, MANDATES, MadeChange};
+use crate::{MandateChange, Notice};
 
 impl LedgerSnapshot<'_> {
     /// It is the same at both twins.
@@ -32,6 +32,33 @@ impl LedgerSnapshot<'_> {
 
     pub(crate) fn last_change(&self, subject: Changeable) -> Answer<Option<(Offset, Option<u64>)>> {
         Ok(subject.last_change(self.db)?)
+    }
+
+    /// The notice that enters a lost change in the resumed log. `None` once that has it, or if it cannot.
+    pub(crate) fn lost_change(
+        &self,
+        party: &Party,
+        subject: Changeable,
+        change: MadeChange,
+    ) -> Answer<Option<Withdrawal>> {
+        let known = subject.lost_changes(self.db)?;
+        if !is_kept(self.context) || known.clone().with_lost(&change) == known {
+            return Ok(None);
+        }
+        let notice = Notice::LostChange { party: party.clone(), subject, change };
+        let whole =
+            self.note_to_self(notice, &("lost change", subject, change), Offset::MAX)?.urgent();
+        Ok(Some(Withdrawal { whole, alone: None }))
+    }
+
+    /// Whether this repeats a lost change, and would undo one that has followed that.
+    pub(crate) fn is_superseded(
+        &self,
+        subject: Changeable,
+        nonce: u64,
+        repeat: &Amendment,
+    ) -> Answer<bool> {
+        Ok(subject.lost_changes(self.db)?.rule_out(nonce, repeat))
     }
 
     /// Any change after the request may have been meant as a hold.

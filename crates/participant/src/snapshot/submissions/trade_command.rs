@@ -46,7 +46,7 @@ pub struct TradeCommand {
     /// A send has gone out, and has lapsed.
     was_lost: bool,
     /// The coordination that an instruction takes along if it can.
-    rider: Option<Rider>,
+    rider: Option<Box<Rider>>,
     /// What it last made for the log had the rider.
     has_carried: bool,
     /// The caller wants the outcome without its legs and contracts.
@@ -98,7 +98,7 @@ impl TradeCommand {
     /// The coordination's call must still be made, since the instruction may lose to a rival or leave it behind.
     pub fn carry(&mut self, rider: Rider) {
         let waits = matches!(self.task, Task::Instruct(_, Term::SettleBy(_), _));
-        self.rider = (waits && self.is_of_the_coordinator()).then_some(rider);
+        self.rider = (waits && self.is_of_the_coordinator()).then(|| rider.into());
     }
 
     pub(crate) fn has_sent_rider(&self) -> bool {
@@ -172,7 +172,8 @@ impl TradeCommand {
         match &mut self.task {
             Task::Coordinate(_, Term::Once(until), _) if *until == standing.at => {}
             Task::Coordinate(_, Term::Once(until), _) if self.has_default_expiry => {
-                (*until, self.expires_at, self.has_adopted_expiry) = (standing.at, standing.at, true);
+                (*until, self.expires_at, self.has_adopted_expiry) =
+                    (standing.at, standing.at, true);
             }
             Task::Coordinate(_, Term::Once(_), _) => {
                 return Err(Problem::other_deadline(&self.key, standing));
@@ -393,7 +394,9 @@ impl LedgerSnapshot<'_> {
             if let Some(standing) = logged.or(here.copied()).filter(|_| !is_on_its_way) {
                 trade_command.keep_to(standing)?;
             }
-            if !trade_command.sends_notice() && held.is_some_and(|it| it.at == trade_command.expires_at) {
+            if !trade_command.sends_notice()
+                && held.is_some_and(|it| it.at == trade_command.expires_at)
+            {
                 trade_command.logged = Some(LoggedExpiry::Seen.into());
             }
         }
@@ -429,7 +432,7 @@ impl LedgerSnapshot<'_> {
                 Some(request.clone())
             }
             Task::Instruct(it, term, controls) => {
-                let rider = trade_command.rider.clone().filter(|_| {
+                let rider = trade_command.rider.as_deref().cloned().filter(|_| {
                     self.context.protocol().allows(Feature::CoordinatedInstructions)
                         && self.check_backlog(term.end(), rng).is_ok()
                 });

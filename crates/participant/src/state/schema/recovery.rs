@@ -1,9 +1,9 @@
 //! What the log has decided about this member's new keys, and about abandoned histories.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use envelope::PublicKeys;
-use ledger::{Amendment, Offset};
+use ledger::{Amendment, Controls, Offset};
 use serde::{Deserialize, Serialize};
 use stream::Abandoned;
 
@@ -60,5 +60,66 @@ impl Deferral {
             settle_by: deadlines.min().unwrap_or(Offset::MAX),
             until: Offset::MAX,
         }
+    }
+}
+
+/// An amendment or a request to cancel that has taken a revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MadeChange {
+    pub at: Offset,
+    pub revision: u32,
+    /// One that a node makes for no call has none.
+    pub nonce: Option<u64>,
+    /// It may have been meant as a hold.
+    pub holds: bool,
+    pub sets_deadline: bool,
+    pub leaves_held: bool,
+}
+
+/// What abandoned histories did to one instruction or offer.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostChanges {
+    pub revision: u32,
+    /// Whether it was on hold at that revision.
+    pub is_held: bool,
+    /// When each took effect there, by its nonce.
+    pub made_at: BTreeMap<u64, Offset>,
+    /// The party's last hold, there or since.
+    pub held_at: Offset,
+    /// The same for its last deadline.
+    pub deadline_set_at: Offset,
+}
+
+impl LostChanges {
+    pub(crate) fn with_lost(mut self, change: &MadeChange) -> Self {
+        (self.revision, self.is_held) =
+            (self.revision, self.is_held).max((change.revision, change.leaves_held));
+        let Some(nonce) = change.nonce else { return self };
+        let at = self.made_at.entry(nonce).or_default();
+        *at = change.at.max(*at);
+        self.followed_by(change)
+    }
+
+    /// The controls with which it begins, if it is `given` again.
+    pub(crate) fn resume(&self, given: Controls) -> Controls {
+        Controls { revision: self.revision, is_held: given.is_held || self.is_held, ..given }
+    }
+
+    pub(crate) fn followed_by(mut self, change: &MadeChange) -> Self {
+        if change.holds {
+            self.held_at = self.held_at.max(change.at);
+        }
+        if change.sets_deadline {
+            self.deadline_set_at = self.deadline_set_at.max(change.at);
+        }
+        self
+    }
+
+    /// Whether this repeats one of them, and would undo a change that came after that.
+    pub(crate) fn rule_out(&self, nonce: u64, repeat: &Amendment) -> bool {
+        self.made_at.get(&nonce).is_some_and(|&at| {
+            repeat.hold == Some(false) && at < self.held_at
+                || repeat.settle_by.is_some() && at < self.deadline_set_at
+        })
     }
 }

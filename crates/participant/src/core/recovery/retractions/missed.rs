@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::InstructionState;
 use store::StoreError;
 
-use super::{Consent, OFFER_ENDED, Retraction};
+use super::{Asker, Consent, OFFER_ENDED, Retraction};
 use crate::Participant;
 use crate::state::schema::{OFFERS, OfferKey, REFERENCES};
 
@@ -25,6 +25,7 @@ impl Participant {
             if let Consent::Offer(reference, change @ (amendment, cancels)) = of
                 && is_read
                 && *change != OFFER_ENDED
+                && Asker::of(change).is_none()
                 && let Some(serial) = REFERENCES.get(&*db, &(party.clone(), reference.clone()))?
                 && let key = (party.clone(), serial)
                 && let Some(record) = OFFERS.get(&*db, &key)?

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use ledger::{Amendment, Code, Instrument, Offset, Party, Reference, Revocation, TradeKey};
 use store::{Read, StoreError};
 
+use super::withdrawn::{Asker, WithdrawnRequests};
 use super::{Consent, MAX_AT_ONCE, MAX_INSTRUMENTS, OFFER_ENDED, Retraction};
 use crate::matching::MatchState;
 use crate::snapshot::{Cancelling, Withdrawal};
-use crate::state::schema::MANDATES;
+use crate::state::schema::{MANDATES, Stance};
 use crate::{CallError, Context, LedgerSnapshot, MandateChange};
 
 pub enum Repetition {
@@ -24,6 +25,7 @@ impl Retraction {
         &self,
         db: &dyn Read,
         context: &Context,
+        withdrawn: &WithdrawnRequests,
     ) -> Result<Option<Repetition>, CallError> {
         let snapshot = LedgerSnapshot::new(db, context)?;
         // The party itself may have been lost with the log.
@@ -41,7 +43,16 @@ impl Retraction {
                 owed.end_of_offer(reference)?.map(Repetition::Send)
             }
             Consent::Offer(reference, lost) => {
-                owed.snapshot.offer_retraction(&self.party, reference, *lost)?.map(Repetition::Send)
+                let last = |by| withdrawn.last(&self.party, reference, by);
+                let may_ask = last(Asker::Party) < Some(self.at)
+                    && !(last(Asker::Counterparty).is_some()
+                        && owed.is_asked_to_cancel(reference)?);
+                owed.snapshot
+                    .offer_retraction(&self.party, reference, *lost, may_ask)?
+                    .map(Repetition::Send)
+            }
+            Consent::Changed(subject, change) => {
+                owed.snapshot.lost_change(&self.party, *subject, *change)?.map(Repetition::Send)
             }
         })
     }
@@ -110,11 +121,17 @@ impl Owed<'_> {
         }
     }
 
+    fn is_asked_to_cancel(&self, reference: &Reference) -> Result<bool, CallError> {
+        let pairing = self.snapshot.find_offer(self.party, reference)?.and_then(|it| it.1.pairing);
+        Ok(pairing.is_some_and(|it| it.their_stance.1 == Stance::AsksToCancel))
+    }
+
     /// A request to cancel ends an offer that is unmatched. If the resumed log has matched it, its instruction
     /// is cancelled too, which frees the counterparty's offer.
     fn end_of_offer(&self, reference: &Reference) -> Result<Option<Withdrawal>, CallError> {
         let Self { db, snapshot, party } = self;
-        let request = snapshot.offer_retraction(party, reference, (Amendment::default(), true))?;
+        let request =
+            snapshot.offer_retraction(party, reference, (Amendment::default(), true), true)?;
         if request.is_some() {
             return Ok(request);
         }
