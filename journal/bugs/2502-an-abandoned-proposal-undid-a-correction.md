@@ -13,4 +13,4 @@ An entry has room for one topic. So where either change lists several names, a g
 
 **What it cost.** Two proposals for one name conflict even if one gives decimals and the other an ISIN.
 
-**What is left** is known issue 3732, and `nor_does_an_overtaken_correction_that_lists_several_names` is expected to fail. One topic for all reference data would have the pieces of one file void each other. A topic for each name would tell the sequencer which changes share names, and have every member keep millions of them.
+**What was left** is [3732](3732-an-overtaken-list-of-names-undid-a-correction.md).

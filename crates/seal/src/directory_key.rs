@@ -61,6 +61,12 @@ pub(crate) struct OpenChange {
 impl OpenChange {
     pub(crate) fn from_plaintext(plaintext: &[u8]) -> Result<Self, Malformed> {
         let (version, bytes) = Version::split(plaintext);
+        if version.is_some_and(|it| Protocol::of(it).allows(Feature::StaleSignatures)) {
+            let mut rest = bytes;
+            let mut change: Self = commit::codec::take(&mut rest)?;
+            change.delta.replaced = (!rest.is_empty()).then(|| decode(rest)).transpose()?;
+            return Ok(change);
+        }
         v4::OpenChange::decode(version.unwrap_or(Version::OLDEST), bytes).ok_or(Malformed)
     }
 }
@@ -147,6 +153,7 @@ impl DirectoryKey {
     /// From format 5 on the plaintext has a mark of its own, since a reader may set it aside until after an upgrade.
     pub(crate) fn encrypt(&self, change: &OpenChange, protocol: Protocol) -> Bytes {
         let mut plaintext = v4::OpenChange::encode(protocol.version(), change);
+        plaintext.extend(change.delta.replaced.iter().flat_map(encode));
         if protocol.allows(Feature::DirectoryRows) {
             plaintext = protocol.version().marked(&plaintext);
         }

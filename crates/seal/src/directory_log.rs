@@ -123,8 +123,14 @@ impl DirectoryLog {
     /// It has every entry that `change` concerns. Its numbers mean nothing.
     pub fn excerpt_for(&self, change: &Change) -> Directory {
         let mut concerns = Concerns::of(change);
+        let (count, excerpt) = (concerns.0.len(), self.excerpt_of(&mut concerns));
+        // Whether a name takes reference data depends on all that it has had, so those that it met are read from the start.
+        if concerns.0.len() == count { excerpt } else { self.excerpt_of(&mut concerns) }
+    }
+
+    fn excerpt_of(&self, concerns: &mut Concerns) -> Directory {
         add_up(self.changes.iter().filter_map(|change| {
-            let mut delta = change.delta_if_of(&concerns)?;
+            let mut delta = change.delta_if_of(concerns)?;
             delta.parties.retain(|(name, _)| concerns.has(name.as_str()));
             delta.instruments.retain(|(name, _)| concerns.has(name.as_str()));
             delta.details.bics.retain(|name, _| concerns.has(name.as_str()));

@@ -16,7 +16,7 @@ use stream::{Amendment, Approval, Basis, Charter, Council, MemberId, Submission,
 
 use crate::change::{Topic, refused, seat};
 use crate::directory_key::{DirectorySecret, KeyInUse, OpenChange};
-use crate::{Change, Delta, Nominee, Registry};
+use crate::{Change, Delta, Details, Nominee, Registry};
 
 const SALT: Purpose = "harbourline founding salt";
 
@@ -48,8 +48,14 @@ impl Publication {
     ) -> Result<Self, Problem> {
         let (before, after, mut parts) = (&earlier.roster, &later.roster, Vec::new());
         let overlap = proposal.map_or(Duration::ZERO, |(change, _)| change.overlap());
-        let delta = Some(later.directory.changes_since(&earlier.directory));
-        let delta = delta.filter(|it| *it != Delta::default() || !nominees.is_empty());
+        let mut delta = later.directory.changes_since(&earlier.directory);
+        if proposal.is_some()
+            && delta.details != Details::default()
+            && before.protocol().allows(Feature::StaleSignatures)
+        {
+            delta.replaced = Some(earlier.directory.details.for_names_in(&delta.details));
+        }
+        let delta = Some(delta).filter(|it| *it != Delta::default() || !nominees.is_empty());
         let old_secret = secret;
         let (mut key, mut key_before) = (secret.key(in_use.name), None);
         let is_renewed = delta.is_some() && in_use.needs_new_secret(&before.charter);

@@ -60,6 +60,14 @@ impl PartialEq for Details {
 }
 
 impl Details {
+    /// Of the names that `other` has.
+    pub(crate) fn for_names_in(&self, other: &Self) -> Self {
+        let mut found = self.clone();
+        found.bics.retain(|name, _| other.bics.contains_key(name));
+        found.instruments.retain(|name, _| other.instruments.contains_key(name));
+        found
+    }
+
     /// An instrument that has been given none has 0.
     pub fn decimals(&self, instrument: &Instrument) -> ledger::Decimals {
         self.instruments.get(instrument).and_then(|it| it.decimals).unwrap_or_default()
@@ -89,11 +97,21 @@ pub struct Delta {
     /// Whether it is from before format 5. Its names then get their shared numbers at the upgrade.
     #[serde(skip)]
     pub is_unnumbered: bool,
+    /// From format 6: what the names in `details` had when this was drafted. It is encoded after the whole change.
+    #[serde(skip)]
+    pub replaced: Option<Details>,
 }
 
 impl Delta {
     pub(crate) fn unnumbered() -> Self {
         Self { is_unnumbered: true, ..Self::default() }
+    }
+
+    /// Compare and swap: a name keeps reference data that it has been given since this was drafted.
+    fn drop_overtaken(&mut self, present: &Details) {
+        let Some(Details { bics, instruments, .. }) = &self.replaced else { return };
+        self.details.bics.retain(|it, _| present.bics.get(it) == bics.get(it));
+        self.details.instruments.retain(|it, _| present.instruments.get(it) == instruments.get(it));
     }
 }
 
@@ -187,6 +205,7 @@ impl Directory {
             ),
             calendar: (self.calendar != earlier.calendar).then(|| self.calendar.clone()),
             is_unnumbered: false,
+            replaced: None,
         }
     }
 
@@ -221,7 +240,7 @@ impl Directory {
     /// Makes an authentic change. It never gives a party another host, or an instrument another issuer, so a
     /// trade's stakeholders and their hosts are the same at its commit as at its request. An entry that
     /// would is passed over. Before format 5 the whole change is, and this fails.
-    pub fn amend(&mut self, delta: Delta) -> Result<(), Malformed> {
+    pub fn amend(&mut self, mut delta: Delta) -> Result<(), Malformed> {
         if delta.is_unnumbered {
             require(agree(&delta.parties, &self.parties))?;
             require(agree(&delta.instruments, &self.instruments))?;
@@ -229,6 +248,7 @@ impl Directory {
         } else {
             self.share_numbers();
         }
+        delta.drop_overtaken(&self.details);
         self.parties.extend(delta.parties);
         self.instruments.extend(delta.instruments);
         self.details.bics.extend(delta.details.bics);

@@ -341,9 +341,9 @@ fn a_proposal_does_not_count_after_a_change_that_conflicts_with_it() {
     }
 }
 
+/// Bug 3732.
 #[test]
-#[should_panic(expected = "known issue 3732")]
-fn nor_does_an_overtaken_correction_that_lists_several_names() {
+fn an_overtaken_correction_that_lists_several_names_undoes_nothing() {
     let mut stage = with_founder_seated();
     let correction = |rows: &[(&str, &str)]| {
         let row = |&(name, bic): &(&str, &str)| seal::NewParty {
@@ -357,7 +357,12 @@ fn nor_does_an_overtaken_correction_that_lists_several_names() {
     let [abandoned, later] = [&[("a", "BNPAFRPP"), ("b", "DEUTDEFF")][..], &[("b", "COBADEFF")]]
         .map(|it| signed(&stage, &correction(it), &["x", "y"]));
     assert!(counts_now(&mut stage, &later));
-    assert!(!counts_now(&mut stage, &abandoned), "known issue 3732");
+    counts_now(&mut stage, &abandoned);
+    let at_node = stage.ask(&party("b"), |snapshot| snapshot.registry()).unwrap();
+    let wanted = correction(&[("a", "BNPAFRPP"), ("b", "COBADEFF")]);
+    for registry in [at_node, stage.governor().registry_for(&wanted)] {
+        assert_eq!(wanted.applied_to(&registry).unwrap(), registry);
+    }
 }
 
 #[test]

@@ -18,7 +18,7 @@ use self::rows::{Name, Renumbered, SectionRows, Value};
 use crate::state::legacy::v4;
 use crate::state::schema::{
     Dictionary, HOSTED, INSTRUMENT_TABLES, ISSUERS, Names, PARTY_TABLES, RENUMBERED,
-    RENUMBERED_COUNTS, SUMMARY, SectionTables, write_details,
+    RENUMBERED_COUNTS, SUMMARY, SectionTables, read_details, write_details,
 };
 
 /// The directory under the numbers that all nodes share, and under those of this node's rows.
@@ -83,6 +83,9 @@ impl StoredDirectory {
     ) -> Result<(), StoreError> {
         let Self { directory, names } = self;
         let before = directory.summary();
+        if delta.replaced.is_some() {
+            directory.details = read_details(db, &delta.details)?;
+        }
         // One that would alter an answer is passed over, by every node alike.
         if directory.amend(delta).is_ok() {
             hold(&mut names.parties.section, &directory.parties, before.parties);

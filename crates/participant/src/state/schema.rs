@@ -40,7 +40,8 @@ pub use self::controls::{
     WaitKey,
 };
 pub use self::directory::{
-    INSTRUMENT_TABLES, PARTY_TABLES, SectionTables, all_parties, hosted_parties, write_details,
+    INSTRUMENT_TABLES, PARTY_TABLES, SectionTables, all_parties, hosted_parties, read_details,
+    write_details,
 };
 pub use self::drift::{Census, OfferDispute, OfferFate, OfferName};
 pub use self::instructions::{

@@ -38,6 +38,18 @@ pub fn all_parties(db: &dyn Read) -> Result<Vec<(Party, MemberId)>, StoreError> 
     v4::read_entries(db)?.parties.into_iter().map(Ok).chain(rows).collect()
 }
 
+/// What is stored of the names that `wanted` has.
+pub fn read_details(db: &dyn Read, wanted: &Details) -> Result<Details, StoreError> {
+    let mut found = Details::default();
+    for name in wanted.bics.keys() {
+        found.bics.extend(BICS.get(db, name)?.map(|it| (name.clone(), it)));
+    }
+    for name in wanted.instruments.keys() {
+        found.instruments.extend(INSTRUMENT_DETAILS.get(db, name)?.map(|it| (name.clone(), it)));
+    }
+    Ok(found)
+}
+
 /// Stores reference data, and keeps the indexes by BIC and by ISIN in step with it.
 pub fn write_details(db: &mut Transaction, details: Details) -> Result<(), StoreError> {
     for (party, bic) in details.bics {
