@@ -7,8 +7,9 @@
 **The cause.** The update had the whole `node.toml` from the records, which never had the operator's settings.
 
 **The fix.** An update has only what governance decides, in `governed/` beside `node.toml`, and a node reads both. The operator's steps are the same. Merging with `update-bundle` was rejected, since a script that only copies the folder would have gone on losing settings.
-Earlier builds do not read `governed/`. So until format 6 is known to be in force the update has `node.toml` too, and the fix waits for `govern upgrade`. That includes a move during a halt in which no replica reports the format.
+Earlier builds do not read `governed/`. So until format 6 is known to be in force the update has `node.toml` too, and the fix waits for `govern upgrade`.
+During a halt no replica may report the format, so `init` and each command of governance note it in the governor's folder and in the records. Only if neither has been used since the upgrade does such a move still bring the whole file.
 
-**Which test shows it.** `an_admission_and_a_move_leave_an_operators_own_settings_alone`. Two tests that list an update's files now expect the new names.
+**Which test shows it.** `an_admission_and_a_move_leave_an_operators_own_settings_alone`, and `a_move_during_a_halt_leaves_an_operators_own_settings_alone`. Two tests that list an update's files now expect the new names.
 
 **What it cost.** A moved sequencer's addresses must be edited in `governed/place.toml`, which overrides `node.toml`.

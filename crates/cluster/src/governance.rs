@@ -39,7 +39,7 @@ pub use self::archive_key::rekey_archive;
 pub use self::governors::Candidate;
 use self::governors::{Credentials, not_governance};
 pub use self::growing::{Grown, NewSequencers, add_sequencers};
-pub use self::moving::{Relocated, relocate_missing_sequencer};
+pub use self::moving::{Destination, Relocated, relocate_missing_sequencer};
 pub use self::orders::{Obeyed, Resumed, order_alone, preview_resumption, retirement};
 pub(crate) use self::proposal::fingerprint;
 pub use self::proposal::{Enacted, Proposal, Review};
@@ -176,6 +176,7 @@ impl Governance {
             );
             return Err(not_governance(message));
         }
+        this.note_protocol();
         Ok(this)
     }
 
@@ -362,6 +363,7 @@ impl Governance {
             // So no node meets two pieces in one batch, and trades pass between them.
             self.let_participants_catch_up(offset).await?;
         }
+        self.note_protocol();
         let is_exposed = has_sent && self.is_slow_to_be_archived().await;
         let warning = is_exposed.then(|| {
             "the archive was not seen to take this change. Until it has, the change outlasts \

@@ -28,8 +28,8 @@ pub use consortium::{
 };
 pub use error::{ClusterError, FinalEnding};
 pub use governance::{
-    Application, Candidate, Enacted, Governance, Grown, Made, Motion, NamesFile, NewKeys,
-    NewSequencers, Obeyed, Proposal, Relocated, Resumed, Review, SequencerKey, Stragglers,
+    Application, Candidate, Destination, Enacted, Governance, Grown, Made, Motion, NamesFile,
+    NewKeys, NewSequencers, Obeyed, Proposal, Relocated, Resumed, Review, SequencerKey, Stragglers,
     add_sequencers, new_keys, order_alone, preview_resumption, rekey_archive, rekey_sequencer,
     relocate_missing_sequencer, retirement,
 };

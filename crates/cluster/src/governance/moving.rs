@@ -10,13 +10,22 @@ use shell::{Health, Identity};
 
 use super::rekeying::HANDSHAKE_PATIENCE;
 use super::{Approve, Credentials, Governance, Made, Motion, PATIENCE, Paperwork, records_of};
-use crate::files::Readers;
+use crate::files::{Existing, Readers};
 use crate::governed::Governed;
-use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, NODE_FILE};
+use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, FORMAT_FILE, NODE_FILE};
 use crate::processes::POLL_INTERVAL;
 use crate::{
-    Cluster, ClusterError, Consortium, Endpoint, Node, NodeFile, Role, ServerPlan, bundle, files,
+    Cluster, ClusterError, Consortium, Endpoint, Machine, Node, NodeFile, Role, ServerPlan, bundle,
+    files,
 };
+
+/// Where a replica is to go.
+#[derive(Clone)]
+pub struct Destination {
+    pub address: Endpoint,
+    pub health: Option<Endpoint>,
+    pub machine: Option<String>,
+}
 
 /// What became of a replica that the halted log was waiting for.
 pub enum Relocated {
@@ -37,7 +46,7 @@ pub async fn relocate_missing_sequencer(
     cluster: &Cluster,
     folder: &Path,
     name: &str,
-    (address, health): (Endpoint, Option<Endpoint>),
+    to: Destination,
 ) -> Result<Option<Relocated>, ClusterError> {
     let node = sequencer(cluster, name)?;
     let others = readiness(cluster, |it| it != name).await;
@@ -51,17 +60,19 @@ pub async fn relocate_missing_sequencer(
         return Ok(None);
     }
     let records = records_of(cluster, folder).join(CONSORTIUM_FILE);
-    let mut next: Consortium = files::read_toml(&records)?;
-    next.sequencers[node.replica] = moved(&next, node, address, health)?;
-    let next = next.checked()?;
+    let now: Consortium = files::read_toml(&records)?;
+    let next = with_plan(&now, node, moved(&now, node, to)?)?;
     let path = cluster.node_dir_anywhere(node).join(NODE_FILE);
     let mut file = NodeFile::load(&path)?;
     let place = place_of(node, &next);
     place.apply_to(&mut file)?;
     file.save(&path)?;
 
+    copy_to_its_bundle(node, &cluster.as_in(&next))?;
     let cluster = note_place(cluster, name, &next, &records)?;
-    let settings = (&place, protocol_as_reported(&cluster).await);
+    leave_bundle(node, &cluster)?;
+    let node = cluster.node(name)?;
+    let settings = (&place, protocol_as_known(&cluster, folder).await);
     let offset = bundle::next_update(&cluster)?;
     if let Some(update) = bundle::write_update_with(&cluster, node, settings, Vec::new(), offset)? {
         return Ok(Some(Relocated::ToCopy(update)));
@@ -123,8 +134,7 @@ fn sequencer<'a>(cluster: &'a Cluster, name: &str) -> Result<&'a Node, ClusterEr
 fn moved(
     now: &Consortium,
     node: &Node,
-    address: Endpoint,
-    health: Option<Endpoint>,
+    Destination { address, health, machine }: Destination,
 ) -> Result<ServerPlan, ClusterError> {
     let old = now.sequencers[node.replica].clone();
     let health = health.or_else(|| old.health.moved_with(&old.address, &address)).ok_or_else(|| {
@@ -133,7 +143,83 @@ fn moved(
             node.name, old.health.advertised
         ))
     })?;
-    Ok(ServerPlan { address, health, ..old })
+    let host = address.advertised.host();
+    let machine = match (machine, old.machine) {
+        (Some(_), None) => {
+            return Err(ClusterError::config(
+                "this cluster lists no machines. Leave --machine out.",
+            ));
+        }
+        (None, Some(own)) if host != old.address.advertised.host() => {
+            Some(machine_at(now, node, own, host)?)
+        }
+        (named, own) => named.or(own),
+    };
+    Ok(ServerPlan { machine, address, health })
+}
+
+/// A replica takes its `own` machine along to another host only if no other node is on that.
+fn machine_at(
+    now: &Consortium,
+    node: &Node,
+    own: String,
+    host: &str,
+) -> Result<String, ClusterError> {
+    let others = Vec::from_iter(now.nodes().into_iter().filter(|it| it.name != node.name));
+    let is_free = |name: &String| others.iter().all(|it| it.machine.as_ref() != Some(name));
+    let mut there = now.machines.iter().filter(|it| it.address.eq_ignore_ascii_case(host));
+    if is_free(&own) || there.clone().any(|it| it.name == own) {
+        return Ok(own);
+    }
+    let found = there.next().map(|it| &it.name).or(Some(&node.name).filter(|it| is_free(it)));
+    found.cloned().ok_or_else(|| {
+        ClusterError::config(format!("no machine is known at {host}. Name it with --machine."))
+    })
+}
+
+/// A machine that `now` lacks is taken to be in the site that the replica leaves.
+fn with_plan(now: &Consortium, node: &Node, plan: ServerPlan) -> Result<Consortium, ClusterError> {
+    let named =
+        |name: &Option<String>| now.machines.iter().find(|it| Some(&it.name) == name.as_ref());
+    let mut next = now.clone();
+    if let (Some(name), None) = (&plan.machine, named(&plan.machine))
+        && let Some(Machine { site, .. }) = named(&now.sequencers[node.replica].machine)
+    {
+        let (name, address) = (name.clone(), plan.address.advertised.host().to_owned());
+        next.machines.push(Machine { name, address, site: site.clone(), listen: None });
+    }
+    next.sequencers[node.replica] = plan;
+    next.checked()
+}
+
+/// Before the move is recorded, so that a command which is cut short finds the files in either place.
+fn copy_to_its_bundle(before: &Node, next: &Cluster) -> Result<(), ClusterError> {
+    let (from, to) =
+        (next.node_dir_anywhere(before), next.node_dir_anywhere(next.node(&before.name)?));
+    if from != to {
+        files::create_folder(&to.with_file_name(""))?;
+        files::copy_tree(&from, &to, Existing::Replace)?;
+        files::sync_trees(&[to])?;
+    }
+    Ok(())
+}
+
+/// After it is recorded. If the replica has changed its machine, this says what the old one needs.
+fn leave_bundle(before: &Node, cluster: &Cluster) -> Result<Option<String>, ClusterError> {
+    let machines = before.machine.as_ref().zip(cluster.node(&before.name)?.machine.as_ref());
+    let Some((old, new)) = machines else { return Ok(None) };
+    bundle::refresh(cluster, new)?;
+    if old == new {
+        return Ok(None);
+    }
+    bundle::refresh(cluster, old)?;
+    files::remove_tree(&cluster.node_dir_anywhere(before))?;
+    let (name, file) = (&before.name, cluster.bundle_dir(old).join(CLUSTER_FILE));
+    Ok(Some(format!(
+        "{name} has left the machine {old}. Move nodes/{name} from the bundle there to that on {new}, \
+         and copy {} over the first. If it has only a new address, give the command again with --machine {old}.",
+        file.display()
+    )))
 }
 
 impl Cluster {
@@ -167,9 +253,10 @@ fn place_of(node: &Node, next: &Consortium) -> Governed {
     }
 }
 
-/// For when the log cannot be read. A replica names the protocol only if it has caught up since it started.
-async fn protocol_as_reported(cluster: &Cluster) -> Protocol {
-    let mut newest = Protocol::OLDEST;
+/// For when the log cannot be read. A replica names the protocol only if it has caught up since it started,
+/// so what a governor last saw counts too.
+async fn protocol_as_known(cluster: &Cluster, folder: &Path) -> Protocol {
+    let mut newest = protocol_noted_in(folder).max(protocol_noted_in(&records_of(cluster, folder)));
     for node in cluster.nodes_with(Role::Sequencer) {
         if let Ok(Health { protocol_version: Some(it), .. }) =
             shell::health::probe(&node.health).await
@@ -180,16 +267,27 @@ async fn protocol_as_reported(cluster: &Cluster) -> Protocol {
     newest
 }
 
+fn protocol_noted_in(folder: &Path) -> Protocol {
+    let text = input::read_text(&folder.join(FORMAT_FILE)).unwrap_or_default();
+    text.trim().parse().map_or(Protocol::OLDEST, |it| Protocol::of(Version(it)))
+}
+
 impl Governance {
+    /// For a move during a halt. A folder that cannot be written stops no command.
+    pub(super) fn note_protocol(&self) {
+        let protocol = self.governor.roster().protocol();
+        for folder in [&self.credentials.folder, &self.records] {
+            if folder.exists() && protocol_noted_in(folder) != protocol {
+                let text = format!("{}\n", protocol.version());
+                _ = files::replace(&folder.join(FORMAT_FILE), &text, Readers::Anyone);
+            }
+        }
+    }
+
     /// The replica goes on at its old address until it is started again. Nodes try both meanwhile.
-    pub fn move_sequencer(
-        &self,
-        name: &str,
-        address: Endpoint,
-        health: Option<Endpoint>,
-    ) -> Result<Motion, ClusterError> {
+    pub fn move_sequencer(&self, name: &str, to: Destination) -> Result<Motion, ClusterError> {
         let node = sequencer(&self.cluster, name)?;
-        let plan = moved(&self.consortium()?, node, address, health)?;
+        let plan = moved(&self.consortium()?, node, to)?;
         let (replica, address) = (node.replica as u8, plan.address.advertised.to_string());
         let change = Change::MoveSequencer { replica, address };
         Ok(Motion { change, paperwork: Some(Paperwork::Sequencer(plan)) })
@@ -203,9 +301,9 @@ impl Governance {
         approve: Approve<'_>,
     ) -> Result<Made, ClusterError> {
         let node = self.cluster.node(&format!("sequencer-{replica}"))?.clone();
-        let (own_file, mut next) = (self.node_file(&node.name)?, self.consortium()?);
-        next.sequencers[node.replica] = plan.clone();
-        let (next, address) = (next.checked()?, plan.address.advertised.to_string());
+        let (own_file, address) =
+            (self.node_file(&node.name)?, plan.address.advertised.to_string());
+        let next = with_plan(&self.consortium()?, &node, plan)?;
         self.check_is_latest(&next)?;
         self.check_can_be_spared(&node).await?;
         let (made, place) = (self.make(change, approve).await?, place_of(&node, &next));
@@ -226,13 +324,16 @@ impl Governance {
             }
             file.save(&path)?;
         }
+        copy_to_its_bundle(&node, &self.cluster.as_in(&next))?;
         self.record(&next)?;
-        node.machine.iter().try_for_each(|machine| bundle::refresh(&self.cluster, machine))?;
+        let warnings = made.warning.clone().into_iter().chain(leave_bundle(&node, &self.cluster)?);
+        let warning = warnings.reduce(|first, second| format!("{first} Also, {second}"));
+        let node = self.cluster.node(&node.name)?.clone();
         let settings = (&place, self.governor.roster().protocol());
         let update =
             bundle::write_update_with(&self.cluster, &node, settings, Vec::new(), made.offset)?;
         let updates = update.map(|it| (node.name.clone(), it)).into_iter().collect();
-        Ok(Made { to_start: vec![node.name], updates, ..made })
+        Ok(Made { to_start: vec![node.name], updates, warning, ..made })
     }
 
     /// The move takes a ready replica away for a while, which may halt the log unless the others are ready.

@@ -527,8 +527,10 @@ fn motion_in_words(
             list(application.api_hosts())
         )),
         Some(Paperwork::Sequencer(plan)) => Some(format!(
-            "It listens at {}, and for health checks at {}.",
-            plan.address.listen, plan.health.listen
+            "It listens at {}, and for health checks at {}{}.",
+            plan.address.listen,
+            plan.health.listen,
+            plan.machine.as_ref().map(|it| format!(", on the machine {it}")).unwrap_or_default()
         )),
         _ => None,
     });

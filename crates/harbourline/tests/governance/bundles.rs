@@ -303,10 +303,50 @@ async fn sequencers_that_are_moved_during_one_halt_are_found_by_each_other_and_b
 #[tokio::test(flavor = "multi_thread")]
 async fn a_move_that_brings_a_whole_file_does_not_override_the_next_such_file() {
     let machines = Machines::halted().await;
+    fs::write(machines.path("estate/governance/format-in-force"), "5").unwrap();
     machines.move_in_a_halt(1, 9);
     let (path, at) = (machines.path("m1/nodes/sequencer-0/node.toml"), |host| {
         format!("{}.{host}:", machines.network)
     });
     fs::write(&path, fs::read_to_string(&path).unwrap().replace(&at(9), &at(10))).unwrap();
     assert_eq!(NodeFile::load(&path).unwrap().health, at(10) + "9101");
+}
+
+/// Bug 2507.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_during_a_halt_leaves_an_operators_own_settings_alone() {
+    let machines = Machines::halted().await;
+    let (path, threads) = (machines.path("m1/nodes/sequencer-0/node.toml"), 7.try_into().unwrap());
+    NodeFile { threads, ..NodeFile::load(&path).unwrap() }.save(&path).unwrap();
+    machines.move_in_a_halt(1, 9);
+    let moved = NodeFile::load(&path).unwrap();
+    assert_eq!((moved.threads, moved.health), (threads, format!("{}.9:9101", machines.network)));
+}
+
+/// Bug 3867.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sequencer_that_leaves_a_shared_machine_leaves_its_neighbours_there() {
+    let mut machines = Machines::start().await;
+    machines.cut_power(3);
+    let moving = format!("govern move-sequencer sequencer-2 {}", machines.network);
+    machines.run(&format!("{moving}.7:9200 --health-port 9201 --machine m7"));
+    let nodes_in = |bundle: &Path| {
+        Vec::from_iter(Cluster::load(bundle).unwrap().nodes_here().map(|it| it.name.clone()))
+    };
+    let [shared, own] = ["m7", "sequencer-2"].map(|it| machines.path("estate/machines").join(it));
+    assert_eq!(nodes_in(&shared), ["sequencer-2", "bank"]);
+
+    machines.run(&format!("{moving}.9:9100 --health-port 9101 --propose motion"));
+    let update = updates(&machines.run("govern submit motion")).remove("sequencer-2").unwrap();
+    assert_eq!([nodes_in(&update), nodes_in(&shared)], [["sequencer-2"], ["bank"]]);
+    assert!(!shared.join("nodes/sequencer-2").exists() && !own.join("nodes/bank").exists());
+
+    // Even so, a machine that has only had a new address stops none of its nodes.
+    machines.cut_power(7);
+    eventually("it has gone", async || machines.health(7).await.is_none().then_some(())).await;
+    [own, update].iter().for_each(|folder| machines.copy(folder, 7));
+    machines.boot(7);
+    for host in [9, 7] {
+        machines.until(host, |it| it.ready).await;
+    }
 }

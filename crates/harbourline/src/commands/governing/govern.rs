@@ -6,8 +6,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use cluster::{
-    Address, Application, Candidate, Cluster, ClusterError, Enacted, Endpoint, Governance, Motion,
-    NamesFile, NewKeys, NewSequencers, Order, Proposal, Relocated, SequencerKey,
+    Address, Application, Candidate, Cluster, ClusterError, Destination, Enacted, Endpoint,
+    Governance, Motion, NamesFile, NewKeys, NewSequencers, Order, Proposal, Relocated,
+    SequencerKey,
 };
 use ledger::{Bic, Decimals, Instrument, InstrumentKind, Isin, Offset, Party};
 use seal::{Additions, Change, NewInstrument, NewParty, Subject};
@@ -152,6 +153,9 @@ enum Action {
         /// Where its health check moves to, on the same host as it listens [default: the same port]
         #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
         health_port: Option<u16>,
+        /// The machine that is to run it [default: one of its own, if it leaves a host that it shares]
+        #[arg(long, value_name = "NAME")]
+        machine: Option<String>,
         #[command(flatten)]
         governed: Governed,
     },
@@ -397,11 +401,11 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
                 it.rotate_keys(&member, keys, overlap, trust_file).await
             })
         }
-        Action::MoveSequencer { node, address, listen, health_port, governed } => {
+        Action::MoveSequencer { node, address, listen, health_port, machine, governed } => {
             let address =
                 Endpoint { listen: listen.unwrap_or(address.clone()), advertised: address };
             let health = health_port.map(|port| address.at_port(port));
-            governed.move_sequencer(output, &node, address, health)
+            governed.move_sequencer(output, &node, Destination { address, health, machine })
         }
         Action::SetTimeout { timeout, governed } => {
             governed.change(output, |it| it.set_decision_timeout(timeout))
@@ -552,12 +556,11 @@ impl Governed {
         self,
         output: Output,
         node: &str,
-        address: Endpoint,
-        health: Option<Endpoint>,
+        to: Destination,
     ) -> Result<ExitCode, Failure> {
         self.governor.act(async |mut cluster, key| {
             if self.propose.is_none() {
-                let (binary, to) = (this_binary()?, (address.clone(), health.clone()));
+                let (binary, to) = (this_binary()?, to.clone());
                 match cluster::relocate_missing_sequencer(&binary, &cluster, key, node, to).await? {
                     Some(Relocated::ToCopy(bundle)) => {
                         return report::relocation(node, &bundle, output);
@@ -567,9 +570,8 @@ impl Governed {
                 }
             }
             let cluster =
-                cluster.find_moved_sequencer(key, node, &address.advertised.to_string()).await?;
-            self.enact(cluster, key, output, async |it| it.move_sequencer(node, address, health))
-                .await
+                cluster.find_moved_sequencer(key, node, &to.address.advertised.to_string()).await?;
+            self.enact(cluster, key, output, async |it| it.move_sequencer(node, to)).await
         })
     }
 
