@@ -35,8 +35,11 @@ Its offers to receive are alleged at once from then on. Merging takes the strict
 one twin has read must be made again.
 
 **Not repaired.** Twins that have drifted can still miss a change until the upgrade, and until both have run after it. Changes
-from before the repair keep the offsets and numbers that each twin gave them. A cancellation that no replica's store has any
-more, as at a lone node that replayed it against other numbers, is not made again, since its number could hit another offer at a twin. But the
-node's journal of retractions has it by reference, so after each start the node compares the two, and `OFFERS_DIFFER` names the offer.
+from before the repair keep the offsets and numbers that each twin gave them. A cancellation that hit the wrong offer has ended that, and is kept.
+
+**Missed changes.** No replica's store may have a cancellation any more, as at a lone node that replayed it against other numbers. But the
+node's journal of retractions has it by reference. After each start and each upgrade the node compares the two, names the offer in `OFFERS_DIFFER`, and makes the hold, cancellation or earlier deadline again.
+A node with a twin waits for format 6 with that, since a number could hit another offer there. A request to cancel that a later change may have withdrawn comes back as a hold.
+`a_cancellation_that_missed_its_offer_when_the_log_was_read_again_is_named_and_made_again` shows it.
 One is missed if other changes have since brought the offer's revision up to the number of its retractions. The feed's view `offers` tells
 offers apart by number, so it keeps the last row under a renumbered offer's old one.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use base::version::Protocol;
 use ledger::{Code, Offset, Outcome, Problem};
 use participant::Participant;
 use participant::snapshot::submissions::admission::code_of;
@@ -93,27 +94,28 @@ pub struct Vitals {
     logged_disputes: BTreeSet<OfferKey>,
     logged_deferrals: BTreeSet<InstructionKey>,
     /// How many offers lacked a retraction when the node had caught up, and when that was.
-    missed: Option<(usize, Offset)>,
+    missed: Option<(usize, Offset, Protocol)>,
 }
 
 impl Vitals {
-    /// Compares the offers with the node's own records of their retractions, once it has caught up.
+    /// Compares the offers with the node's own records of their retractions, once it has caught up, and after an upgrade.
     pub fn look_for_missed(
         &mut self,
-        core: &Participant,
+        core: &mut Participant,
         mirror: &Mirror,
     ) -> Result<(), StoreError> {
-        if self.missed.is_none()
+        let protocol = core.context().keyring.protocol();
+        if self.missed.is_none_or(|it| it.2 < protocol)
             && core.has_caught_up()
             && let Some(copies) = mirror.found.get()
         {
             let reported = copies.with(&mirror.journal.lock())?.1;
-            let missed = core.offers_that_missed(&reported)?;
+            let missed = core.make_up_for_missed(&reported)?;
             for (party, serial) in &missed {
                 let (code, number) = (Alarm::OffersDiffer.code(), serial.0);
                 tracing::error!(code, %party, number, "an offer lacks a change that this node had reported");
             }
-            self.missed = Some((missed.len(), core.position().offset));
+            self.missed = Some((missed.len(), core.position().offset, protocol));
         }
         Ok(())
     }

@@ -141,6 +141,11 @@ impl Stage {
         self.nodes[&member(name)].core.as_ref().expect("it has not halted")
     }
 
+    pub fn core_mut(&mut self, name: &str) -> &mut Participant {
+        let node = self.nodes.get_mut(&member(name)).expect("it is a member");
+        node.core.as_mut().expect("it has not halted")
+    }
+
     /// Those that the node has reported since it started.
     pub fn retractions(&self, name: &str) -> &BTreeSet<Retraction> {
         &self.nodes[&member(name)].retractions

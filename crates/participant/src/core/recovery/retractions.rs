@@ -200,6 +200,10 @@ impl Repetitions {
         }
     }
 
+    fn add(&mut self, missed: impl Iterator<Item = Retraction>) {
+        self.pending.extend(missed.map(|it| (it, Offset::ZERO, None)));
+    }
+
     fn await_all(&mut self, lost: BTreeSet<Retraction>) {
         let is_lost = |at| self.accounting.as_ref().is_none_or(|it| it.needs(at));
         self.withdrawn = WithdrawnRequests::among(&lost, is_lost);
