@@ -4,7 +4,7 @@
 
 | way | how it stands |
 | --- | --- |
-| A counterparty asks to cancel and lifts that, again and again | `a_counterparty_cannot_lengthen_a_partys_history_at_will` is expected to fail. Each change is true, and the party must see the latest |
+| A counterparty asks to cancel and lifts that, again and again | `a_counterparty_cannot_lengthen_a_partys_history_at_will` is expected to fail. Each change is true, and the party must see the latest. A second reading agrees: a cap would either hide a standing request or refuse to lift one, and replacing earlier changes would rewrite what followers have read. The party ends it by cancelling too |
 | A member never votes on a batch (3736) | `a_member_that_never_votes_holds_up_no_trade_of_others_in_its_batch` is expected to fail. A batch has one verdict |
 | A coordinator uses a release after an earlier deadline (3737) | `nor_does_the_issuer_reserve_funds_for_it` is expected to fail. The side's own node rejects the attempt, which frees the funds |
 | A token lies in `sent_us` | Not tried |

@@ -12,4 +12,4 @@
 
 **What it cost.** A link for each table, at most once in a backup interval. Tables that were merged or pruned stay until the archive has moved on twice. While the object store is away, that can come to two more copies of the store. A full disk gives them up. No format changed.
 
-**What is left.** The log from that state on must still be on a sequencer's disk or in the new store. Under a load that outruns `local_bytes` within two backup intervals it may not be, and that was not tried. A node whose disk had just filled or been found damaged has no such state, and nor has one on a file system without hard links. `resume-log` does not warn of these.
+**What was left** is dealt with under [3922](3922-members-were-stranded-by-a-sequencer-that-had-been-down.md): a heavy load, a damaged disk, and a file system without hard links.

@@ -12,3 +12,5 @@ So any rule that goes on without the first also gives up a payment that the seco
 **Which test shows it.** `a_waiver_alone_frees_a_node_though_a_hostile_member_never_answers`, in `simulator/tests/hostile/missing_legs.rs`, is expected to fail.
 
 **What to do.** Bring back or suspend the members that the node's health names.
+
+**A second reading,** by a model that had not written the above, finds that it stands. It tried a waiver that names the members not to wait for. Governance must then still say which one is hostile, and a suspension says that already.

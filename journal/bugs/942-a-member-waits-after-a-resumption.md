@@ -21,3 +21,6 @@ Naming only the predecessor does not work, since the tidying deletes catalogs be
 **Which tests show it.** The fix of [950](950-a-busy-store-counted-as-damaged.md) shifted the dice, and the seed then passed without this fix. `new_keys_vouch_for_the_backups_from_before_the_one_that_a_replica_was_restored_from` and the two tests after it, in `backup/tests/promises/main.rs`, stage the cause.
 
 The second case that is left is a known issue, and `so_does_one_that_has_no_record` is expected to fail.
+
+**A second reading,** by a model that had not written the above, finds that it stands. The replica has the old seed and the object store, and so has a thief. Nothing else of its own is left, so no rule can accept its earlier catalog and refuse a forgery.
+Adopting them all at the restore would be worse than adopting the restored one. That becomes the books at once, where reconciliation checks it, while an earlier forgery would lie unseen through the rotation. The case also needs a twin without an anchor of its own, since that is vouched for.

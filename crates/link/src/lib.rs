@@ -253,6 +253,16 @@ impl Sender {
         self.link.outbox().archived_through()
     }
 
+    /// The question goes with the next report that it has [synced](Self::synced).
+    pub fn ask_for_log_ends(&self) {
+        self.link.outbox().ask_for_log_ends();
+    }
+
+    /// See [`Outbox::log_ends`].
+    pub fn log_ends(&self) -> Vec<Timestamp> {
+        self.link.outbox().log_ends().to_vec()
+    }
+
     /// Promises that this member can be restored that far from a fully stored backup, which
     /// lets the sequencer delete its envelopes up to there. It speaks for all of the member's
     /// replicas, and replaces any earlier promise, so zero withdraws one. A leader forgets promises

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use backup::{BackupStore, Claimant, HOLD_LAPSES_AFTER, Keeper, Limits, Need, RENEW_EVERY, Turn};
-use base::version::Protocol;
+use base::version::{Feature, Protocol};
 use commit::Keyring;
 use envelope::{Keychain, SecretKeys};
 use participant::{Context, GROWING_TABLES};
@@ -21,10 +21,11 @@ use shell::{Alarm, ObjectStoreConfig};
 use store::{Folder, LsmStore, Store, StoreError};
 use stream::Timestamp;
 
+use crate::earlier_stores::EarlierStores;
 use crate::merger::MAX_REST;
 use crate::metrics::METRICS;
 use crate::shared::{Serving, Shared};
-use crate::{Config, STORE_DIRECTORY, earlier_stores, store_version};
+use crate::{Config, STORE_DIRECTORY, store_version};
 
 /// An object store that hangs takes minutes to fail a call.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
@@ -151,6 +152,8 @@ pub async fn keep_holding(config: &Config, shared: &Shared) -> Infallible {
 /// Syncs the store, and tells the sequencer how far the disk reaches.
 struct DiskReports<'a> {
     serving: &'a Serving,
+    earlier: EarlierStores,
+    keeps_earlier: bool,
     every: Duration,
     due_at: Instant,
 }
@@ -162,9 +165,23 @@ impl DiskReports<'_> {
         let decided_through = self.serving.state.decided_through();
         self.serving.state.flush()?;
         self.serving.store.sync()?;
+        self.keep_earlier_store();
         self.serving.link.synced(decided_through);
         self.due_at = Instant::now() + self.every;
         Ok(decided_through)
+    }
+
+    fn keep_earlier_store(&mut self) {
+        let Serving { store, link, state, .. } = self.serving;
+        let kept = self.earlier.advance(store, link.archived_through(), &link.log_ends());
+        if std::mem::replace(&mut self.keeps_earlier, kept.is_ok())
+            && let Err(error) = kept
+        {
+            tracing::warn!(%error, "earlier states of the store are not being kept");
+        }
+        if state.context().keyring.protocol().allows(Feature::LogEnds) {
+            link.ask_for_log_ends();
+        }
     }
 
     /// Goes on reporting for as long as `work` takes, which may be for ever.
@@ -193,8 +210,13 @@ async fn back_up(
     shared: &Shared,
 ) -> Result<Infallible, StoreError> {
     let interval = Duration::from_millis(config.backup.interval_ms.get().into());
-    let mut reports =
-        DiskReports { serving, every: interval.min(MAX_UNREPORTED), due_at: Instant::now() };
+    let mut reports = DiskReports {
+        serving,
+        earlier: EarlierStores::open(&config.data_dir),
+        keeps_earlier: true,
+        every: interval.min(MAX_UNREPORTED),
+        due_at: Instant::now(),
+    };
     let (mut keeper, started) = (Keeper::new(limits(), HOLD_LAPSES_AFTER), Instant::now());
     let start_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
     let mut claimant = Claimant::new(start_us, SUCCESSOR_GONE_AFTER + 2 * interval);
@@ -217,13 +239,6 @@ async fn back_up(
         let Context { keyring, abandoned, .. } = Context::clone(&serving.state.context());
         if !keeper.is_midway() {
             decided_through = reports.send()?;
-            if let Err(error) = earlier_stores::advance(
-                &config.data_dir,
-                &serving.store,
-                serving.link.archived_through(),
-            ) {
-                tracing::debug!(%error, "cannot keep an earlier store this time");
-            }
             if keyring.protocol() > named {
                 named = keyring.protocol();
                 store_version::name(&config.data_dir.join(STORE_DIRECTORY), named.version())?;

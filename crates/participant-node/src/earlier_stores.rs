@@ -1,61 +1,117 @@
-//! Earlier states of the store, as hard links on the node's own disk. With one of them a node can go back from a
+//! Earlier states of the store, on the node's own disk. With one of them a node can go back from a
 //! history that has been given up, although the object store has been lost with its anchor.
 //!
-//! **Invariant:** the latest one that the archive has reached stays until the archive has reached another.
+//! The log may have to go on from any of its *holders*, which are the archive and each sequencer's disk.
+//!
+//! **Invariant:** for each holder, the latest state that it has reached stays. A state is kept before the
+//! sequencers are told that the disk has it, so a holder that stops still has the envelopes that follow its state.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io;
+use std::collections::BTreeSet;
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use ledger::Offset;
 use participant::state::schema::POSITION;
-use store::LsmStore;
+use store::lsm::Checkpoints;
+use store::{Disk, Folder, LsmStore, StoreError};
 
 use crate::STORE_DIRECTORY;
 
-/// Each is a folder in here, whose name is an offset beyond which it has not read.
-const DIRECTORY: &str = "earlier";
-const UNFINISHED: &str = "unfinished";
+/// A build that keeps no such states deletes this folder as it starts, so they never take up its room.
+pub const DIRECTORY: &str = "outdated";
+const STATES: &str = "states";
+/// The archive's end and each sequencer's. A new leader cannot say where one that is away had got to.
+const ENDS: &str = "ends";
+pub const CONTENTS: [&str; 2] = [STATES, ENDS];
 
-pub fn list(data_dir: &Path) -> BTreeMap<Offset, PathBuf> {
-    let entries = fs::read_dir(data_dir.join(DIRECTORY)).into_iter().flatten().flatten();
-    entries
-        .filter_map(|it| Some((Offset(it.file_name().to_str()?.parse().ok()?), it.path())))
-        .collect()
+/// Each is numbered by its offset.
+pub fn states(data_dir: &Path) -> Checkpoints {
+    Checkpoints::in_folder(data_dir.join(DIRECTORY).join(STATES))
 }
 
-/// Once the archive has reached the newest, this drops the others and adds the store as it is now.
-pub fn advance(data_dir: &Path, store: &LsmStore, archived_through: Offset) -> io::Result<()> {
-    let newest = list(data_dir).into_keys().max().unwrap_or_default();
-    if archived_through < newest || !store.is_whole() {
-        return Ok(());
-    }
-    remove_if(data_dir, |it| it < newest)?;
-    let (folder, draft) = (data_dir.join(DIRECTORY), clear_unfinished(data_dir)?);
-    LsmStore::link(&data_dir.join(STORE_DIRECTORY), &draft)?;
-    if let Some((_, position)) = POSITION.get(&store.latest(), &()).map_err(io::Error::other)?
-        && newest < position.offset
-    {
-        fs::rename(draft, folder.join(position.offset.0.to_string()))?;
-        File::open(folder)?.sync_all()?;
-        File::open(data_dir)?.sync_all()?;
-    }
-    Ok(())
+pub struct EarlierStores {
+    data_dir: PathBuf,
+    states: Checkpoints,
+    /// The latest that it has heard of each holder, the archive first.
+    ends: Vec<u64>,
 }
 
-pub fn remove_if(data_dir: &Path, is_needless: impl Fn(Offset) -> bool) -> io::Result<()> {
-    for (_, path) in list(data_dir).into_iter().filter(|it| is_needless(it.0)) {
-        // It leaves in one step, as half of one could pass for a store.
-        fs::rename(path, clear_unfinished(data_dir)?)?;
+impl EarlierStores {
+    pub fn open(data_dir: &Path) -> Self {
+        let ends = fs::read_to_string(data_dir.join(DIRECTORY).join(ENDS)).unwrap_or_default();
+        let ends = ends.lines().map(|it| it.parse().unwrap_or(0)).collect();
+        Self { data_dir: data_dir.to_owned(), states: states(data_dir), ends }
     }
-    clear_unfinished(data_dir).map(drop)
+
+    /// Adds the store as of its last sync, and drops the states that no holder calls for.
+    pub fn advance(
+        &mut self,
+        store: &LsmStore,
+        archived_through: Offset,
+        log_ends: &[Offset],
+    ) -> Result<(), StoreError> {
+        self.ends.resize(self.ends.len().max(1 + log_ends.len()), 0);
+        for (known, told) in self.ends.iter_mut().zip([archived_through].iter().chain(log_ends)) {
+            *known = told.0.max(*known);
+        }
+        if !store.is_whole() {
+            return Ok(());
+        }
+        let (state, mut offsets) = (store.synced(), self.states.numbers()?);
+        let offset = POSITION.get(&state, &())?.map_or(0, |(_, position)| position.offset.0);
+        // A store that is behind them may turn out to be older than the log.
+        if offset <= offsets.last().copied().unwrap_or(0) {
+            return Ok(());
+        }
+        let added = self.states.add(offset, &state, &self.data_dir.join(STORE_DIRECTORY));
+        offsets.extend(added.is_ok().then_some(offset));
+        let saved = self.save_ends().map_err(StoreError::unavailable);
+        let needed = needed(&offsets, &self.ends);
+        self.states.retain(|it| needed.contains(&it)).and(added).and(saved)
+    }
+
+    fn save_ends(&self) -> std::io::Result<()> {
+        let (folder, draft) = (Folder::pinning(&self.data_dir.join(DIRECTORY)), "ends.new");
+        let lines = String::from_iter(self.ends.iter().map(|end| format!("{end}\n")));
+        folder.write(draft, lines.as_bytes()).and_then(|()| folder.rename(draft, ENDS))
+    }
 }
 
-fn clear_unfinished(data_dir: &Path) -> io::Result<PathBuf> {
-    let path = data_dir.join(DIRECTORY).join(UNFINISHED);
-    match fs::remove_dir_all(&path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        _ => Ok(path),
+/// The newest, and those on either side of each end, since a holder may have got further than was heard.
+fn needed(offsets: &BTreeSet<u64>, ends: &[u64]) -> BTreeSet<u64> {
+    let around = |end| [offsets.range(..=end).next_back(), offsets.iter().find(|it| **it > end)];
+    ends.iter().copied().flat_map(around).chain([offsets.last()]).flatten().copied().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use store::{Store, Transaction, lsm};
+    use stream::{MemberId, Position};
+
+    use super::*;
+
+    /// Bug 3922.
+    #[test]
+    fn the_states_of_two_absent_sequencers_outlast_restarts_and_a_leader_that_never_knew_them() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Folder::create(&folder.path().join(STORE_DIRECTORY)).unwrap();
+        let store = LsmStore::open(Arc::new(disk), lsm::Limits::default(), None).unwrap();
+        let turn = |now: u64, absent: [u64; 2]| {
+            let mut db = Transaction::new(store.snapshot());
+            let position = Position { offset: Offset(now), ..Position::default() };
+            POSITION.put(&mut db, &(), &(MemberId::FIRST_PARTICIPANT, position));
+            store.write(&db.into_changes()).and_then(|()| store.sync()).unwrap();
+            let ends = [now - 1, absent[0], absent[1]].map(Offset);
+            EarlierStores::open(folder.path()).advance(&store, Offset(now - 5), &ends).unwrap();
+            Vec::from_iter(states(folder.path()).numbers().unwrap())
+        };
+        for now in (10..=100).step_by(10) {
+            turn(now, [25, 65].map(|end| end.min(now - 1)));
+        }
+        turn(110, [0, 0]);
+        assert_eq!(turn(120, [0, 0]), [20, 30, 60, 70, 110, 120]);
+        assert_eq!(turn(130, [129, 129]), [120, 130]);
     }
 }

@@ -105,7 +105,8 @@ fn read_until(
                 }
                 what
             }
-            Err(Stop::Store(StoreError::Unavailable(why))) => {
+            Err(Stop::Store(StoreError::Unavailable(why))) => format!("its disk ({why})"),
+            Err(Stop::Store(StoreError::Full(why))) => {
                 findings.lacks_room = true;
                 format!("its disk ({why})")
             }

@@ -29,12 +29,12 @@ use crate::threads::block_until;
 use crate::{Config, STORE_DIRECTORY, earlier_stores, reserve, store_version};
 
 const RESTORING_DIRECTORY: &str = "restoring";
-const OUTDATED_DIRECTORY: &str = "outdated";
 /// The last store that was found damaged, for whoever wants to know why.
 const DAMAGED_DIRECTORY: &str = "damaged";
 /// Holds each store of an abandoned history, as evidence, until an operator removes it.
 const ABANDONED_DIRECTORY: &str = "abandoned";
 const HEAD_PATIENCE: Duration = Duration::from_secs(1);
+const POSITION_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What one run of the node has learned about its store and its backups.
 #[derive(Default)]
@@ -45,7 +45,7 @@ pub struct Findings {
     pub is_partial: bool,
     /// Until a restore meets no damage, each checks every byte of a backup before it uses any.
     pub distrusts_backups: bool,
-    /// The last reader could not use the disk, which may be full.
+    /// The last reader found the disk full.
     pub lacks_room: bool,
 }
 
@@ -76,20 +76,16 @@ pub fn open_store(
         Finding::Abandoned(lost_after) => Some(place_for_evidence(&config.data_dir, lost_after)?),
         _ => None,
     };
-    let is_unfit = |offset| match findings.store {
-        Finding::Abandoned(lost_after) => lost_after < offset,
-        // They share its files.
-        Finding::Damaged => true,
-        _ => false,
-    };
+    if let Finding::Abandoned(lost_after) = findings.store {
+        earlier_stores::states(&config.data_dir).retain(|offset| offset <= lost_after.0)?;
+    }
     if let Some(aside) = aside {
-        earlier_stores::remove_if(&config.data_dir, is_unfit).map_err(unavailable)?;
         replace(&aside, &directory)?;
         findings.store = Finding::Nothing;
     }
     let needed = match findings.store {
         Finding::OlderThan(through) => Some(through),
-        _ => (!directory.try_exists().map_err(unavailable)?).then_some(Offset::ZERO),
+        _ => (!directory.try_exists().map_err(StoreError::unavailable)?).then_some(Offset::ZERO),
     };
     if let Some(at_least) = needed {
         let Some(restored) =
@@ -100,14 +96,12 @@ pub fn open_store(
         restored?;
         findings.store = Finding::Nothing;
     }
-    for leftover in [RESTORING_DIRECTORY, OUTDATED_DIRECTORY] {
-        remove(&config.data_dir.join(leftover))?;
-    }
-    if findings.lacks_room && findings.abandoned.ranges().is_empty() {
-        earlier_stores::remove_if(&config.data_dir, |_| true).map_err(unavailable)?;
-    }
+    remove_leftovers(&config.data_dir)?;
     let open = || store_version::open(&directory, Arc::new(Fetcher::new(config, keys, stop)));
     let mut store = open()?;
+    if findings.lacks_room && store.is_whole() {
+        block_until(stop, give_up_earlier_stores(config, &store)).transpose()?;
+    }
     let periods = shared.periods.borrow().clone();
     if std::mem::take(&mut findings.lacks_room)
         && let Some(periods) = periods.filter(|_| store.is_whole())
@@ -123,6 +117,28 @@ pub fn open_store(
         tracing::debug!(%error, "cannot set the whole reserve aside");
     }
     Ok(Some(store))
+}
+
+fn remove_leftovers(data_dir: &Path) -> Result<(), StoreError> {
+    let outdated = fs::read_dir(data_dir.join(earlier_stores::DIRECTORY));
+    for entry in outdated.into_iter().flatten().flatten() {
+        if earlier_stores::CONTENTS.iter().all(|it| *it != entry.file_name()) {
+            fs::remove_file(entry.path()).or_else(|_| remove(&entry.path()))?;
+        }
+    }
+    remove(&data_dir.join(RESTORING_DIRECTORY))
+}
+
+/// They keep the tables that pruning would free. But they are all that the node has, unless the log
+/// still has the store's own position, and that is beyond them.
+async fn give_up_earlier_stores(config: &Config, store: &LsmStore) -> Result<(), StoreError> {
+    let Some(position) = position_of(store)? else { return Ok(()) };
+    let reached = position.0.offset;
+    let asking = tokio::time::timeout(POSITION_PATIENCE, is_on_the_log(config, position));
+    match asking.await {
+        Ok(Ok(true)) => earlier_stores::states(&config.data_dir).retain(|it| it > reached.0),
+        _ => Ok(()),
+    }
 }
 
 /// `None` unless a sequencer answers soon.
@@ -162,7 +178,7 @@ async fn restore(
     let empty_disk = || {
         shared.report(Offset::ZERO, Some("its backup to be restored"));
         remove(&restoring)?;
-        Folder::create(&restoring).map_err(unavailable)
+        Folder::create(&restoring).map_err(StoreError::unavailable)
     };
     // The hold comes before the choice of a backup, so that no twin can overtake that choice.
     shared.set_need(Need::Backups);
@@ -227,15 +243,24 @@ async fn restore(
             Ok(())
         }
         None => {
-            for folder in earlier_stores::list(&config.data_dir).into_values().rev() {
-                let disk = Arc::new(Folder::create(&folder).map_err(unavailable)?);
-                if let Ok(position) = position_on(disk, Fetcher::new(config, keys, stop))
-                    && let offset = position.0.offset
-                    && at_least <= offset
-                    && is_on_the_log(config, position).await?
-                {
-                    tracing::info!(%offset, "no backup will do, so it goes back to an earlier store");
-                    return adopt(config, &folder);
+            let states = earlier_stores::states(&config.data_dir);
+            for &offset in states.numbers().map_err(bad_disk)?.range(at_least.0..).rev() {
+                let disk = Arc::new(empty_disk().map_err(bad_disk)?);
+                let fetcher = Fetcher::new(config, keys, stop);
+                let restored = states.restore(offset, &restoring);
+                let position = match restored.and_then(|()| position_on(disk, fetcher)) {
+                    Err(StoreError::Damaged(why)) => {
+                        tracing::error!(offset, why, "passing over a damaged earlier store");
+                        continue;
+                    }
+                    position => position.map_err(bad_disk)?,
+                };
+                if is_on_the_log(config, position).await? {
+                    tracing::info!(
+                        offset,
+                        "no backup will do, so it goes back to an earlier store"
+                    );
+                    return adopt(config, &restoring);
                 }
             }
             let why = damage.into_iter().next().unwrap_or(Damage::NoneReaches(at_least));
@@ -251,7 +276,9 @@ async fn restore(
 /// The old store leaves in one step, as half of one could pass for a store.
 fn adopt(config: &Config, folder: &Path) -> Result<(), Stop> {
     let directory = config.data_dir.join(STORE_DIRECTORY);
-    replace(&config.data_dir.join(OUTDATED_DIRECTORY), &directory)?;
+    let outdated = config.data_dir.join(earlier_stores::DIRECTORY);
+    fs::create_dir_all(&outdated).map_err(StoreError::unavailable)?;
+    replace(&outdated.join(STORE_DIRECTORY), &directory)?;
     Ok(replace(&directory, folder)?)
 }
 
@@ -260,10 +287,12 @@ fn position_on(
     fetcher: Fetcher,
 ) -> Result<(Position, EpochHistory), StoreError> {
     let store = LsmStore::open(disk, lsm::Limits::default(), Some(Arc::new(fetcher)))?;
-    let row = POSITION.get(&store.synced(), &())?;
-    let (_, position) =
-        row.ok_or_else(|| StoreError::Damaged("a backup has no position".into()))?;
-    Ok((position, participant::state::schema::read_epochs(&store.synced())?))
+    position_of(&store)?.ok_or_else(|| StoreError::Damaged("a backup has no position".into()))
+}
+
+fn position_of(store: &LsmStore) -> Result<Option<(Position, EpochHistory)>, StoreError> {
+    let Some((_, position)) = POSITION.get(&store.synced(), &())? else { return Ok(None) };
+    Ok(Some((position, participant::state::schema::read_epochs(&store.synced())?)))
 }
 
 /// A sequencer names its head only to a reader whose position the log has.
@@ -339,30 +368,30 @@ async fn announced_keys(
 /// A name that no earlier store has taken.
 fn place_for_evidence(data_dir: &Path, lost_after: Offset) -> Result<PathBuf, StoreError> {
     let folder = data_dir.join(ABANDONED_DIRECTORY);
-    fs::create_dir_all(&folder).map_err(unavailable)?;
+    fs::create_dir_all(&folder).map_err(StoreError::unavailable)?;
     let mut names = (1..).map(|number| folder.join(format!("after-{lost_after}-{number}")));
     Ok(names.find(|name| !name.exists()).expect("there is no end of numbers"))
 }
 
 /// Durably gives `source` the name `target`, unless there is no `source`.
 fn replace(target: &Path, source: &Path) -> Result<(), StoreError> {
-    if !source.try_exists().map_err(unavailable)? {
+    if !source.try_exists().map_err(StoreError::unavailable)? {
         return Ok(());
     }
     remove(target)?;
-    fs::rename(source, target).map_err(unavailable)?;
-    File::open(target.join("..")).and_then(|parent| parent.sync_all()).map_err(unavailable)
+    fs::rename(source, target).map_err(StoreError::unavailable)?;
+    File::open(target.join(".."))
+        .and_then(|parent| parent.sync_all())
+        .map_err(StoreError::unavailable)
 }
 
 fn remove(directory: &Path) -> Result<(), StoreError> {
     match fs::remove_dir_all(directory) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(unavailable(error)),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            Err(StoreError::unavailable(error))
+        }
         _ => Ok(()),
     }
-}
-
-fn unavailable(error: io::Error) -> StoreError {
-    StoreError::Unavailable(error.to_string())
 }
 
 /// What goes wrong in a store that is being restored says nothing about the one in use.

@@ -42,8 +42,8 @@ impl Journal {
     /// may have had any retraction up to there.
     pub fn begin(&self, head: Offset) -> Result<(), StoreError> {
         self.head.set(head.max(self.head.get()));
-        if !self.folder.join(NEWER).try_exists().map_err(unavailable)? {
-            self.write(&beginning(head)).map_err(unavailable)?;
+        if !self.folder.join(NEWER).try_exists().map_err(StoreError::unavailable)? {
+            self.write(&beginning(head)).map_err(StoreError::unavailable)?;
         }
         Ok(())
     }
@@ -57,7 +57,7 @@ impl Journal {
             line_of(it, self.head.get())
         });
         self.age()?;
-        self.write(&String::from_iter(lines)).map_err(unavailable)
+        self.write(&String::from_iter(lines)).map_err(StoreError::unavailable)
     }
 
     /// Drops the older file once that is old enough, if the newer one is large enough to take its place.
@@ -70,8 +70,8 @@ impl Journal {
         }
         let dropped = self.read(OLDER)?.lines().filter_map(entry).map(|it| it.0.at).max();
         let whole_after = self.read_all()?.0.max(dropped.unwrap_or_default());
-        fs::rename(&newer, older).map_err(unavailable)?;
-        self.write(&beginning(whole_after)).map_err(unavailable)
+        fs::rename(&newer, older).map_err(StoreError::unavailable)?;
+        self.write(&beginning(whole_after)).map_err(StoreError::unavailable)
     }
 
     fn write(&self, lines: &str) -> io::Result<()> {
@@ -109,7 +109,9 @@ impl Journal {
     fn read(&self, name: &str) -> Result<String, StoreError> {
         match fs::read(self.folder.join(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
-            read => Ok(String::from_utf8_lossy(&read.map_err(unavailable)?).into_owned()),
+            read => {
+                Ok(String::from_utf8_lossy(&read.map_err(StoreError::unavailable)?).into_owned())
+            }
         }
     }
 }
@@ -134,10 +136,6 @@ fn checked(line: &str) -> Option<&str> {
 /// With its bound: no earlier line has a later offset.
 fn entry(line: &str) -> Option<(Retraction, Offset)> {
     decode(&hex::decode(checked(line)?).ok()?).ok()
-}
-
-fn unavailable(error: io::Error) -> StoreError {
-    StoreError::Unavailable(error.to_string())
 }
 
 #[cfg(test)]

@@ -27,7 +27,7 @@ pub fn open(directory: &Path, remote: Arc<dyn Remote>) -> Result<LsmStore, Stop>
     {
         checked?;
     }
-    let folder = Folder::create(directory).map_err(unavailable)?;
+    let folder = Folder::create(directory).map_err(StoreError::unavailable)?;
     let store = LsmStore::open(Arc::new(folder), Limits::default(), Some(remote))?;
     let stored = stored_version(&store.synced())?.transpose()?;
     if stored.is_none() {
@@ -43,10 +43,12 @@ pub fn name(directory: &Path, version: Version) -> Result<(), StoreError> {
     let named = named_versions(directory);
     if named.is_empty() {
         let text = "The name of this file gives the format of the store.\n";
-        return fs::write(file(version), text).map_err(unavailable);
+        return fs::write(file(version), text).map_err(StoreError::unavailable);
     }
     let mut others = named.into_iter().filter(|it| *it != version);
-    others.try_for_each(|other| fs::rename(file(other), file(version))).map_err(unavailable)
+    others
+        .try_for_each(|other| fs::rename(file(other), file(version)))
+        .map_err(StoreError::unavailable)
 }
 
 /// For a tool that only looks.

@@ -20,6 +20,7 @@ mod kept;
 mod key;
 mod layout;
 mod notes;
+mod patrol;
 mod pruning;
 mod records;
 mod registries;
@@ -147,6 +148,7 @@ struct Archive<'a> {
     /// Of the label that the job began with.
     serial: u64,
     directories: &'a Directories,
+    patrol: &'a patrol::Patrol,
     failed_read: &'a FailedRead,
     beginnings: &'a Beginnings,
     /// Where this replica's own segments begin.
@@ -347,11 +349,13 @@ impl Archive<'_> {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Timestamp>, Error> {
+        Ok(self.sizes(folder).await?.into_keys().collect())
+    }
+
+    async fn sizes(&self, folder: &str) -> Result<BTreeMap<Timestamp, u64>, Error> {
         let objects: Vec<_> = self.store.list(Some(&folder.into())).try_collect().await?;
-        let times = objects.iter().filter_map(|object| object.location.filename()?.parse().ok());
-        let mut times: Vec<_> = times.map(Timestamp).collect();
-        times.sort_unstable();
-        Ok(times)
+        let time = |path: &Path| path.filename()?.parse().ok().map(Timestamp);
+        Ok(objects.iter().filter_map(|it| Some((time(&it.location)?, it.size))).collect())
     }
 
     /// Only a reader's first fetch needs a listing. The later ones begin where a segment does.

@@ -40,12 +40,26 @@ pub enum StoreError {
     /// A checksum failed, or a record makes no sense. Nothing in this store can be trusted.
     #[error("the store is damaged: {0}")]
     Damaged(String),
-    /// Such as a full disk. What was written before is intact.
+    /// What was written before is intact.
     #[error("the store cannot be used: {0}")]
     Unavailable(String),
+    /// The same, for lack of room.
+    #[error("the store cannot be used: {0}")]
+    Full(String),
     /// The rows are still in a backup alone, and that cannot be reached. Others can be read.
     #[error("the store is not yet fully restored: {0}")]
     NotRestored(String),
+}
+
+impl StoreError {
+    /// For a failure that casts no doubt on what is stored.
+    pub fn unavailable(error: std::io::Error) -> Self {
+        use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+        match error.kind() {
+            StorageFull | QuotaExceeded => Self::Full(error.to_string()),
+            _ => Self::Unavailable(error.to_string()),
+        }
+    }
 }
 
 /// How much one scan may pass. Neither is zero.

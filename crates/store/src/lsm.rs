@@ -14,10 +14,10 @@
 
 mod block;
 mod buffer;
+mod checkpoints;
 mod cursor;
 mod discard;
 mod files;
-mod linking;
 mod listing;
 mod manifest;
 mod merge;
@@ -34,6 +34,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use self::buffer::Buffer;
+pub use self::checkpoints::Checkpoints;
 use self::cursor::Cursor;
 use self::files::{Cache, Files};
 pub use self::files::{Remote, TableRange};

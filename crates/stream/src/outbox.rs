@@ -151,6 +151,8 @@ pub struct Outbox {
     is_promise_due: bool,
     /// Until it has been sent. One that is lost is made good by the next.
     synced: Option<Timestamp>,
+    wants_log_ends: bool,
+    log_ends: Vec<Timestamp>,
     read_through: Timestamp,
     /// Of the log on which all that it sends rests.
     position: Position,
@@ -201,6 +203,8 @@ impl Outbox {
             backed_up: Promise::default(),
             is_promise_due: false,
             synced: None,
+            wants_log_ends: false,
+            log_ends: Vec::new(),
             read_through: Timestamp::ZERO,
             position: Position::default(),
             epochs: EpochHistory::default(),
@@ -308,6 +312,15 @@ impl Outbox {
     /// See [`Status::archived_through`].
     pub fn archived_through(&self) -> Timestamp {
         self.archived_through
+    }
+
+    pub fn ask_for_log_ends(&mut self) {
+        self.wants_log_ends = true;
+    }
+
+    /// The last [`Reply::LogEnds`].
+    pub fn log_ends(&self) -> &[Timestamp] {
+        &self.log_ends
     }
 
     pub fn backed_up(&mut self, promise: impl Into<Promise>) {
@@ -559,6 +572,7 @@ impl Outbox {
                 Some(Request::BackedUp(self.backed_up))
             }
             Stage::Welcomed if self.synced.is_some() => self.synced.take().map(Request::Synced),
+            Stage::Welcomed if std::mem::take(&mut self.wants_log_ends) => Some(Request::LogEnds),
             Stage::Welcomed if std::mem::take(&mut self.is_saturation_due) => {
                 Some(Request::Saturated)
             }
@@ -608,6 +622,7 @@ impl Outbox {
             {
                 self.queues[Lane::NewWork as usize].take_back_recalled(count);
             }
+            Reply::LogEnds(ends) => self.log_ends = ends,
             Reply::Liveness(liveness) => self.admission.set_liveness(now, liveness),
             Reply::Preview(_) if self.previews.len() == MAX_PREVIEWS => {}
             Reply::Preview(preview) => self.previews.push(preview),

@@ -103,6 +103,8 @@ pub enum Request {
     Recall,
     /// It comes with each report, for as long as any new work is queueing.
     Queueing(OwnWaits),
+    /// To the leader, from format 6 on. It is answered with [`Reply::LogEnds`].
+    LogEnds,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,6 +152,8 @@ pub enum Reply {
     Epochs(EpochHistory),
     /// The last word: the member's keys have just changed, so it must dial again and show the new pass.
     KeysChanged,
+    /// By replica, an offset that its disk has reached. It is zero if this leader knows of none.
+    LogEnds(Vec<Timestamp>),
 }
 
 /// How far an operator's order to resume the log has got.

@@ -47,6 +47,8 @@ pub enum Feature {
     UnreachedLeader,
     /// A replica adds up lost changes that come in several requests. The link's version decides, as the log is halted.
     SeveralReplays,
+    /// A member can ask the leader where each replica's log ends.
+    LogEnds,
     /// The receipt of a netted trade names its own version.
     NettedReceiptVersion,
     /// Signatures on a retirement, or on one name's reference data, go stale as those on other changes do.
@@ -97,6 +99,7 @@ impl Feature {
             Self::SyncedThrough => Version(6),
             Self::UnreachedLeader => Version(6),
             Self::SeveralReplays => Version(6),
+            Self::LogEnds => Version(6),
             Self::NettedReceiptVersion => Version(6),
             Self::StaleSignatures => Version(6),
             Self::GovernedSettings => Version(6),

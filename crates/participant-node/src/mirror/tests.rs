@@ -106,6 +106,30 @@ async fn a_silent_store_holds_up_no_answer_for_long() {
     .await;
 }
 
+/// A node withdraws all consent unless it is sure of every retraction after the offset from which the log goes on.
+#[tokio::test]
+#[should_panic(expected = "known issue 2001")]
+async fn a_node_that_has_lost_its_disk_knows_of_a_retraction_that_the_store_missed() {
+    Scene::run(Duration::ZERO, async |scene| {
+        while scene.direct.read_retractions(|| ()).await.unwrap().whole_after.is_none() {
+            sleep(RETRY_AFTER).await;
+        }
+        scene.objects.config_mut(|it| it.wait_put_per_call = 100 * UPLOAD_TIMEOUT);
+        let made_at = Offset(ARCHIVED_THROUGH + 1);
+        let retraction = scene.read(made_at.0, 1);
+        scene.mirror.until_kept(made_at).await;
+
+        let new_disk = tempfile::tempdir().unwrap();
+        let restored = Mirror::new(new_disk.path());
+        restored.on_head(Offset(2 * ARCHIVED_THROUGH)).unwrap();
+        restored.catch_up(&scene.direct).await.unwrap();
+        let found = restored.found.get().unwrap().with(&restored.journal.lock());
+        let (whole_after, known) = found.unwrap();
+        assert!(known.contains(&retraction[0]) || made_at <= whole_after, "known issue 2001");
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_store_that_was_replaced_gets_the_start_although_nothing_is_retracted() {
     Scene::run(Duration::ZERO, async |scene| {

@@ -10,6 +10,7 @@ use shell::version_alarm::RaiseAlarm;
 use stream::{Batch, MemberId, Run, StreamError, Timestamp};
 
 use super::kept::{Beginnings, Direction};
+use super::patrol::Patrol;
 use super::records::FailedRead;
 use super::{Archive, Boundary, Directories, End, Error, Findings, Key, PartialEnd, Pruning};
 use crate::ConnectionId;
@@ -120,6 +121,7 @@ pub struct Session {
     guard: Guard,
     key: Key,
     directories: Directories,
+    patrol: Patrol,
     failed_read: FailedRead,
     beginnings: Beginnings,
 }
@@ -130,6 +132,7 @@ impl Session {
             guard: Guard::new(ledger, "", replica),
             key,
             directories: Directories::default(),
+            patrol: Patrol::default(),
             failed_read: FailedRead::default(),
             beginnings: Beginnings::default(),
         }
@@ -141,7 +144,7 @@ impl Session {
     }
 
     async fn try_to_perform(&self, store: &dyn ObjectStore, job: &Job) -> Result<Outcome, Error> {
-        let Self { guard, key, directories, failed_read, beginnings } = self;
+        let Self { guard, key, directories, patrol, failed_read, beginnings } = self;
         let Local { boundary: local, lineage, protocol } = &*job.local;
         let key = &key.writing(protocol.version());
         let under = |serial| Archive {
@@ -150,6 +153,7 @@ impl Session {
             key,
             serial,
             directories,
+            patrol,
             failed_read,
             beginnings,
             local,

@@ -22,6 +22,7 @@ use super::kept::Kept;
 use super::records::if_found;
 use super::{Archive, Error, Opened, SEGMENTS, path};
 use crate::entry::Boundary;
+use crate::segment::Segment;
 
 pub(super) const PRUNED: &str = "pruned";
 pub(super) const GAPS: &str = "gaps";
@@ -52,6 +53,10 @@ pub struct Pruning {
     pub overdue_before: Timestamp,
     /// A segment that is older than this waits for no backup. What is still needed of it is kept apart.
     pub apart_before: Timestamp,
+    /// The leader has seen every segment up to here in the archive.
+    pub archived_through: Timestamp,
+    /// For the one that was [missing](Findings::missing).
+    pub replacement: Option<Arc<Segment>>,
 }
 
 /// Whom pruning found to need an operator's attention.
@@ -61,6 +66,8 @@ pub struct Findings {
     pub exposed: Vec<MemberId>,
     /// Their backups do not cover an envelope that is overdue.
     pub holding: Vec<MemberId>,
+    /// Where a segment begins that the archive has lost, and this replica has not.
+    pub missing: Option<Timestamp>,
     /// It stopped only because it had done enough for one job.
     pub has_more: bool,
     /// It did, and what is left is overdue.
@@ -152,6 +159,12 @@ impl Archive<'_> {
         findings.holding.dedup();
         findings.has_more |= count < segments.len();
         findings.is_overdue = findings.has_more && pruned.at < *overdue_before;
+        // An object that cannot be read has an alarm of its own, and so has a store that takes nothing.
+        if !findings.has_more
+            && let Err(error) = self.patrol(pruned.at, pruning, &mut findings).await
+        {
+            tracing::debug!(%error, "cannot look for holes in the archive");
+        }
         Ok(findings)
     }
 
@@ -185,7 +198,7 @@ impl Archive<'_> {
     /// Moves `pruned` past whatever is missing there, and returns the segments after it that may go.
     async fn choose(
         &self,
-        Pruning { backups, anchors, older_than, overdue_before, apart_before }: &Pruning,
+        Pruning { backups, anchors, older_than, overdue_before, apart_before, .. }: &Pruning,
         kept: &[Kept],
         pruned: &mut Boundary,
     ) -> Result<(Vec<Arc<Opened>>, Findings), Error> {

@@ -507,7 +507,18 @@ impl Archiving {
             let overdue_age = (archive_time * OVERDUE_FACTOR).max(LEAST_OVERDUE_AGE);
             let overdue_before = history.offset().minus(overdue_age);
             let apart_before = history.offset().minus((overdue_age * 2).max(LEAST_AGE_KEPT_APART));
-            Pruning { backups, anchors, older_than, overdue_before, apart_before }
+            let missing = self.findings.as_ref().ok().and_then(|it| it.missing);
+            let own = history.closed.iter().find(|it| Some(it.after().offset()) == missing);
+            let replacement = own.filter(|it| history.has_whole(it)).cloned();
+            Pruning {
+                backups,
+                anchors,
+                older_than,
+                overdue_before,
+                apart_before,
+                archived_through: self.archived_through,
+                replacement,
+            }
         });
         Some(Task::Review { serial: self.serial, pruning })
     }

@@ -92,16 +92,70 @@ fn a_replica_that_dies_just_after_the_store_was_labelled_again_does_not_take_it_
     }
 }
 
+/// Bug 2003. Member 3 has no backup, so pruning stands at the founding.
 #[test]
-#[should_panic(expected = "known issue 2003")]
 fn a_segment_that_vanishes_from_the_middle_of_the_archive_raises_an_alarm() {
-    let mut world = World::new(3, SMALL, 0);
+    for is_cut_short in [false, true] {
+        let mut world = World::new(3, SMALL, 0);
+        let member = world.join_from_the_beginning(2, 0);
+        trade(&mut world, member, 3);
+        let earlier = names(&world, "segments");
+        world.say(member, "lost");
+        trade(&mut world, member, 1);
+        let lost = names(&world, "segments").split_off(earlier.len());
+        trade(&mut world, member, 12);
+        block_on(world.store.delete(&earlier[3])).unwrap();
+        trade(&mut world, member, 12);
+        assert_eq!(alarm(&mut world, "ARCHIVE_GAP"), None, "a backup covers all of that one");
+
+        let whole = world.store.fork();
+        let bytes = |path| block_on(async { whole.get(path).await?.bytes().await }).unwrap();
+        for path in &lost {
+            block_on(world.store.delete(path)).unwrap();
+            if is_cut_short {
+                let short = bytes(path).slice(..bytes(path).len() - 1);
+                block_on(world.store.put(path, short.into())).unwrap();
+            }
+        }
+        trade(&mut world, member, 4);
+        assert!(alarm(&mut world, "ARCHIVE_GAP").unwrap().ends_with("of member-3"));
+        for path in &lost {
+            block_on(world.store.put(path, bytes(path).into())).unwrap();
+        }
+        trade(&mut world, member, 4);
+        assert_eq!(alarm(&mut world, "ARCHIVE_GAP"), None);
+    }
+}
+
+/// Bug 2003.
+#[test]
+fn a_segment_that_vanishes_while_the_leader_still_has_it_is_stored_again() {
+    let mut world = World::new(3, Retention { local_bytes: 8 << 20, ..SMALL }, 0);
     let member = world.join_from_the_beginning(2, 0);
-    trade(&mut world, member, 12);
+    trade(&mut world, member, 3);
     let lost = names(&world, "segments").swap_remove(3);
     block_on(world.store.delete(&lost)).unwrap();
-    trade(&mut world, member, 12);
-    assert!(alarm(&mut world, "ARCHIVE_GAP").is_some(), "known issue 2003");
+    trade(&mut world, member, 4);
+    assert!(names(&world, "segments").contains(&lost));
+}
+
+/// Bug 3922.
+#[test]
+fn a_member_is_told_where_the_log_of_a_replica_that_is_away_ends() {
+    let mut world = World::new(4, SMALL, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    trade(&mut world, member, 1);
+    let (away, earlier) = ((world.leader() + 1) % 4, world.members[member].position.offset);
+    trade(&mut world, member, 1);
+    world.lose_power(away);
+    trade(&mut world, member, 1);
+    let later = world.members[member].position.offset;
+    trade(&mut world, member, 1);
+    world.members[member].outbox.ask_for_log_ends();
+    world.until("it is told", |world| world.members[member].outbox.log_ends().len() == 4);
+    for (replica, end) in world.members[member].outbox.log_ends().iter().enumerate() {
+        assert!(earlier < *end && (*end < later) == (replica == away), "{replica}");
+    }
 }
 
 #[test]

@@ -387,7 +387,7 @@ impl ParticipantNode {
         narrate!(env, "{} closes its store: {error}", self.name());
         self.begin_again(env);
         match error {
-            StoreError::Unavailable(_) if env.now() < self.disk_full_until => {
+            StoreError::Full(_) if env.now() < self.disk_full_until => {
                 env.tally.count(Group::Recovery, "stores closed for want of room");
                 self.phase = Phase::OutOfRoom;
                 env.schedule.step_after(RETRY_RESTORE, self.process, Step::Reopen);

@@ -112,6 +112,7 @@ impl Reader {
             | Reply::Retired(_) => {}
             Reply::Alive
             | Reply::Recalled(_)
+            | Reply::LogEnds(_)
             | Reply::Redirect(_)
             | Reply::Refused(_)
             | Reply::KeysChanged

@@ -98,7 +98,11 @@ impl Files {
 
 /// The file of a table that is on the disk, checked in full.
 pub fn whole(disk: &dyn Disk, table: &Table) -> Result<Vec<u8>, StoreError> {
-    let file = read(disk, &name(table.serial), 0..table.bytes())?;
+    whole_named(disk, &name(table.serial), table)
+}
+
+pub fn whole_named(disk: &dyn Disk, name: &str, table: &Table) -> Result<Vec<u8>, StoreError> {
+    let file = read(disk, name, 0..table.bytes())?;
     if table.is_intact(&file) { Ok(file) } else { Err(altered(table)) }
 }
 
@@ -124,7 +128,7 @@ impl From<io::Error> for StoreError {
             ErrorKind::NotFound | ErrorKind::UnexpectedEof => {
                 Self::Damaged(format!("a file is missing or cut short ({error})"))
             }
-            _ => Self::Unavailable(error.to_string()),
+            _ => Self::unavailable(error),
         }
     }
 }

@@ -36,13 +36,23 @@ impl Manifest {
     }
 
     pub fn read(disk: &dyn Disk, bytes: u64) -> Result<Self, StoreError> {
-        let file = files::read(disk, NAME, 0..bytes)?;
+        Self::read_from(disk, NAME, bytes, |page| files::name(page.serial))
+    }
+
+    pub fn read_from(
+        disk: &dyn Disk,
+        name: &str,
+        bytes: u64,
+        name_of: fn(&Table) -> String,
+    ) -> Result<Self, StoreError> {
+        let file = files::read(disk, name, 0..bytes)?;
         let parts = file.split_first_chunk::<{ size_of::<Hash>() }>();
         let body = parts.filter(|(hash, body)| **hash == block::hash(body)).map(|(_, body)| body);
         let stored: Manifest<RunHead> = (body.and_then(|body| postcard::from_bytes(body).ok()))
-            .ok_or_else(|| StoreError::Damaged(format!("{NAME} does not match its hash")))?;
+            .ok_or_else(|| StoreError::Damaged(format!("{name} does not match its hash")))?;
         let read_run = |head: &RunHead| {
-            let pages = head.pages.iter().map(|page| files::whole(disk, page));
+            let pages =
+                head.pages.iter().map(|page| files::whole_named(disk, &name_of(page), page));
             head.clone().into_run(&pages.collect::<Result<Vec<_>, _>>()?).map(Arc::new)
         };
         Ok(stored.with_runs(stored.runs.iter().map(read_run).collect::<Result<_, _>>()?))
@@ -50,11 +60,15 @@ impl Manifest {
 
     /// Its tables are durable before it is, and it is durable when this returns.
     pub fn write(&self, disk: &dyn Disk) -> Result<(), StoreError> {
+        self.write_as(disk, NAME)
+    }
+
+    pub fn write_as(&self, disk: &dyn Disk, name: &str) -> Result<(), StoreError> {
         let stored = self.with_runs(self.runs.iter().map(|run| run.head()).collect());
         let body = postcard::to_stdvec(&stored).expect("a manifest is plain data");
         disk.write(DRAFT, &[&block::hash(&body)[..], &body].concat())?;
         disk.sync()?;
-        disk.rename(DRAFT, NAME)?;
+        disk.rename(DRAFT, name)?;
         Ok(disk.sync()?)
     }
 

@@ -32,6 +32,7 @@ use crate::replica::history::History;
 use crate::replica::ordering::batching::Batching;
 use crate::replica::ordering::dedup::DedupKeys;
 use crate::replica::ordering::fair::{FairQueue, Waiting};
+use crate::replica::ordering::log_ends::LogEnds;
 use crate::replica::ordering::previews::Previews;
 use crate::replica::ordering::resends::Resends;
 use crate::replica::ordering::twins::Twins;
@@ -106,6 +107,7 @@ struct MemberSession {
     may_recall: bool,
     /// Its last status paused some reader.
     is_paused: bool,
+    wants_log_ends: bool,
 }
 
 impl MemberSession {
@@ -174,6 +176,7 @@ pub struct Leader {
     pub archived_through: Timestamp,
     /// See [`Status::pruned_through`].
     pub pruned_through: PrunedThrough,
+    pub log_ends: LogEnds,
     idle_entry_at: Duration,
     backlog: Backlog,
     /// Changes to the registry that a resumed log had lost, and has yet to order again.
@@ -222,6 +225,7 @@ impl Leader {
             open_segment_began_at: history.open.began_at(),
             archived_through: Timestamp::ZERO,
             pruned_through: PrunedThrough::default(),
+            log_ends: LogEnds::default(),
             idle_entry_at: Duration::ZERO,
             backlog: Backlog::Clear,
             replay: VecDeque::new(),
@@ -293,6 +297,7 @@ impl Leader {
             laggards: BTreeSet::new(),
             may_recall: false,
             is_paused: false,
+            wants_log_ends: false,
         };
         self.member_sessions.insert(connection, member_session);
         self.report(now, connection, time, connections);
@@ -371,6 +376,11 @@ impl Leader {
         }
         self.queue.push(Waiting { connection, origin, since: now, premise, submission });
         Ok(())
+    }
+
+    /// The answer follows the next status, so that no member can pile answers up.
+    pub fn ask_for_log_ends(&mut self, connection: ConnectionId) {
+        self.member_sessions.entry(connection).and_modify(|it| it.wants_log_ends = true);
     }
 
     pub fn recall(
@@ -868,6 +878,9 @@ impl Leader {
             self.refused_at = Some(now);
         }
         connections.send(connection, Reply::Status(status));
+        if std::mem::take(&mut member_session.wants_log_ends) {
+            connections.send(connection, Reply::LogEnds(self.log_ends.all()));
+        }
         if let Some(liveness) = self.failure_detector.liveness()
             && member_session.edition < self.failure_detector.edition()
         {
