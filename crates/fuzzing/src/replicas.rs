@@ -179,6 +179,8 @@ pub mod archive_objects {
         let member = MEMBER;
         let read = Task::Read { connection: ConnectionId(0), member, from: Timestamp::ZERO };
         let pruning = Pruning {
+            archived_through: Timestamp::MAX,
+            replacement: None,
             backups: [(member, Timestamp::MAX)].into(),
             older_than: Timestamp::MAX,
             overdue_before: Timestamp::MAX,

@@ -87,7 +87,7 @@ fn needed(offsets: &BTreeSet<u64>, ends: &[u64]) -> BTreeSet<u64> {
 mod tests {
     use std::sync::Arc;
 
-    use store::{Store, Transaction, lsm};
+    use store::{StagedStore, Store, Transaction, lsm};
     use stream::{MemberId, Position};
 
     use super::*;
@@ -97,12 +97,15 @@ mod tests {
     fn the_states_of_two_absent_sequencers_outlast_restarts_and_a_leader_that_never_knew_them() {
         let folder = tempfile::tempdir().unwrap();
         let disk = Folder::create(&folder.path().join(STORE_DIRECTORY)).unwrap();
-        let store = LsmStore::open(Arc::new(disk), lsm::Limits::default(), None).unwrap();
+        let store = Arc::new(LsmStore::open(Arc::new(disk), lsm::Limits::default(), None).unwrap());
+        let staged = StagedStore::new(store.clone());
         let turn = |now: u64, absent: [u64; 2]| {
-            let mut db = Transaction::new(store.snapshot());
+            let mut db = Transaction::new(staged.snapshot());
             let position = Position { offset: Offset(now), ..Position::default() };
             POSITION.put(&mut db, &(), &(MemberId::FIRST_PARTICIPANT, position));
-            store.write(&db.into_changes()).and_then(|()| store.sync()).unwrap();
+            staged.stage(db.into_changes());
+            staged.flush(|_, _| {}).unwrap();
+            store.sync().unwrap();
             let ends = [now - 1, absent[0], absent[1]].map(Offset);
             EarlierStores::open(folder.path()).advance(&store, Offset(now - 5), &ends).unwrap();
             Vec::from_iter(states(folder.path()).numbers().unwrap())

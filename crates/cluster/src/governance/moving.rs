@@ -213,7 +213,6 @@ fn leave_bundle(before: &Node, cluster: &Cluster) -> Result<Option<String>, Clus
         return Ok(None);
     }
     bundle::refresh(cluster, old)?;
-    files::remove_tree(&cluster.node_dir_anywhere(before))?;
     let (name, file) = (&before.name, cluster.bundle_dir(old).join(CLUSTER_FILE));
     Ok(Some(format!(
         "{name} has left the machine {old}. Move nodes/{name} from the bundle there to that on {new}, \
@@ -268,7 +267,7 @@ async fn protocol_as_known(cluster: &Cluster, folder: &Path) -> Protocol {
 }
 
 fn protocol_noted_in(folder: &Path) -> Protocol {
-    let text = input::read_text(&folder.join(FORMAT_FILE)).unwrap_or_default();
+    let text = input::read_text(folder.join(FORMAT_FILE)).unwrap_or_default();
     text.trim().parse().map_or(Protocol::OLDEST, |it| Protocol::of(Version(it)))
 }
 

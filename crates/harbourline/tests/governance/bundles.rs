@@ -339,7 +339,7 @@ async fn a_sequencer_that_leaves_a_shared_machine_leaves_its_neighbours_there() 
     machines.run(&format!("{moving}.9:9100 --health-port 9101 --propose motion"));
     let update = updates(&machines.run("govern submit motion")).remove("sequencer-2").unwrap();
     assert_eq!([nodes_in(&update), nodes_in(&shared)], [["sequencer-2"], ["bank"]]);
-    assert!(!shared.join("nodes/sequencer-2").exists() && !own.join("nodes/bank").exists());
+    assert!(own.join("nodes/sequencer-2/keys").exists() && !own.join("nodes/bank").exists());
 
     // Even so, a machine that has only had a new address stops none of its nodes.
     machines.cut_power(7);
