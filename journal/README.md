@@ -1058,3 +1058,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3903: [a retried release freed an instruction that was given again](bugs/3903-a-retried-release-freed-what-was-given-again.md)
 - 3904: [two withdrawn requests cancelled a trade after `resume-log`](bugs/3904-two-withdrawn-requests-cancelled-a-trade.md)
 - 3905: [a withdrawal that was given again left the offer on hold](bugs/3905-a-repeated-withdrawal-left-a-hold.md)
+- 3732: [an overtaken list of names undid a correction](bugs/3732-an-overtaken-list-of-names-undid-a-correction.md)
+- 3920: [a full disk was never pruned after `resume-log`](bugs/3920-a-full-disk-was-never-pruned-after-resume-log.md)
+- 3922: [members were stranded if the surviving sequencer had been down](bugs/3922-members-were-stranded-by-a-sequencer-that-had-been-down.md)
+- 4040: [`status` on a bundle lost a moved sequencer](bugs/4040-status-on-a-bundle-lost-a-moved-sequencer.md)
+- 4041: [earlier states filled the disk of an older build](bugs/4041-earlier-states-filled-the-disk-of-an-older-build.md)
+- 4042: [a twin with a full disk never came back](bugs/4042-a-twin-with-a-full-disk-never-came-back.md)

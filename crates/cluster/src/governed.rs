@@ -12,6 +12,7 @@ use crate::files::{self, Readers};
 use crate::{ClusterError, NodeFile, RoleConfig};
 
 const FOLDER: &str = "governed";
+const PLACE: &str = "place.toml";
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "lowercase")]
@@ -34,9 +35,13 @@ impl Governed {
         }
     }
 
+    pub(crate) fn has_place(node_dir: &Path) -> bool {
+        node_dir.join(FOLDER).join(PLACE).exists()
+    }
+
     pub(crate) fn save_in(&self, node_dir: &Path) -> Result<(), ClusterError> {
         let name = match self {
-            Self::Place { .. } | Self::NoPlace {} => "place.toml".to_owned(),
+            Self::Place { .. } | Self::NoPlace {} => PLACE.to_owned(),
             Self::Admission { member, .. } => format!("tenant-{member}.toml"),
         };
         files::create_folder(&node_dir.join(FOLDER))?;

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use backup::{AbandonedHistories, BackupError, Damage, Need, Restored};
+use backup::{AbandonedHistories, BackupError, Damage, Limits, Need, Restored};
 use commit::{Keyring, Roster};
 use envelope::Keychain;
 use ledger::Offset;
@@ -49,6 +49,22 @@ pub struct Findings {
     pub lacks_room: bool,
 }
 
+impl Findings {
+    /// The disk has no room beside a store that is to be replaced.
+    fn is_crowded(&self) -> bool {
+        self.lacks_room && matches!(self.store, Finding::OlderThan(_))
+    }
+
+    fn limits(&self) -> Limits {
+        match (self.distrusts_backups, self.is_crowded()) {
+            (true, _) => limits().thorough(),
+            // The tables follow once that store has gone.
+            (false, true) => Limits { eager_bytes: 0, listed_parts: usize::MAX, ..limits() },
+            (false, false) => limits(),
+        }
+    }
+}
+
 /// What the last reader learned about the store.
 #[derive(Clone, Copy, Default)]
 pub enum Finding {
@@ -83,6 +99,13 @@ pub fn open_store(
         replace(&aside, &directory)?;
         findings.store = Finding::Nothing;
     }
+    if findings.is_crowded() {
+        reserve::release(&config.data_dir);
+        // No doubtful backup may take its place unchecked, so it is pruned first.
+        if findings.distrusts_backups {
+            findings.store = Finding::Nothing;
+        }
+    }
     let needed = match findings.store {
         Finding::OlderThan(through) => Some(through),
         _ => (!directory.try_exists().map_err(StoreError::unavailable)?).then_some(Offset::ZERO),
@@ -99,7 +122,7 @@ pub fn open_store(
     remove_leftovers(&config.data_dir)?;
     let open = || store_version::open(&directory, Arc::new(Fetcher::new(config, keys, stop)));
     let mut store = open()?;
-    if findings.lacks_room && store.is_whole() {
+    if findings.lacks_room {
         block_until(stop, give_up_earlier_stores(config, &store)).transpose()?;
     }
     let periods = shared.periods.borrow().clone();
@@ -182,7 +205,7 @@ async fn restore(
     };
     // The hold comes before the choice of a backup, so that no twin can overtake that choice.
     shared.set_need(Need::Backups);
-    let limits = if findings.distrusts_backups { limits().thorough() } else { limits() };
+    let limits = findings.limits();
     backup_store.check_version().await.map_err(failed)?;
     shared.renew_hold(&backup_store).await.map_err(failed)?;
     // A node that has nothing to restore, as at its first start, need not ask the log for its keys.
@@ -396,5 +419,8 @@ fn remove(directory: &Path) -> Result<(), StoreError> {
 
 /// What goes wrong in a store that is being restored says nothing about the one in use.
 fn bad_disk(error: StoreError) -> Stop {
-    Stop::Wait(format!("its disk ({error})"))
+    match error {
+        StoreError::Full(_) => Stop::Store(error),
+        _ => Stop::Wait(format!("its disk ({error})")),
+    }
 }

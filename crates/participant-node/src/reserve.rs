@@ -38,6 +38,10 @@ pub fn set_aside(data_dir: &Path, store: &LsmStore) -> io::Result<()> {
     Ok(())
 }
 
+pub fn release(data_dir: &Path) {
+    _ = fs::remove_file(data_dir.join(FILE));
+}
+
 /// Removes what is older than the longest of the `periods` from a store that nothing else is using, and closes it. The store's own
 /// position stopped when the disk filled, so the log's `head` tells the time.
 pub fn make_room(
@@ -48,7 +52,7 @@ pub fn make_room(
 ) -> Result<(), StoreError> {
     let Some((_, position)) = POSITION.get(&store.synced(), &())? else { return Ok(()) };
     let history = periods.or(PERIODS.get(&store.synced(), &())?.unwrap_or_default()).longest();
-    let _ = fs::remove_file(data_dir.join(FILE));
+    release(data_dir);
     let store = Arc::new(store);
     let state = StagedStore::new(store.clone());
     let now = Offset::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());

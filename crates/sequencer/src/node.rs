@@ -93,6 +93,7 @@ pub async fn run(
     let mut tasks = JoinSet::new();
     let dialler =
         Dialler { tls, addresses: Addresses::new(config.replicas), moved_to: config.moved_to };
+    dialler.moved_to.iter().for_each(|it| dialler.addresses.learn(seat.replica, it));
     tasks.spawn(accept(
         listener,
         dialler.clone(),
@@ -114,6 +115,8 @@ pub async fn run(
         members: FxHashMap::default(),
         io_threads,
         peers: Peers::dial(seat, &dialler, &offloader, &mut tasks),
+        seat,
+        addresses: dialler.addresses.clone(),
         archiver,
         disk: DiskThread::start(log, data_dir, inputs)?,
         pool,
@@ -146,6 +149,8 @@ struct Node {
     members: FxHashMap<ConnectionId, ToMember>,
     io_threads: Arc<IoThreads>,
     peers: Peers,
+    seat: Seat,
+    addresses: Addresses,
     archiver: Archiver,
     disk: DiskThread,
     pool: Pool,
@@ -260,6 +265,7 @@ impl Node {
 
     fn publish(&self, health: &watch::Sender<Health>) {
         let mut new = self.replica.health(self.now());
+        (new.sequencers, new.replica) = (self.addresses.all(), Some(self.seat.replica.into()));
         let damage = self.damage.borrow().clone();
         new.alarms.extend(damage.map(|what| (Alarm::LogDamaged.code().to_owned(), what)));
         let old = health.send_replace(new.clone());

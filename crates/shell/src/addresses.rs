@@ -48,6 +48,11 @@ impl Addresses {
         self.lock()[usize::from(replica)].latest.clone()
     }
 
+    /// By replica, the latest.
+    pub fn all(&self) -> Vec<String> {
+        self.lock().iter().map(|it| it.latest.clone()).collect()
+    }
+
     pub async fn dial(&self, tls: &Tls, replica: u8) -> io::Result<Connection> {
         let Whereabouts { latest, before, configured } = self.lock()[usize::from(replica)].clone();
         let peer = Identity::Sequencer(replica);

@@ -40,6 +40,10 @@ pub struct Health {
     pub sequenced_bytes: u64,
     /// Sequencers only: the format version that governance has put in force.
     pub protocol_version: Option<u32>,
+    /// Sequencers only: where each replica is, as far as it knows.
+    pub sequencers: Vec<String>,
+    /// Sequencers only: which of those it is.
+    pub replica: Option<usize>,
     /// Participants only: its disk has every change up to here. While it is busy that is up to
     /// a backup's interval behind, and during a restore it stands still.
     pub flushed: u64,

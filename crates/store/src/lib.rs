@@ -54,9 +54,9 @@ pub enum StoreError {
 impl StoreError {
     /// For a failure that casts no doubt on what is stored.
     pub fn unavailable(error: std::io::Error) -> Self {
-        use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+        use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
         match error.kind() {
-            StorageFull | QuotaExceeded => Self::Full(error.to_string()),
+            StorageFull | QuotaExceeded | FileTooLarge => Self::Full(error.to_string()),
             _ => Self::Unavailable(error.to_string()),
         }
     }

@@ -15,6 +15,7 @@ use shell::{Authority, DataDir, Identity, ObjectStoreConfig, TlsFiles, TlsKey};
 use super::rekeying::{PINS, check_pin, copies_of_the_pins};
 use super::{Credentials, records_of};
 use crate::files::{self, Existing, Readers};
+use crate::governed::Governed;
 use crate::init::secrets::NODE_KEY;
 use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, NODE_FILE};
 use crate::{
@@ -134,6 +135,9 @@ impl Bundle {
     /// leaves their other settings alone. Returns how many replicas they then list.
     pub fn update(&self, from: &Path) -> Result<usize, ClusterError> {
         let (bundle, update) = (&self.0, Cluster::load(from)?);
+        if let Some(moved) = with_move(bundle, &update) {
+            return moved.save_in(moved.dir()).map(|()| moved.nodes_with(Role::Sequencer).count());
+        }
         let (grown, new_pins) = (with_sequencers(bundle, &update)?, update.dir().join(PINS));
         let old_count = bundle.nodes_with(Role::Sequencer).count();
         let nodes = Vec::from_iter(grown.nodes_here().filter(|it| it.role != Role::Objects));
@@ -164,6 +168,16 @@ impl Bundle {
         }
         grown.save_in(grown.dir()).map(|()| grown.nodes_with(Role::Sequencer).count())
     }
+}
+
+/// `bundle` with the new addresses of a replica, if `update` is that of its move.
+fn with_move(bundle: &Cluster, update: &Cluster) -> Option<Cluster> {
+    let is_moved = |it: &&Node| Governed::has_place(&update.node_dir(&it.name));
+    let Node { name, address, health, .. } = update.nodes_with(Role::Sequencer).find(is_moved)?;
+    let mut moved = Some(bundle.clone()).filter(|it| it.id == update.id)?;
+    let node = moved.nodes.iter_mut().find(|it| it.name == *name)?;
+    (node.address, node.health) = (address.clone(), health.clone());
+    Some(moved)
 }
 
 /// `cluster` with the further sequencers of `larger`, and their machines. All else in `larger` may be out of date.

@@ -1,5 +1,6 @@
 //! `up`, `down` and `status`: a local cluster that runs on after the command has ended.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use shell::{Health, health};
 use super::child::Lifetime;
 use super::pid_file::Holder;
 use super::{POLL_INTERVAL, START_PATIENCE, STOP_PATIENCE, pid_file, send};
-use crate::{Cluster, ClusterError, Node, Supervisor};
+use crate::{Cluster, ClusterError, Node, Role, Supervisor};
 
 /// Well within the usual limit of 1,024 open files.
 const CONCURRENT_PROBES: usize = 128;
@@ -146,10 +147,39 @@ pub async fn status(cluster: &Cluster) -> Result<Vec<NodeStatus>, ClusterError> 
         let holder = Holder::of(&cluster.pid_file(&node.name))?;
         let (pid, is_hidden) = (holder.pid(), holder == Holder::Hidden);
         let health = health::probe(&node.health).await.ok();
-        Ok(NodeStatus { node: node.clone(), pid, is_hidden, health })
+        Ok::<_, ClusterError>(NodeStatus { node: node.clone(), pid, is_hidden, health })
     });
     let statuses: Vec<_> = statuses.collect();
-    futures::stream::iter(statuses).buffered(CONCURRENT_PROBES).try_collect().await
+    let mut statuses: Vec<NodeStatus> =
+        futures::stream::iter(statuses).buffered(CONCURRENT_PROBES).try_collect().await?;
+    if cluster.this_machine.is_some() {
+        follow_moves(&mut statuses).await;
+    }
+    Ok(statuses)
+}
+
+/// A move changes no other machine's bundle, so a replica is also looked for where its peers have it.
+async fn follow_moves(statuses: &mut [NodeStatus]) {
+    let healths = statuses.iter().flat_map(|it| &it.health);
+    let lists = BTreeSet::from_iter(healths.map(|it| it.sequencers.clone()));
+    for NodeStatus { node, health, .. } in statuses {
+        if node.role != Role::Sequencer || health.as_ref().is_some_and(|it| it.ready) {
+            continue;
+        }
+        let addresses = BTreeSet::from_iter(lists.iter().filter_map(|it| it.get(node.replica)));
+        for address in addresses {
+            if node.address.as_ref() != Some(address)
+                && let Some(((host, _), (_, port))) =
+                    address.rsplit_once(':').zip(node.health.rsplit_once(':'))
+                && let place = format!("{host}:{port}")
+                && let Ok(found) = health::probe(&place).await
+                && found.replica == Some(node.replica)
+            {
+                (node.address, node.health, *health) = (Some(address.clone()), place, Some(found));
+                break;
+            }
+        }
+    }
 }
 
 /// `None` unless the node is running on this machine.

@@ -350,3 +350,26 @@ async fn a_sequencer_that_leaves_a_shared_machine_leaves_its_neighbours_there() 
         machines.until(host, |it| it.ready).await;
     }
 }
+
+/// Bug 4040.
+#[tokio::test(flavor = "multi_thread")]
+async fn status_on_another_machine_finds_a_sequencer_that_has_moved() {
+    let mut machines = Machines::start().await;
+    for (place, has_new_port) in [("9:9100", false), ("10:9100 --health-port 9201", true)] {
+        machines.cut_power(3);
+        let words = format!("govern move-sequencer sequencer-2 {}.{place}", machines.network);
+        let update = updates(&machines.run(&words)).remove("m3").unwrap();
+        machines.copy(&update, 3);
+        machines.boot(3);
+        if has_new_port {
+            success(machines.command("update-bundle m7 --from").arg(update));
+        }
+        let bundle = Cluster::load(&machines.path("m7")).unwrap();
+        let moved = Cluster::load(&machines.path("estate")).unwrap().nodes.swap_remove(2);
+        eventually("it is found ready", async || {
+            let status = cluster::status(&bundle).await.unwrap().swap_remove(2);
+            status.health.filter(|it| it.ready && status.node == moved)
+        })
+        .await;
+    }
+}

@@ -92,12 +92,13 @@ fn a_replica_that_dies_just_after_the_store_was_labelled_again_does_not_take_it_
     }
 }
 
-/// Bug 2003. Member 3 has no backup, so pruning stands at the founding.
+/// Bug 2003. Member 3 has no backup, so pruning stands at its first envelope.
 #[test]
 fn a_segment_that_vanishes_from_the_middle_of_the_archive_raises_an_alarm() {
     for is_cut_short in [false, true] {
         let mut world = World::new(3, SMALL, 0);
         let member = world.join_from_the_beginning(2, 0);
+        world.say(member, "held");
         trade(&mut world, member, 3);
         let earlier = names(&world, "segments");
         world.say(member, "lost");
@@ -132,6 +133,7 @@ fn a_segment_that_vanishes_from_the_middle_of_the_archive_raises_an_alarm() {
 fn a_segment_that_vanishes_while_the_leader_still_has_it_is_stored_again() {
     let mut world = World::new(3, Retention { local_bytes: 8 << 20, ..SMALL }, 0);
     let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "held");
     trade(&mut world, member, 3);
     let lost = names(&world, "segments").swap_remove(3);
     block_on(world.store.delete(&lost)).unwrap();
