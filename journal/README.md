@@ -1064,3 +1064,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4040: [`status` on a bundle lost a moved sequencer](bugs/4040-status-on-a-bundle-lost-a-moved-sequencer.md)
 - 4041: [earlier states filled the disk of an older build](bugs/4041-earlier-states-filled-the-disk-of-an-older-build.md)
 - 4042: [a twin with a full disk never came back](bugs/4042-a-twin-with-a-full-disk-never-came-back.md)
+- 4020: [a Java exchange made a retried change after its successor](bugs/4020-a-java-exchange-makes-a-retried-change-after-its-successor.md)
+- 4021: [lowering a mandate on the command line prolonged it](bugs/4021-lowering-a-mandate-on-the-command-line-prolongs-it.md)
+- 4022: [an import's consent replaced a mandate](bugs/4022-an-imports-consent-replaces-a-mandate.md)
+- 4024: [an import never got on under a token's quota](bugs/4024-an-import-never-gets-on-under-a-tokens-quota.md)
+- 4027: [a Java exchange sent nothing until it had read every revision](bugs/4027-a-java-exchange-sends-nothing-until-it-has-read-every-revision.md)
+- 4029: [java sent `close_if_refused` to a node that passed over it](bugs/4029-java-sends-close-if-refused-to-a-node-that-ignores-it.md)
+- 4045: [machines that wrapped their keys at once could not open them](bugs/4045-twins-that-wrap-together-make-two-keys-of-one-label.md)
+- 4046: [`govern upgrade` passed over an old object server](bugs/4046-govern-upgrade-passes-over-an-old-object-server.md)

@@ -85,3 +85,15 @@ That load came from `scripts/test` itself, which ran the outside check and three
 No test's load, limit or seed has changed.
 
 That was not enough. At `835567c2` the test of a million mandates failed for a refused call, after its watcher had twice seen a node starved by the other tests. The floods and the costly envelopes now run with no other test in real time beside them.
+
+## Tests that measured the machine
+
+**The bounded disk.** `a_sequencers_disk_stays_bounded…` failed in CI. It gave the archive two minutes to hold thrice what a disk ever did. A disk keeps about twelve seconds of log, so that takes up to 2,800 trades, made one after another.
+Twelve copies on a busy machine made 10 trades a second, and their disks stayed under 0.9 MB. One copy whose pace rose late passed after 113 s. So the test failed for a slow disk, to which the second sync of bug 3340 adds.
+It now gives the archive 6,000 trades, which are two minutes at the full pace, and each trade must commit within the usual patience. A disk that grows fails as it did.
+
+**The third site.** `sites_are_a_round_trip_apart…` expected no mediator at the third site, which has one. It failed whenever that site's sequencer led.
+
+**The surviving disk.** `two_empty_disks_halt_the_log…` killed a sequencer without knowing that its disk reached further than the archive. It now waits for that, and asserts what it did.
+
+**Too many clusters.** Each test with a cluster now takes at least two of the runner's slots, so that 32 cores have at most 16 clusters on their one disk.

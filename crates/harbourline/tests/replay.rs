@@ -217,7 +217,7 @@ fn sites_are_a_round_trip_apart_and_a_lost_site_takes_all_of_its_running_nodes()
     let sites = [
         json!([["sequencer-0", "mediator-0", "p001", "p004"], ["p004"]]),
         json!([["sequencer-1", "mediator-1", "p001-1", "p002"], ["p002"]]),
-        json!([["sequencer-2", "p003"], ["p003"]]),
+        json!([["sequencer-2", "mediator-2", "p003"], ["p003"]]),
     ];
     let fault = &report["faults"][0];
     assert!(sites.contains(&json!([fault["nodes"], fault["lost_with_site"]])), "{fault}");

@@ -54,6 +54,7 @@ impl Pkcs11Token {
     ) -> Result<Vec<u8>, NodeError> {
         self.with_session(|session| {
             let key = match find(session, ObjectClass::SECRET_KEY, Attribute::Label(self.label()))?
+                .pop()
             {
                 Some(key) => key,
                 None => {
@@ -77,15 +78,20 @@ impl Pkcs11Token {
             || self.lacks(format_args!("the key `{}` that wrapped this file", self.key_label));
         let (&(mut nonce), ciphertext) = wrapped.split_first_chunk().ok_or_else(is_another)?;
         self.with_session(|session| {
-            let key = find(session, ObjectClass::SECRET_KEY, Attribute::Label(self.label()))?;
-            let Some(key) = key else { return Ok(Err(is_another())) };
-            // Modules differ in how they report a tag that does not hold.
-            Ok(session.decrypt(&gcm(&mut nonce)?, key, ciphertext).map_err(|error| {
-                self.lacks(format_args!(
-                    "a key `{}` that opens this file ({error})",
-                    self.key_label
-                ))
-            }))
+            let mut refusal = is_another();
+            // Machines that share a token may each have made a key of this label at once.
+            for key in find(session, ObjectClass::SECRET_KEY, Attribute::Label(self.label()))? {
+                match session.decrypt(&gcm(&mut nonce)?, key, ciphertext) {
+                    Ok(secret) => return Ok(Ok(secret)),
+                    // Modules differ in how they report a tag that does not hold.
+                    Err(error) => {
+                        let label = &self.key_label;
+                        refusal = self
+                            .lacks(format_args!("a key `{label}` that opens this file ({error})"));
+                    }
+                }
+            }
+            Ok(Err(refusal))
         })
     }
 
@@ -119,7 +125,7 @@ impl Pkcs11Token {
     pub fn sign(&self, key: Fingerprint, message: &[u8]) -> Result<Vec<u8>, NodeError> {
         self.with_session(|session| {
             let Some(private) =
-                find(session, ObjectClass::PRIVATE_KEY, Attribute::Id(key.0.into()))?
+                find(session, ObjectClass::PRIVATE_KEY, Attribute::Id(key.0.into()))?.pop()
             else {
                 return Ok(Err(self.lacks(format_args!("the signing key {key:.16}"))));
             };
@@ -243,8 +249,8 @@ fn find(
     session: &Session,
     class: ObjectClass,
     name: Attribute,
-) -> Result<Option<ObjectHandle>, Error> {
-    Ok(session.find_objects(&[Attribute::Class(class), name])?.pop())
+) -> Result<Vec<ObjectHandle>, Error> {
+    session.find_objects(&[Attribute::Class(class), name])
 }
 
 fn gcm(nonce: &mut [u8; NONCE_BYTES]) -> Result<Mechanism<'_>, Error> {

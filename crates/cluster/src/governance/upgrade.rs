@@ -27,8 +27,7 @@ impl Governance {
         approve: Approve<'_>,
     ) -> Result<Made, ClusterError> {
         let (version, statuses) = (protocol.version(), crate::status(&self.cluster).await?);
-        // An object server never reads what it holds.
-        let statuses = Vec::from_iter(statuses.iter().filter(|it| it.node.role != Role::Objects));
+        let statuses = Vec::from_iter(&statuses);
         if protocol > self.governor.roster().protocol() {
             check_lists_every_sequencer(&statuses)?;
             check_trades_would_settle(&statuses, version)?;

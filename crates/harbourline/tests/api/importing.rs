@@ -4,8 +4,9 @@ use std::fmt::Write;
 use std::fs;
 use std::ops::Range;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use client::Holdings;
+use client::{Client, Holdings};
 use serde_json::{Value, json};
 
 use crate::support::trading::{commit, leg, party, trade, trust};
@@ -129,30 +130,37 @@ async fn positions_are_imported_once_with_consent_and_a_wrong_row_imports_none()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_edited_file_issues_nothing_that_a_killed_run_has_in_flight() {
-    let test = TestCluster::start().await;
-    let save = |rows: &str| {
+    let save = |test: &TestCluster, rows: &str| {
         fs::write(test.dir().join("p.csv"), format!("owner,instrument,amount\n{rows}")).unwrap();
     };
-    let import = || command(&test, "import p.csv --as registrar");
-    let (registrar, issuer) = (test.client("registrar").await, party("registrar"));
-    trust(test.cluster(), "bank-a", "registrar", &["XS0001"]).await;
-    let has_in_flight = async |count| {
+    let import = |test: &TestCluster| command(test, "import p.csv --as registrar");
+    let issuer = party("registrar");
+    let has_in_flight = async |registrar: &Client, count| {
         let undecided = registrar.trades_in_flight(&issuer).await.ok()?;
         (undecided.value.len() == count).then_some(())
     };
 
-    test.nodes.pause("bank-a").unwrap();
-    save("bank-a,XS0001,10");
-    let mut killed = import().spawn().unwrap();
-    eventually("its trade is in flight", async || has_in_flight(1).await).await;
-    killed.kill().unwrap();
-    killed.wait().unwrap();
-    save("bank-a,XS0001,10\nregistrar,XS0001,5");
-    assert_eq!(failure(&mut import()).0, "CONTENDED");
+    // The trade must go out before the pause is noticed. If it is too late, another cluster is tried.
+    let (test, registrar) = eventually("a killed run has a trade in flight", async || {
+        let test = TestCluster::start().await;
+        let registrar = test.client("registrar").await;
+        trust(test.cluster(), "bank-a", "registrar", &["XS0001"]).await;
+        save(&test, "bank-a,XS0001,10");
+        test.nodes.pause("bank-a").unwrap();
+        let mut killed = import(&test).spawn().unwrap();
+        let sent = eventually("it is in flight", async || has_in_flight(&registrar, 1).await);
+        let sent = tokio::time::timeout(Duration::from_secs(10), sent).await;
+        killed.kill().unwrap();
+        killed.wait().unwrap();
+        sent.ok().map(|()| (test, registrar))
+    })
+    .await;
+    save(&test, "bank-a,XS0001,10\nregistrar,XS0001,5");
+    assert_eq!(failure(&mut import(&test)).0, "CONTENDED");
 
     test.nodes.resume("bank-a").unwrap();
-    eventually("its trade is decided", async || has_in_flight(0).await).await;
-    success(&mut import());
+    eventually("its trade is decided", async || has_in_flight(&registrar, 0).await).await;
+    success(&mut import(&test));
     let issued = registrar.balances(&Holdings::issued_by(&issuer)).await.unwrap().value;
     assert_eq!(Vec::from_iter(issued.iter().map(|it| it.amount)), [10, 5]);
 }
@@ -238,4 +246,47 @@ async fn an_issuer_is_shown_only_the_mandates_that_it_has_for_its_own_instrument
     assert_eq!(instruments, ["XS0001"]);
     let of_another = registrar.mandates_to_issuer(&grantor, &party("bank-a")).await;
     assert_eq!(of_another.unwrap_err().code, ledger::Code::PermissionDenied);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn consent_replaces_no_mandate_that_is_granted_while_it_runs() {
+    const POSITIONS: u64 = 6_000;
+    let test = TestCluster::start().await;
+    let mut file = "instrument,kind,issuer,owner,units\nA,bond,central-bank,bank-a,5\n".to_owned();
+    (0..POSITIONS).for_each(|n| writeln!(file, "B{n:04},bond,registrar,bank-a,5").unwrap());
+    fs::write(test.dir().join("p.csv"), file).unwrap();
+    success(&mut command(&test, "govern add-instruments p.csv"));
+    let (client, holder) = (test.client("bank-a").await, party("bank-a"));
+    let granted_to = async |name| client.mandates(&holder, Some(&party(name))).await.unwrap().value;
+
+    let mut import = command(&test, "import p.csv --consent --as bank-a").spawn().unwrap();
+    eventually("it has begun to grant", async || granted_to("central-bank").await.pop()).await;
+    let last = format!("B{}", POSITIONS - 1);
+    let mut grant =
+        command(&test, &format!("mandate grant registrar {last} --limit 9 --as bank-a"));
+    eventually("the clerk has granted", async || grant.status().unwrap().success().then_some(()))
+        .await;
+    import.wait().unwrap();
+
+    let mut mandates = granted_to("registrar").await.into_iter().map(|it| it.mandate);
+    let standing = mandates.find(|it| it.instruments.iter().any(|it| it.as_str() == last));
+    assert_eq!(standing.unwrap().terms.limit.get(), 9);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn consent_for_more_holders_than_a_tokens_burst_waits_for_the_quota() {
+    const HOLDERS: u64 = 150;
+    let [calls_per_s, burst_seconds] = [50, 1].map(|it: u64| it.try_into().unwrap());
+    let quota = cluster::TokenQuota { calls_per_s, burst_seconds, ..Default::default() };
+    let test = crate::quotas::market_with(quota).await;
+    let mut file = "party,participant,instrument,units\n".to_owned();
+    (0..HOLDERS).for_each(|n| writeln!(file, "h{n},custodian,XS0001,5").unwrap());
+    fs::write(test.dir().join("p.csv"), file).unwrap();
+    success(&mut command(&test, "govern add-parties p.csv"));
+
+    let answer = success(&mut command(
+        &test,
+        "import p.csv --consent --profile clients/participants/custodian.toml",
+    ));
+    assert_eq!(counts(&answer), json!([HOLDERS, 0, 0]));
 }

@@ -185,6 +185,11 @@ async fn the_command_line_refills_a_total_only_if_it_is_given_a_new_expiry() {
     assert_eq!(grant("EUR --total-limit 80")["amended"], serde_json::json!(["EUR"]));
     assert_eq!(collect(&grantee, "repeated", &[1]).await, DENIED);
 
+    for terms in ["EUR --limit 50", "EUR --total-limit 80"] {
+        assert_eq!(grant(terms)["expires_at"], first["expires_at"], "{terms}");
+    }
+    assert_eq!(collect(&grantee, "put-back", &[1]).await, DENIED);
+
     assert_eq!(grant("EUR --total-limit 80 --for 1d")["amended"], serde_json::json!([]));
     assert_eq!(collect(&grantee, "renewed", &[80]).await, Outcome::Committed);
 }

@@ -228,3 +228,32 @@ async fn an_owner_learns_of_a_wrong_pin_though_the_nodes_log_cannot_be_written()
     assert_eq!(error.code, "WRONG_PIN");
     assert!(!test.log("bank-a").contains("WRONG_PIN"));
 }
+
+#[test]
+fn secrets_open_although_two_machines_have_each_made_the_tokens_key() {
+    let test = TestCluster::init(&support::consortium(3));
+    let hsm = SoftHsm::in_folder(test.dir());
+    let wrap = |node: &str| {
+        let words = format!("wrap-keys nodes/{node}/keys --module module.so --token safe");
+        success(hsm.harbourline(&words).args(["--pin-file", "pin"]));
+    };
+    let seed_in = |folder: &str| fs::read_to_string(test.dir().join(folder).join("seed")).unwrap();
+    let seeds = ["bank-a", "bank-c"].map(|node| (node, seed_in(&format!("nodes/{node}/keys"))));
+
+    // The second does not see the first one's key, as if both had looked at the same moment.
+    wrap("bank-a");
+    let token = fs::read_dir(test.dir().join("tokens")).unwrap().next().unwrap().unwrap().path();
+    let mut files = fs::read_dir(token).unwrap().map(|it| it.unwrap().path());
+    let is_key = |it: &PathBuf| {
+        it.extension().is_some_and(|it| it == "object") && !it.ends_with("token.object")
+    };
+    let (key, aside) = (files.find(is_key).unwrap(), test.dir().join("aside"));
+    fs::rename(&key, &aside).unwrap();
+    wrap("bank-c");
+    fs::rename(&aside, &key).unwrap();
+
+    for (node, seed) in seeds {
+        success(&mut hsm.harbourline(&format!("unwrap-keys nodes/{node}/keys --to {node}")));
+        assert_eq!(seed_in(node), seed);
+    }
+}

@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::operator::*;
-use crate::support::{TestCluster, eventually};
+use crate::support::{TestCluster, eventually, harbourline, success};
 
 /// The lines of a node's log, every one of which must be JSON.
 fn log(test: &TestCluster, node: &str) -> Vec<Value> {
@@ -148,4 +148,12 @@ async fn an_object_store_that_hangs_raises_an_alarm_although_no_call_has_failed(
     for node in &test.cluster().nodes {
         assert_eq!(log(&test, &node.name)[0]["name"], node.name.as_str());
     }
+}
+
+#[tokio::test]
+async fn an_upgrade_names_an_object_server_whose_build_it_has_not_seen() {
+    let test = market(&consortium()).await;
+    test.nodes.kill("objects-0").unwrap();
+    let made = success(harbourline().args(["govern", "upgrade", "--dir"]).arg(test.dir()));
+    assert!(made["unanswered"].as_array().unwrap().contains(&"objects-0".into()), "{made}");
 }

@@ -9,6 +9,9 @@ use crate::disks::{bytes_in, limit_files};
 use crate::support::trading::{leg, party, trade};
 use crate::support::{PATIENCE, TestCluster, eventually};
 
+/// Two minutes of business at its full pace. A slow machine takes longer over them.
+const TRADES_TO_OUTGROW_THE_DISKS: usize = 6_000;
+
 fn sequencers(business: &Business) -> Vec<String> {
     business.cluster().nodes_with(Role::Sequencer).map(|node| node.name.clone()).collect()
 }
@@ -49,12 +52,19 @@ async fn a_sequencers_disk_stays_bounded_while_a_member_is_down_and_the_archive_
     let missed = business.more_commits(1).await;
 
     let mut largest_disk = 0;
-    eventually("the archive holds thrice what any disk ever did", async || {
+    loop {
         let disks = sequencers(&business).into_iter().map(|it| business.cluster().data_dir(&it));
         largest_disk = disks.map(|disk| bytes_in(&disk)).fold(largest_disk, u64::max);
-        (bytes_in(&business.objects_folder().join("archive")) > 3 * largest_disk).then_some(())
-    })
-    .await;
+        let archive = bytes_in(&business.objects_folder().join("archive"));
+        if archive > 3 * largest_disk {
+            break;
+        }
+        assert!(
+            business.commits().len() < TRADES_TO_OUTGROW_THE_DISKS,
+            "a disk has held {largest_disk} bytes, and the archive holds only {archive}"
+        );
+        business.more_commits(1).await;
+    }
     assert!(business.pruned_through() < missed);
 
     business.test.bring_up("bank-c").await;

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use client::{AsOf, Client};
 use ledger::{
-    Amount, Instrument, Mandate, MandateStatus, MandateTerms, Offset, Party, Revocation, Right,
+    Amount, Code, Instrument, Mandate, MandateStatus, MandateTerms, Offset, Party, Problem,
+    Revocation, Right,
 };
 use serde_json::json;
 
@@ -63,7 +64,7 @@ struct Grant {
     /// The most of each instrument that all trades together may take from you, and the most that they may bring to you
     #[arg(long, value_parser = calls::amount, value_name = "AMOUNT")]
     total_limit: Option<Amount>,
-    /// How long it lasts. A new expiry starts the count of a total limit at zero [default: 1d, but a total limit that replaces another keeps its expiry]
+    /// How long it lasts. A new expiry starts the count of a total limit at zero [default: 1d, but it keeps the expiry of the mandate that it replaces if either has a total limit]
     #[arg(long = "for", value_parser = humantime::parse_duration, value_name = "SPAN")]
     lasts: Option<Duration>,
     /// The offset at which it expires. With that of the mandate that it replaces, what has been used stays used
@@ -111,17 +112,20 @@ fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
         let (client, grantor) = (&connection.client, connection.party()?);
         let now = client.now().await?;
         let chosen = expires_at.map(Offset).or(lasts.map(|span| now.plus(span)));
-        let (as_of, counted) = match total_limit {
-            Some(_) => {
-                let listed = expiries_of_totals(client, grantor, &grantee, now).await?;
-                (Some(listed.offset), listed.value)
+        let (as_of, listed) = match terms_on_file(client, grantor, &grantee, now).await {
+            // A token may act without the right to read.
+            Err(it) if it.code == Code::PermissionDenied && total_limit.is_none() => {
+                Default::default()
             }
-            None => (None, BTreeMap::new()),
+            listed => listed.map(|it| (Some(it.offset), it.value))?,
         };
         let mut by_expiry = BTreeMap::<_, Vec<_>>::new();
         let (mut amended, mut refilled) = (Vec::new(), Vec::new());
         for instrument in instruments {
-            let on_file = counted.get(&instrument).copied();
+            let replaced = listed.get(&instrument);
+            let on_file = replaced
+                .filter(|it| it.total_limit.or(total_limit).is_some())
+                .map(|it| it.expires_at);
             let expires_at = chosen.or(on_file).unwrap_or(now.plus(DEFAULT_SPAN));
             match on_file {
                 Some(kept) if kept == expires_at => amended.push(instrument.to_string()),
@@ -156,23 +160,21 @@ fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
     })
 }
 
-/// Returns when each of the grantee's mandates with a total limit expires, however far the replica lags.
-async fn expiries_of_totals(
+/// Returns the terms of each of the grantee's mandates, however far the replica lags.
+async fn terms_on_file(
     client: &Client,
     grantor: &Party,
     grantee: &Party,
     now: Offset,
-) -> Result<AsOf<BTreeMap<Instrument, Offset>>, Failure> {
+) -> Result<AsOf<BTreeMap<Instrument, MandateTerms>>, Problem> {
     client.resume_from(now);
-    let mut expiries = BTreeMap::new();
+    let mut on_file = BTreeMap::new();
     let AsOf { offset, value } = client.mandates(grantor, Some(grantee)).await?;
     for MandateStatus { mandate, .. } in value {
         let Mandate { instruments, terms, .. } = mandate;
-        if terms.total_limit.is_some() {
-            expiries.extend(instruments.into_iter().map(|it| (it, terms.expires_at)));
-        }
+        on_file.extend(instruments.into_iter().map(|it| (it, terms)));
     }
-    Ok(AsOf { offset, value: expiries })
+    Ok(AsOf { offset, value: on_file })
 }
 
 fn revoke(arguments: Revoke, output: Output) -> Result<ExitCode, Failure> {

@@ -32,6 +32,7 @@ final class Exchange {
   private final Map<Long, Call> successors = new HashMap<>();
 
   private final Deque<Call> untied = new ArrayDeque<>();
+  private final Deque<Call> unrevised = new ArrayDeque<>();
   private final Deque<Call> unsent = new ArrayDeque<>();
   private final Map<Long, Call> unanswered = new LinkedHashMap<>();
   private final List<Call> toRetry = new ArrayList<>();
@@ -45,6 +46,9 @@ final class Exchange {
   private Need need = Need.NONE;
 
   private ProblemException lastFailure;
+
+  /** Once a read has used up its retries, no other is tried until the node answers again. */
+  private ProblemException outage;
 
   /** These begin afresh with each success, so that a long list does not use up the patience. */
   private Retries retries;
@@ -75,7 +79,7 @@ final class Exchange {
       List<String> subject = Ties.subjectOf(change);
       Long predecessor = subject.isEmpty() ? null : lastOfSubject.put(subject, number);
       if (predecessor == null) {
-        untied.add(call);
+        admit(call);
       } else {
         successors.put(predecessor, call);
       }
@@ -86,22 +90,21 @@ final class Exchange {
   List<ExchangeResponse> run() {
     retries = calls.retries();
     try {
-      tieEach();
-      while (!unsent.isEmpty()) {
+      while (hasMoreToSend()) {
         useOneStream();
         unsent.addAll(toRetry);
         toRetry.clear();
         if (!unsent.isEmpty() && !retries.pauseAfter(lastFailure)) {
-          Stream.concat(untied.stream(), successors.values().stream())
+          Stream.of(untied, unrevised, successors.values())
+              .flatMap(Collection::stream)
               .forEach(call -> answer(call, lastFailure));
           break;
         }
-        tieEach();
       }
     } catch (RuntimeException error) {
       // The supplier of tokens has failed, or the thread was interrupted. The answers so far stand.
       unanswered.values().forEach(call -> call.doubt().raise());
-      Stream.of(unanswered.values(), unsent, toRetry, untied, successors.values())
+      Stream.of(unanswered.values(), unsent, toRetry, untied, unrevised, successors.values())
           .flatMap(Collection::stream)
           .forEach(call -> answer(call, error));
     }
@@ -112,32 +115,39 @@ final class Exchange {
     return ExchangeRequest.getDescriptor().findFieldByNumber(request.getCallCase().getNumber());
   }
 
+  /** Reading a revision takes a round trip, which must keep back no other call, such as a hold. */
+  private void admit(Call call) {
+    (Ties.needsRevision(call.change()) ? unrevised : untied).add(call);
+  }
+
+  private boolean hasMoreToSend() {
+    return !unsent.isEmpty() || !untied.isEmpty() || !unrevised.isEmpty();
+  }
+
   /** A call whose revision cannot be read fails, and the others go on. */
-  private void tieEach() {
-    ProblemException outage = null;
-    while (!untied.isEmpty()) {
-      Call call = untied.element();
-      try {
-        if (outage != null && Ties.needsRevision(call.change())) {
-          throw outage;
-        }
-        Message tied = Ties.tie(calls, call.change());
-        ExchangeRequest request =
-            call.request().toBuilder().setField(fieldOf(call.request()), tied).build();
-        unsent.add(new Call(request, tied, call.doubt()));
-      } catch (ProblemException failure) {
-        answer(call, failure);
-        admitSuccessorOf(call);
-        outage = failure.problem().getRetryable() ? failure : outage;
+  private void tieNext() {
+    Deque<Call> queue = untied.isEmpty() ? unrevised : untied;
+    Call call = queue.element();
+    try {
+      if (outage != null && queue == unrevised) {
+        throw outage;
       }
-      untied.remove();
+      Message tied = Ties.tie(calls, call.change());
+      ExchangeRequest request =
+          call.request().toBuilder().setField(fieldOf(call.request()), tied).build();
+      unsent.add(new Call(request, tied, call.doubt()));
+    } catch (ProblemException failure) {
+      answer(call, failure);
+      admitSuccessorOf(call);
+      outage = failure.problem().getRetryable() ? failure : outage;
     }
+    queue.remove();
   }
 
   private void admitSuccessorOf(Call call) {
     Call successor = successors.remove(call.request().getNumber());
     if (successor != null) {
-      untied.add(successor);
+      admit(successor);
     }
   }
 
@@ -145,11 +155,11 @@ final class Exchange {
     Try<ExchangeRequest, ExchangeResponse> stream =
         calls.transport().begin(LedgerGrpc.getExchangeMethod(), need, retries);
     try (stream) {
-      while (!unsent.isEmpty() || !unanswered.isEmpty()) {
-        send(stream, WINDOW - unanswered.size());
+      send(stream, WINDOW);
+      while (!unanswered.isEmpty()) {
         // The calls that are out may all be waiting for later ones, so a lull lets more go.
         take(stream, stream.receive(retries.silence(), () -> send(stream, WINDOW / 2)));
-        tieEach();
+        send(stream, WINDOW - unanswered.size());
       }
     } catch (ProblemException failure) {
       for (Call call : unanswered.values()) {
@@ -168,7 +178,12 @@ final class Exchange {
   }
 
   private void send(Try<ExchangeRequest, ?> stream, int most) {
-    for (int sent = 0; sent < most && !unsent.isEmpty(); sent++) {
+    int limit = unanswered.size() + most;
+    while (unanswered.size() < limit && hasMoreToSend()) {
+      if (unsent.isEmpty()) {
+        tieNext();
+        continue;
+      }
       Call call = unsent.remove();
       unanswered.put(call.request().getNumber(), call);
       long now = TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
@@ -178,8 +193,10 @@ final class Exchange {
 
   private void take(Try<?, ?> stream, ExchangeResponse response) {
     Call call = unanswered.remove(response.getNumber());
-    // Even if this call is to be retried, or a quota that refuses it would keep back a hold.
-    admitSuccessorOf(call);
+    // The log refuses the retry of such a call once it is overtaken, so it need keep back no hold.
+    if (Fields.isSet(call.change(), "if_revision")) {
+      admitSuccessorOf(call);
+    }
     if (response.hasProblem()) {
       ProblemException failure = stream.heed(new ProblemException(response.getProblem(), null));
       call.doubt().note(failure);
@@ -196,6 +213,8 @@ final class Exchange {
       }
       answers[(int) response.getNumber()] = response;
       retries = calls.retries();
+      outage = null;
+      admitSuccessorOf(call);
     } catch (ProblemException undecided) {
       fail(call, undecided);
     }

@@ -26,14 +26,20 @@ record Need(String field, int format) {
           "GetPublicKeysRequest", 0);
 
   private static final Map<String, Integer> LAST_OF_FORMAT_5 =
-      Map.of(
-          "GetOfferRequest", 3,
-          "AmendOfferRequest", 7,
-          "CancelOfferRequest", 3,
-          "GetInstructionRequest", 4,
-          "AmendInstructionRequest", 7,
-          "SetMandatesRequest", 5,
-          "ListMandatesRequest", 4);
+      Map.ofEntries(
+          Map.entry("SubmitRequest", 6),
+          Map.entry("SubmitSealedRequest", 3),
+          Map.entry("InstructRequest", 14),
+          Map.entry("CoordinateRequest", 7),
+          Map.entry("GetOfferRequest", 3),
+          Map.entry("AmendOfferRequest", 7),
+          Map.entry("CancelOfferRequest", 3),
+          Map.entry("ListInstructionsRequest", 5),
+          Map.entry("GetInstructionRequest", 4),
+          Map.entry("AmendInstructionRequest", 7),
+          Map.entry("SetMandatesRequest", 5),
+          Map.entry("ListMandatesRequest", 4),
+          Map.entry("GetRegistryRequest", 9));
 
   static Need of(Message request) {
     String name = request.getDescriptorForType().getName();

@@ -11,11 +11,14 @@ import harbourline.v1.LedgerOuterClass.AmendInstructionRequest;
 import harbourline.v1.LedgerOuterClass.CancelInstructionRequest;
 import harbourline.v1.LedgerOuterClass.ExchangeRequest;
 import harbourline.v1.LedgerOuterClass.ExchangeResponse;
+import harbourline.v1.LedgerOuterClass.GetInstructionRequest;
 import harbourline.v1.LedgerOuterClass.Hold;
 import harbourline.v1.LedgerOuterClass.InstructRequest;
 import harbourline.v1.LedgerOuterClass.Priority;
+import harbourline.v1.LedgerOuterClass.Problem;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -57,6 +60,60 @@ class ExchangeTiesTest {
         assertEquals(earlier, ended.getSettleBy());
         assertEquals(Priority.PRIORITY_LOW, ended.getPriority());
       }
+    }
+  }
+
+  /** Bug 4020. */
+  @Test
+  void releaseWaitsForTheRetryOfTheHoldBeforeIt() {
+    var isFirst = new AtomicBoolean(true);
+    var refusal = Problem.newBuilder().setCode("QUOTA_EXCEEDED").setRetryable(true);
+    Tap tap =
+        new Tap(
+            answer ->
+                answer instanceof ExchangeResponse it && isFirst.getAndSet(false)
+                    ? it.toBuilder().setProblem(refusal).build()
+                    : answer);
+    try (Client bank = client(BANK, tap)) {
+      String id = "retried-hold";
+      bank.instruct(
+          InstructRequest.newBuilder()
+              .setCoordinator(BANK)
+              .setTradeId(id)
+              .addLegs(leg(BANK, "registrar", "EUR", 1))
+              .build(),
+          HOUR);
+      var amendment = AmendInstructionRequest.newBuilder().setCoordinator(BANK).setTradeId(id);
+      bank.exchange(
+          Stream.of(Hold.HOLD_ON, Hold.HOLD_OFF)
+              .map(it -> amendment.setHold(it).build())
+              .map(it -> ExchangeRequest.newBuilder().setAmendInstruction(it).build())
+              .toList());
+      bank.cancelInstruction(
+          CancelInstructionRequest.newBuilder().setCoordinator(BANK).setTradeId(id).build());
+
+      var numbers = tap.sent(ExchangeRequest.class).stream().map(ExchangeRequest::getNumber);
+      assertEquals(List.of(0L, 0L, 1L), numbers.limit(3).toList());
+    }
+  }
+
+  /** Bug 4027. */
+  @Test
+  void holdGoesOutBeforeAnyRevisionIsRead() {
+    Tap tap = new Tap(answer -> answer);
+    try (Client bank = client(BANK, tap)) {
+      var blank = AmendInstructionRequest.newBuilder().setCoordinator(BANK).build();
+      bank.exchange(
+          Stream.of(
+                  blank.toBuilder().setTradeId("ranked").setPriority(Priority.PRIORITY_HIGH),
+                  blank.toBuilder().setTradeId("urgent").setHold(Hold.HOLD_ON))
+              .map(it -> ExchangeRequest.newBuilder().setAmendInstruction(it).build())
+              .toList());
+
+      List<Object> sent = tap.sent(Object.class);
+      ExchangeRequest first = tap.sent(ExchangeRequest.class).get(0);
+      assertEquals("urgent", first.getAmendInstruction().getTradeId());
+      assertTrue(sent.indexOf(first) < sent.indexOf(tap.sent(GetInstructionRequest.class).get(0)));
     }
   }
 

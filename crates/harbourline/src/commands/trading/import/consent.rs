@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use client::Client;
+use client::{AsOf, Client};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{
-    Code, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, Party, Problem, Right,
+    Code, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, Offset, Problem, Right,
 };
 
 use super::positions::{Position, Positions};
@@ -22,10 +22,10 @@ pub async fn give(
     only_checks: bool,
 ) -> Result<usize, Failure> {
     let all = Vec::from_iter(&positions.rows);
-    let list = async |it: &Position| Ok(client.mandates(&it.owner, Some(&it.issuer)).await?.value);
-    let uncovered = uncovered(&all, list).await?;
-    if let Some((it, _)) =
-        uncovered.iter().filter(|(_, has_one)| *has_one).min_by_key(|it| it.0.line)
+    let list = async |it: &Position| client.mandates(&it.owner, Some(&it.issuer)).await;
+    let mut due = uncovered(&all, list).await?;
+    if let Some(it) =
+        due.iter().filter(|it| it.has_mandate).map(|it| it.position).min_by_key(|it| it.line)
     {
         let Position { owner, issuer, instrument, .. } = it;
         let why = format!(
@@ -33,14 +33,13 @@ pub async fn give(
         );
         return Err(positions.error(it, why));
     }
-    let mut due = Vec::from_iter(uncovered.into_iter().map(|(it, _)| it));
     if only_checks {
         return Ok(due.len());
     }
     let (expires_at, bar) = (client.now().await?.plus(LIFETIME), progress("consenting", due.len()));
-    let grant = async |rows: &[&Position]| {
+    let grant = async |rows: &[Uncovered]| {
         let mandates =
-            Vec::from_iter(rows.iter().map(|it| {
+            Vec::from_iter(rows.iter().map(|Uncovered { position: it, .. }| {
                 Mandate {
                     grantee: it.issuer.clone(),
                     instruments: vec![it.instrument.clone()],
@@ -48,32 +47,35 @@ pub async fn give(
                         .with_total_limit(it.amount),
                 }
             }));
-        let granted = grant_once_there_is_room(&rows[0].owner, &mandates, client).await;
+        let owner = &rows[0].position.owner;
+        let as_of = rows.iter().map(|it| it.as_of).min();
+        let client = client.with_optional_ties();
+        let granted = once_there_is_room(async || {
+            client.set_mandates_as_of(as_of, owner, &mandates, &[]).await
+        })
+        .await
+        .map(drop);
         bar.inc(rows.len() as u64);
-        granted.map_err(|it| cut_short(it, format!("{} could not consent", rows[0].owner)))
+        granted.map_err(|it| cut_short(it, format!("{owner} could not consent")))
     };
     // Each change of a grantor's mandates names the one before, so its calls take turns.
-    let grant_all = async |rows: &[&Position]| {
+    let grant_all = async |rows: &[Uncovered]| {
         stream::iter(rows.chunks(MAX_MANDATE_CHANGES / 10)).map(Ok).try_for_each(&grant).await
     };
-    due.sort_by_key(|it| &it.owner);
-    let owners = stream::iter(due.chunk_by(|a, b| a.owner == b.owner));
+    due.sort_by_key(|it| &it.position.owner);
+    let owners = stream::iter(due.chunk_by(|a, b| a.position.owner == b.position.owner));
     owners.map(Ok).try_for_each_concurrent(4 * CALLS_AT_ONCE, &grant_all).await?;
     Ok(due.len())
 }
 
-/// The command's own calls can fill the node's queue.
-async fn grant_once_there_is_room(
-    owner: &Party,
-    mandates: &[Mandate],
-    client: &Client,
-) -> Result<(), Problem> {
+/// The command's own calls can fill the node's queue, or use up its token's quota.
+async fn once_there_is_room<T>(call: impl AsyncFn() -> Result<T, Problem>) -> Result<T, Problem> {
     loop {
-        match client.set_mandates(owner, mandates, &[]).await {
-            Err(Problem { code: Code::Overloaded, retry_after, .. }) => {
+        match call().await {
+            Err(Problem { code: Code::Overloaded | Code::QuotaExceeded, retry_after, .. }) => {
                 tokio::time::sleep(retry_after.unwrap_or_default() + ASK_AGAIN).await;
             }
-            answer => return answer.map(drop),
+            answer => return answer,
         }
     }
 }
@@ -84,10 +86,11 @@ pub async fn check(
     due: &[&Position],
     client: &Client,
 ) -> Result<(), Failure> {
-    let list =
-        async |it: &Position| Ok(client.mandates_to_issuer(&it.owner, &it.issuer).await?.value);
+    let list = async |it: &Position| client.mandates_to_issuer(&it.owner, &it.issuer).await;
     let uncovered = uncovered(due, list).await?;
-    let Some((first, _)) = uncovered.iter().min_by_key(|it| it.0.line) else { return Ok(()) };
+    let Some(first) = uncovered.iter().map(|it| it.position).min_by_key(|it| it.line) else {
+        return Ok(());
+    };
     let why = format!(
         "{} has not consented to this position. Positions without consent: {}. Have their holders run `harbourline import --consent`",
         first.owner,
@@ -101,14 +104,22 @@ fn by_relation<'a, 'b>(rows: &'a [&'b Position]) -> impl Iterator<Item = &'a [&'
     rows.chunk_by(|a, b| (&a.issuer, &a.owner) == (&b.issuer, &b.owner))
 }
 
-/// The positions that no mandate covers, each with whether it has a mandate at all.
+/// A position that no mandate covers.
+struct Uncovered<'a> {
+    position: &'a Position,
+    has_mandate: bool,
+    /// The offset of the listing that showed it.
+    as_of: Offset,
+}
+
 async fn uncovered<'a>(
     rows: &[&'a Position],
-    list: impl AsyncFn(&Position) -> Result<Vec<MandateStatus>, Problem>,
-) -> Result<Vec<(&'a Position, bool)>, Problem> {
+    list: impl AsyncFn(&Position) -> Result<AsOf<Vec<MandateStatus>>, Problem>,
+) -> Result<Vec<Uncovered<'a>>, Problem> {
     let bar = progress("checking consent", rows.len());
     let of_relation = async |rows: &[&'a Position]| {
-        let listed = list(rows[0]).await?;
+        let AsOf { offset: as_of, value: listed } =
+            once_there_is_room(async || list(rows[0]).await).await?;
         let each =
             listed.iter().flat_map(|it| it.mandate.instruments.iter().map(move |name| (name, it)));
         let mandates = BTreeMap::from_iter(each);
@@ -116,7 +127,11 @@ async fn uncovered<'a>(
         let found = rows.iter().map(|it| (*it, mandates.get(&it.instrument)));
         let lacking =
             found.filter(|(it, mandate)| !mandate.is_some_and(|mandate| covers(mandate, it)));
-        Ok(Vec::from_iter(lacking.map(|(it, mandate)| (it, mandate.is_some()))))
+        Ok(Vec::from_iter(lacking.map(|(position, mandate)| Uncovered {
+            position,
+            has_mandate: mandate.is_some(),
+            as_of,
+        })))
     };
     let relations = by_relation(rows).filter(|it| it[0].owner != it[0].issuer);
     stream::iter(relations).map(&of_relation).buffered(CALLS_AT_ONCE).try_concat().await
