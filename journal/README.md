@@ -1072,3 +1072,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4029: [java sent `close_if_refused` to a node that passed over it](bugs/4029-java-sends-close-if-refused-to-a-node-that-ignores-it.md)
 - 4045: [machines that wrapped their keys at once could not open them](bugs/4045-twins-that-wrap-together-make-two-keys-of-one-label.md)
 - 4046: [`govern upgrade` passed over an old object server](bugs/4046-govern-upgrade-passes-over-an-old-object-server.md)
+- 4030: [python did not take a hold to a twin of format 5](bugs/4030-python-does-not-take-a-hold-to-a-twin-of-format-5.md)
+- 4047: [`label-store` as root shut the sequencers out of the archive](bugs/4047-label-store-as-root-shuts-the-sequencers-out-of-the-archive.md)

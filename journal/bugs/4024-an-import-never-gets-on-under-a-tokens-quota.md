@@ -6,8 +6,8 @@
 
 **The cause.** The check of consent makes one call for each holder, and did not wait for the quota.
 
-**The fix.** Listings and grants wait for the quota, as grants already did for the node's queue.
+**The fix.** Its reads and grants wait for the quota, as grants already did for the node's queue. Having only the listings wait made the script hold, but with a smaller burst the search for the next ids failed in the same way.
 
-**Which test shows it.** `consent_for_more_holders_than_a_tokens_burst_waits_for_the_quota`, which failed without the fix.
+**Which test shows it.** `an_import_for_more_holders_than_a_tokens_burst_waits_for_the_quota`, which failed without the fix.
 
 **The cost.** None.

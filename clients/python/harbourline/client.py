@@ -631,7 +631,9 @@ class Client:
                 if path in CHANGES and not isinstance(problem, NotDialled):
                     may_be_out |= problem.code in ("UNAVAILABLE", "INTERNAL")
                 lacks_field = may_be_outdated(problem) and f"`{optional}`" in problem.message
-                if lacks_field and (reduced or not may_be_out) and replica not in reduced:
+                # No hung twin may keep back a hold, and whatever lifts one names a revision too.
+                may_drop = bool(reduced) or not may_be_out or optional == "change_id"
+                if lacks_field and may_drop and replica not in reduced:
                     reduced[replica] = {name: value for name, value in request.items() if name != optional}
                     continue
                 if may_be_outdated(problem) and twins_left:

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown, lchown};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
@@ -66,6 +66,13 @@ pub(crate) fn replace(path: &Path, content: &str, readers: Readers) -> Result<()
     file.sync_all().map_err(ClusterError::io("sync", &draft))?;
     fs::rename(&draft, path).map_err(ClusterError::io("replace", path))?;
     sync(&path.with_file_name(""))
+}
+
+/// Only root can bring that about, and what anybody else has made stays theirs.
+pub(crate) fn give_to_folders_owner(path: &Path) {
+    if let Ok(folder) = path.with_file_name("").metadata() {
+        let _ = lchown(path, Some(folder.uid()), Some(folder.gid()));
+    }
 }
 
 /// Gives `draft` the owner, group, mode and access control list of the file at `path`. If there is none, it goes to the

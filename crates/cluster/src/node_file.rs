@@ -100,7 +100,15 @@ impl NodeFile {
         {
             *path = folder.join(&path);
         }
-        Ok(store.label_afresh(&ledger).await?)
+        let mut made = Vec::new();
+        if let ObjectStoreConfig::Directory { path } = &store {
+            let parts = [shell::objects::BACKUPS, shell::objects::ARCHIVE].map(|it| path.join(it));
+            made.extend([path].into_iter().chain(&parts).filter(|it| !it.exists()).cloned());
+            made.extend(parts.map(|it| it.join(shell::objects::LABEL)));
+        }
+        store.label_afresh(&ledger).await?;
+        made.iter().for_each(|it| files::give_to_folders_owner(it));
+        Ok(())
     }
 
     pub(crate) fn to_toml(&self) -> Result<String, ClusterError> {

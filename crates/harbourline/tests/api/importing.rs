@@ -274,19 +274,19 @@ async fn consent_replaces_no_mandate_that_is_granted_while_it_runs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn consent_for_more_holders_than_a_tokens_burst_waits_for_the_quota() {
-    const HOLDERS: u64 = 150;
-    let [calls_per_s, burst_seconds] = [50, 1].map(|it: u64| it.try_into().unwrap());
+async fn an_import_for_more_holders_than_a_tokens_burst_waits_for_the_quota() {
+    const HOLDERS: u64 = 100;
+    let [calls_per_s, burst_seconds] = [20, 1].map(|it: u64| it.try_into().unwrap());
     let quota = cluster::TokenQuota { calls_per_s, burst_seconds, ..Default::default() };
     let test = crate::quotas::market_with(quota).await;
     let mut file = "party,participant,instrument,units\n".to_owned();
-    (0..HOLDERS).for_each(|n| writeln!(file, "h{n},custodian,XS0001,5").unwrap());
+    (0..HOLDERS).for_each(|n| writeln!(file, "h{n},bank-a,NEW,5").unwrap());
     fs::write(test.dir().join("p.csv"), file).unwrap();
     success(&mut command(&test, "govern add-parties p.csv"));
+    success(&mut command(&test, "govern add-instrument NEW --kind bond --issuer bank-b"));
+    let consent = "import p.csv --consent --profile clients/participants/bank-a.toml";
+    success(&mut command(&test, consent));
 
-    let answer = success(&mut command(
-        &test,
-        "import p.csv --consent --profile clients/participants/custodian.toml",
-    ));
+    let answer = success(&mut command(&test, "import p.csv --as bank-b"));
     assert_eq!(counts(&answer), json!([HOLDERS, 0, 0]));
 }

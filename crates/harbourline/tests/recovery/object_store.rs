@@ -1,6 +1,7 @@
 //! An object store whose place is taken by an empty folder, for a while or for good.
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
 
 use ledger::{Leg, LegKind};
 use shell::Health;
@@ -65,4 +66,16 @@ async fn a_node_that_is_far_behind_shows_its_last_trade_although_the_store_was_l
     );
     test.bring_up("bank-c").await;
     assert_eq!(balance(cluster, "bank-c", "EUR", paid).await, 1000);
+}
+
+#[test]
+fn what_labelling_makes_belongs_to_the_shares_owner() {
+    let test = TestCluster::init(&consortium());
+    let (share, file) = (test.cluster().objects_dir(), test.cluster().node_file("sequencer-0"));
+    wipe(&share);
+    // Only root can give a folder away, and only root had the bug.
+    let _ = chown(&share, Some(65_534), None);
+    support::success(support::harbourline().arg("label-store").arg(file));
+    let owner = |name| share.join(name).metadata().unwrap().uid();
+    assert_eq!(["archive", "archive/label", "backups", "backups/label"].map(owner), [owner(""); 4]);
 }

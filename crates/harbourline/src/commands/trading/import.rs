@@ -100,7 +100,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let text = format!("{done}: {due}. Done before: {before}. Left to other {role}s: {others}.");
         let json = json!({
             "checked_only": check, "positions": due, "done_before": before, "left_to_others": others,
-            "offset": client.offset().await?,
+            "offset": once_there_is_room(async || client.offset().await).await?,
         });
         output.print(text, json)
     })
@@ -120,4 +120,16 @@ fn cut_short(problem: Problem, what: impl std::fmt::Display) -> Failure {
     let message = format!("{what}: {} Run the command again to do the rest.", problem.message);
     let retryable = problem.retryable() || problem.code == Code::Contended;
     Failure::from(Problem { message, ..problem }).retryable(retryable)
+}
+
+/// The command's own calls can fill the node's queue, or use up its token's quota.
+async fn once_there_is_room<T>(call: impl AsyncFn() -> Result<T, Problem>) -> Result<T, Problem> {
+    loop {
+        match call().await {
+            Err(Problem { code: Code::Overloaded | Code::QuotaExceeded, retry_after, .. }) => {
+                tokio::time::sleep(retry_after.unwrap_or_default() + ASK_AGAIN).await;
+            }
+            answer => return answer,
+        }
+    }
 }

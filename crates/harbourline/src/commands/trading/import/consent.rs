@@ -10,7 +10,7 @@ use ledger::{
 };
 
 use super::positions::{Position, Positions};
-use super::{ASK_AGAIN, CALLS_AT_ONCE, cut_short, progress};
+use super::{CALLS_AT_ONCE, cut_short, once_there_is_room, progress};
 use crate::failure::Failure;
 
 const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -36,7 +36,10 @@ pub async fn give(
     if only_checks {
         return Ok(due.len());
     }
-    let (expires_at, bar) = (client.now().await?.plus(LIFETIME), progress("consenting", due.len()));
+    let (expires_at, bar) = (
+        once_there_is_room(async || client.now().await).await?.plus(LIFETIME),
+        progress("consenting", due.len()),
+    );
     let grant = async |rows: &[Uncovered]| {
         let mandates =
             Vec::from_iter(rows.iter().map(|Uncovered { position: it, .. }| {
@@ -66,18 +69,6 @@ pub async fn give(
     let owners = stream::iter(due.chunk_by(|a, b| a.position.owner == b.position.owner));
     owners.map(Ok).try_for_each_concurrent(4 * CALLS_AT_ONCE, &grant_all).await?;
     Ok(due.len())
-}
-
-/// The command's own calls can fill the node's queue, or use up its token's quota.
-async fn once_there_is_room<T>(call: impl AsyncFn() -> Result<T, Problem>) -> Result<T, Problem> {
-    loop {
-        match call().await {
-            Err(Problem { code: Code::Overloaded | Code::QuotaExceeded, retry_after, .. }) => {
-                tokio::time::sleep(retry_after.unwrap_or_default() + ASK_AGAIN).await;
-            }
-            answer => return answer,
-        }
-    }
 }
 
 /// As their issuers. It fails with the first line to which the holder has not consented.

@@ -11,7 +11,7 @@ use ledger::{Leg, LegKind, MAX_LEGS, Party, Problem};
 
 use super::positions::{Position, Positions};
 use super::series::Series;
-use super::{CALLS_AT_ONCE, consent, cut_short, progress};
+use super::{CALLS_AT_ONCE, consent, cut_short, once_there_is_room, progress};
 use crate::failure::Failure;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -30,11 +30,11 @@ pub async fn issue(
     skips_existing: bool,
 ) -> Result<usize, Failure> {
     let rows = &positions.rows;
-    client.catch_up().await?;
+    once_there_is_room(async || client.catch_up().await).await?;
     let all_series =
         find_series(rows, client).await.map_err(|it| cut_short(it, "Nothing has been changed"))?;
     // The accounts are read only now, so that they show every trade before the series' next ids.
-    let mut accounts = accounts(rows, client).await?;
+    let mut accounts = once_there_is_room(async || accounts(rows, client).await).await?;
     recognise_earlier_runs(rows, &all_series, &mut accounts, client).await?;
     let in_state =
         |state| rows.iter().zip(&accounts).filter(move |it| *it.1 == state).map(|it| it.0);

@@ -8,8 +8,8 @@
 use client::{Client, Order, TradeQuery};
 use ledger::{Code, Leg, Outcome, Party, Problem, Trade, TradeKey, TradeState};
 
-use super::ASK_AGAIN;
 use super::positions::Position;
+use super::{ASK_AGAIN, once_there_is_room};
 
 /// An issuer has this many series, and so this many trades in flight. Runs exclude each other only if they put an
 /// account in the same series, so no release may change this number, the hash or the form of the ids.
@@ -94,7 +94,8 @@ impl<'a> Series<'a> {
     }
 
     async fn state(&self, place: u64, client: &Client) -> Result<TradeState, Problem> {
-        Ok(client.trade(&TradeQuery::new(self.issuer, &self.key(place))).await?.state)
+        let query = TradeQuery::new(self.issuer, &self.key(place));
+        Ok(once_there_is_room(async || client.trade(&query).await).await?.state)
     }
 
     fn key(&self, place: u64) -> TradeKey {
