@@ -61,13 +61,20 @@ pub struct Shape {
     pub least_headings: usize,
     /// Whether a line may be a row. Each required column has a single word.
     pub may_be_row: fn(Line) -> bool,
-    /// Whether such a line names something that exists. Within quotes, that tells a row from a line of an address.
+    /// Whether a line within quotes could be taken as a row, which tells it from a line of an address.
+    pub could_be_taken: Box<dyn Fn(Line) -> bool + Send>,
+    /// Whether any column of a line names something that exists. It is shown only what stands within the quotes.
     pub names_something: Box<dyn Fn(Line) -> bool + Send>,
 }
 
 impl Shape {
-    pub fn new(names_something: impl Fn(Line) -> bool + Send + 'static) -> Self {
-        Self { least_headings: 1, may_be_row: |_| true, names_something: Box::new(names_something) }
+    pub fn new(names_something: impl Fn(Line) -> bool + Clone + Send + 'static) -> Self {
+        Self {
+            least_headings: 1,
+            may_be_row: |_| true,
+            could_be_taken: Box::new(names_something.clone()),
+            names_something: Box::new(names_something),
+        }
     }
 }
 
@@ -174,47 +181,52 @@ impl CsvFile {
         self.header.get(place).is_none_or(|(_, column)| column.is_none())
     }
 
-    fn may_be_row<'a>(&self, cells: impl Iterator<Item = &'a [u8]>) -> bool {
-        self.may_be_row_that(cells, |_| true)
-    }
-
-    fn may_be_hidden_row<'a>(&self, cells: impl Iterator<Item = &'a [u8]>) -> bool {
-        self.may_be_row_that(cells, &self.shape.names_something)
-    }
-
-    fn may_be_row_that<'a>(
-        &self,
-        cells: impl Iterator<Item = &'a [u8]>,
-        fits: impl Fn(Line) -> bool,
-    ) -> bool {
+    fn judge<'a>(&self, cells: impl Iterator<Item = &'a [u8]>, by: impl Fn(Line) -> bool) -> bool {
         let cells = Vec::from_iter(cells.take(self.header.len()));
-        let text = |column| {
-            self.place_of(column)
-                .and_then(|it| cells.get(it))
-                .map(|it| text_of(it))
-                .unwrap_or_default()
-        };
-        let columns = self.header.iter().filter_map(|(_, column)| *column);
-        let mut required = columns.filter(|it| matches!(it, Column::Required(_)));
-        required.all(|it| text(it).split_whitespace().count() == 1)
-            && (self.shape.may_be_row)(&text)
-            && fits(&text)
+        by(&|column| {
+            let cell = self.place_of(column).and_then(|it| cells.get(it));
+            cell.map(|it| text_of(it)).unwrap_or_default()
+        })
+    }
+
+    fn may_be_row<'a>(&self, cells: impl Iterator<Item = &'a [u8]>) -> bool {
+        self.judge(cells, |text| {
+            let columns = self.header.iter().filter_map(|(_, column)| *column);
+            let mut required = columns.filter(|it| matches!(it, Column::Required(_)));
+            required.all(|it| text(it).split_whitespace().count() == 1)
+                && (self.shape.may_be_row)(text)
+        })
+    }
+
+    /// Whether these `pieces` of a quoted cell name something that exists, if they begin in the column at `place`.
+    fn hides_a_name(&self, place: usize, pieces: &[&[u8]]) -> bool {
+        let cells = std::iter::repeat_n(&[][..], place).chain(pieces.iter().copied());
+        self.judge(cells, &self.shape.names_something)
     }
 
     /// Whether the quoted `cell` at `place` would be several rows without its quotes.
     fn may_hide_rows<'a>(&'a self, place: usize, cell: &'a [u8]) -> bool {
-        let pieces = |line: &'a [u8]| line.split(|it| *it == self.delimiter);
+        let pieces = |line: &'a [u8]| Vec::from_iter(line.split(|it| *it == self.delimiter));
         let mut lines = cell.split(|it| *it == b'\n');
         let (Some(first), Some(last)) = (lines.next(), lines.next_back()) else { return false };
-        let (first, cells) = (Vec::from_iter(pieces(first)), || self.row.cells());
+        let (first, last, cells) = (pieces(first), pieces(last), Vec::from_iter(self.row.cells()));
+        let (before, after) = (&cells[..place], &cells[place + 1..]);
+        let last_used = self.header.iter().rposition(|(_, it)| it.is_some()).unwrap_or_default();
         // The cell that a stray quote belongs to may have separators, so each length of it is tried.
-        let may_begin_in_a_row = (0..first.len())
-            .any(|at| self.may_be_row(cells().take(place).chain(first[at..].iter().copied())));
-        let needs_last_line = self.may_be_row(cells()) && !may_begin_in_a_row;
-        let may_end_in_a_row = (0..pieces(last).count()).any(|at| {
-            self.may_be_hidden_row(pieces(last).take(at + 1).chain(cells().skip(place + 1)))
-        });
-        (may_end_in_a_row && !needs_last_line) || lines.any(|it| self.may_be_hidden_row(pieces(it)))
+        let mut beginnings = (0..first.len()).map(|at| &first[at..]);
+        let needs_last_line = self.may_be_row(self.row.cells())
+            && !beginnings.clone().any(|it| self.may_be_row(before.iter().chain(it).copied()));
+        let is_row = |within: &[&[u8]], after: &[&[u8]], is_needed: bool| {
+            let line = || within.iter().chain(after).copied();
+            self.may_be_row(line())
+                && (self.hides_a_name(0, within)
+                    || !is_needed && self.judge(line(), &self.shape.could_be_taken))
+        };
+        let widths = last_used + 1..=self.header.len();
+        beginnings.any(|it| {
+            widths.contains(&(place + it.len())) && self.hides_a_name(place + 1, &it[1..])
+        }) || (1..=last.len()).any(|length| is_row(&last[..length], after, needs_last_line))
+            || lines.any(|it| is_row(&pieces(it), &[], false))
     }
 
     /// Moves on to the next row that is not empty. Returns false at the end of the file.
@@ -436,6 +448,23 @@ mod tests {
                     "{first} and {second}: {read:?}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn stray_quotes_join_no_rows_of_which_one_lacks_a_cell() {
+        for text in [
+            "name,note,count\na,\"North,\nb,Smith\",2",
+            "name,note,count\na,\"North\nb,Smith\",2",
+            "name,note,count\na,\"North,1 000\nb,Smith, Jones\",2",
+            "note,name,count\n\"North,a,\nSmith\",b,2",
+            "count,note,name\n1,\"North,a\n,Smith\",b",
+        ] {
+            let read = read(text);
+            assert!(
+                read.as_ref().is_err_and(|it| it.starts_with(", line 2: a quote")),
+                "{text:?}: {read:?}"
+            );
         }
     }
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use input::csv::{Column, CsvError, CsvFile, Shape};
-use ledger::InstrumentKind;
+use input::csv::{Column, CsvError, CsvFile, Line, Shape};
+use ledger::{InstrumentKind, Party};
 use seal::{Additions, Change, NewInstrument, NewParty};
 
 use super::{Governance, Motion};
@@ -38,7 +38,14 @@ impl NamesFile {
         let hosts = BTreeSet::from_iter(
             governance.governor.roster().members.values().map(|it| it.name.clone()),
         );
-        let shape = Shape::new(move |text| hosts.contains(&text(HOST)));
+        Self::of_parties_at(path, hosts)
+    }
+
+    fn of_parties_at(path: &Path, hosts: BTreeSet<String>) -> Result<Self, ClusterError> {
+        let has_host = move |text: Line| hosts.contains(&text(HOST));
+        let mut shape = Shape::new(has_host.clone());
+        shape.could_be_taken =
+            Box::new(move |text| has_host(text) && text(PARTY).parse::<Party>().is_ok());
         Self::read(path, &[PARTY, HOST, BIC], shape, |file, rows| {
             let (name, host) = (file.required(PARTY)?, file.required(HOST)?);
             rows.parties.push(NewParty { name, host, bic: file.optional(BIC)? });
@@ -122,5 +129,23 @@ pub(super) fn outcome_in_words(Additions { parties, instruments, .. }: &Addition
         ([only], []) => format!("{} hosts {}", only.host, only.name),
         ([], [only]) => format!("{} issues {}", only.issuer, only.name),
         _ => format!("The registry has all {} names", parties.len() + instruments.len()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_before_a_host_is_told_from_two_rows_that_quotes_have_joined() {
+        let is_read = |rows: &str| {
+            let saved = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&saved, format!("name,address,host\n{rows}\n")).unwrap();
+            NamesFile::of_parties_at(saved.path(), ["a".into(), "b".into()].into()).is_ok()
+        };
+        assert!(is_read("f1,\"Suite 5, Broadway\nBoston, MA\",a"));
+        for within in ["North,a\nf2,Smith", "North,typo\nf2,Smith", "North,a\nF2,Smith"] {
+            assert!(!is_read(&format!("f1,\"{within}\",b")), "{within}");
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use client::Client;
-use input::csv::{Column, CsvError, CsvFile, Shape};
+use input::csv::{Column, CsvError, CsvFile, Line, Shape};
 use input::number::{self, BadNumber, DecimalMark};
 use ledger::{Amount, Instrument, Isin, Party};
 use seal::Directory;
@@ -19,10 +19,17 @@ const AMOUNT: Column = Column::Optional(&["amount", "quantity"]);
 const UNITS: Column = Column::Optional(&["units"]);
 
 fn shape(directory: &Directory) -> Shape {
-    let parties = directory.parties.clone();
+    let (parties, instruments) = (directory.parties.clone(), directory.instruments.clone());
+    let has_owner =
+        move |text: Line| text(OWNER).parse().is_ok_and(|it: Party| parties.get(&it).is_some());
     Shape {
+        could_be_taken: Box::new(has_owner.clone()),
         names_something: Box::new(move |text| {
-            text(OWNER).parse().is_ok_and(|it: Party| parties.get(&it).is_some())
+            has_owner(text)
+                || text(INSTRUMENT)
+                    .parse()
+                    .is_ok_and(|it: Instrument| instruments.get(&it).is_some())
+                || [INSTRUMENT, ISIN].into_iter().any(|it| text(it).parse::<Isin>().is_ok())
         }),
         least_headings: 2,
         may_be_row: |text| {
