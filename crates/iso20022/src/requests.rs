@@ -60,8 +60,6 @@ struct Case {
 enum Stop {
     Rejected(Reason),
     Failed(GatewayError),
-    /// A hold or a cancellation is unconfirmed. That lasts while the object store is away, and others must pass it.
-    Postponed,
 }
 
 impl From<GatewayError> for Stop {
@@ -135,7 +133,7 @@ impl Session {
         let mut batches = std::pin::pin!(batches);
         let work = async |number| {
             let case = Case::of((number, self.state.task(number)?))?;
-            self.carry_out(&case).await.map(|has_ended| (number, case.request.reference, has_ended))
+            self.carry_out(&case).await.map(|()| (number, case.request.reference))
         };
         let (mut queue, mut running, mut read) = (Queue::default(), FuturesUnordered::new(), None);
         let mut passing = Box::pin(self.whose_offers_stand(Vec::new()));
@@ -150,10 +148,10 @@ impl Session {
                     }
                     read = Some(next);
                 }
-                Some(tried) = running.next() => match tried? {
-                    (number, reference, true) => queue.end(number, &reference),
-                    (number, _, false) => queue.postpone(number),
-                },
+                Some(ended) = running.next() => {
+                    let (number, reference) = ended?;
+                    queue.end(number, &reference);
+                }
                 number = passing.next() => match number {
                     Some(number) => queue.let_pass(number),
                     None => passing.set(self.whose_offers_stand(queue.would_pass())),
@@ -186,8 +184,7 @@ impl Session {
         })
     }
 
-    /// Returns whether the task has ended.
-    async fn carry_out(&self, case: &Case) -> Result<bool, GatewayError> {
+    async fn carry_out(&self, case: &Case) -> Result<(), GatewayError> {
         let request = &case.request;
         let mut owner = match &case.task.party {
             Some(party) if case.withholds() => {
@@ -211,8 +208,7 @@ impl Session {
             }
         };
         let reason = match attempt.await {
-            Ok(()) => return Ok(true),
-            Err(Stop::Postponed) => return Ok(false),
+            Ok(()) => return Ok(()),
             Err(Stop::Failed(error)) => return Err(error),
             Err(Stop::Rejected(reason)) => reason,
         };
@@ -227,7 +223,7 @@ impl Session {
             }
         };
         let answer = case.answer(self.now().await?, owner.as_ref(), document);
-        self.finish(case.number, move |tables| tables.send(&answer)).await.map(|()| true)
+        self.finish(case.number, move |tables| tables.send(&answer)).await
     }
 
     async fn owner(&self, known: Option<Holder>, case: &Case) -> Result<Holder, Stop> {

@@ -1,7 +1,5 @@
 //! Cancels and modifies offers.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
 use client::Client;
 use ledger::{Amendment, Code, Controls, InstructionState, OfferStatus, Party, Problem, Reference};
 
@@ -45,6 +43,13 @@ fn change_id(case: &Case, repeat_key: Option<[u8; 32]>) -> String {
     repeat_key.map_or_else(|| case.task.change_id.clone(), |it| blake3::Hash::from(it).to_string())
 }
 
+/// Whether only holds and requests to cancel have come since a priority was `tied`. So many were let pass it.
+fn is_only_passed(tied: Amendment, now: Controls, passers: usize) -> bool {
+    let changes = tied.if_revision.map_or(0, |it| now.revision.saturating_sub(it)) as usize;
+    let is_one_hold = changes == 1 && Some(now.priority) != tied.priority;
+    now.is_held && (is_one_hold || (1..=passers).contains(&changes))
+}
+
 impl Session {
     pub(super) async fn cancel(
         &self,
@@ -65,7 +70,7 @@ impl Session {
         }
         let id = change_id(case, key);
         let cancel = || client.cancel_offer_as(&id, party, reference);
-        let mut offer = match self.persist_in(case, cancel).await? {
+        let mut offer = match self.persist(cancel).await {
             Err(Problem { code: Code::TooLate, .. }) => self.latest(request, owner).await?,
             answer => answer?,
         };
@@ -130,22 +135,6 @@ impl Session {
         Ok(finish.await?)
     }
 
-    async fn persist_in<F: Future<Output = Result<OfferStatus, Problem>>>(
-        &self,
-        case: &Case,
-        change: impl Fn() -> F,
-    ) -> Result<Result<OfferStatus, Problem>, Stop> {
-        let is_unconfirmed = AtomicBool::new(false);
-        let call = || async {
-            if case.withholds() && is_unconfirmed.load(Relaxed) {
-                return Ok(None);
-            }
-            let note = |it: &Problem| is_unconfirmed.store(it.code == Code::Unavailable, Relaxed);
-            change().await.map(Some).inspect_err(note)
-        };
-        self.persist(call).await.transpose().ok_or(Stop::Postponed)
-    }
-
     async fn note_revision(&self, case: &Case, revision: Option<u32>) -> Result<(), Stop> {
         if revision == case.task.revision {
             return Ok(());
@@ -182,23 +171,17 @@ impl Session {
         let id = change_id(case, key);
         let client = self.client.with_optional_ties();
         let send = || client.amend_offer_as(&id, &owner.party, reference, tied);
-        match self.persist_in(case, send).await? {
+        match self.persist(send).await {
             Err(Problem { code: Code::TooLate, .. }) => {
                 let offer = self.latest(&case.request, owner).await?;
                 Ok((too_late(offer.state), offer))
             }
             Err(conflict @ Problem { code: Code::IdConflict, .. }) if amendment.hold.is_none() => {
-                let Controls { revision, is_held, priority, .. } =
-                    self.latest(&case.request, owner).await?.controls;
-                let changes = tied.if_revision.map_or(0, |it| revision.saturating_sub(it)) as usize;
-                let is_one_hold = changes == 1 && Some(priority) != amendment.priority;
-                let are_passers = (1..=self.passers(case, owner)?.len()).contains(&changes);
-                let is_passed = is_held && (is_one_hold || are_passers);
-                if !is_passed {
+                let controls = self.latest(&case.request, owner).await?.controls;
+                if !is_only_passed(tied, controls, self.passers(case, owner)?.len()) {
                     return Err(conflict.into());
                 }
-                // Only holds and requests to cancel have come since its tie.
-                self.note_revision(case, Some(revision)).await?;
+                self.note_revision(case, Some(controls.revision)).await?;
                 let case = Case::of((case.number, self.state.task(case.number)?))?;
                 Box::pin(self.amend(&case, owner, amendment, key)).await
             }
@@ -331,5 +314,22 @@ impl Tables<'_> {
         let mut note = self.notes.get(offer)?.unwrap_or_default();
         let value = change(&mut note.consent);
         self.notes.put(offer, &note).map(|()| value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_priority_is_tied_again_after_as_many_changes_as_have_passed_it() {
+        let priority = Some(ledger::Priority::High);
+        let tied = Amendment { priority, if_revision: Some(4), ..Amendment::default() };
+        let held_at = |revision| Controls { revision, is_held: true, ..Controls::default() };
+        assert_eq!(
+            [4, 5, 6, 7].map(|it| is_only_passed(tied, held_at(it), 2)),
+            [false, true, true, false]
+        );
+        assert!(!is_only_passed(tied, Controls { is_held: false, ..held_at(6) }, 2));
     }
 }

@@ -227,7 +227,6 @@ impl Session {
                 case.answer(self.now().await?, Some(&owner), rejection(reference.as_str(), reason)),
             ),
             Err(Stop::Failed(error)) => return Err(error),
-            Err(Stop::Postponed) => unreachable!("no problem converts to that"),
         };
         let given = match &case.request.action {
             Action::Instruct(Ok(it)) if is_made => Some((it.particulars.clone(), digest_of(it))),

@@ -84,14 +84,6 @@ impl Queue {
         }
     }
 
-    /// Lets all that are ready go before this hold or cancellation, which was under way and then begins again.
-    pub fn postpone(&mut self, number: u64) {
-        let lane = &mut self.lanes[Kind::Withholds.lane()];
-        lane.running -= 1;
-        lane.ready.push_back(number);
-        self.not_begun += 1;
-    }
-
     /// The holds and cancellations that may pass all that is before them, if their offers have been made.
     pub fn would_pass(&self) -> Vec<u64> {
         self.held_up.keys().copied().filter(|it| self.place_to_pass(*it).is_some()).collect()
@@ -123,20 +115,4 @@ impl Queue {
 
 fn first_about_consent(line: &VecDeque<Waiting>) -> Option<usize> {
     line.iter().position(|it| it.kind != Kind::Other)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn holds_that_await_their_confirmation_make_room_for_others_and_keep_their_references_order() {
-        let (mut queue, full) = (Queue::default(), WINDOW as u64);
-        let reference = |number: u64| format!("R{number}").parse().unwrap();
-        (0..=full).for_each(|number| queue.add(number, reference(number), Kind::Withholds));
-        queue.add(full + 1, reference(0), Kind::Other);
-        assert_eq!(std::iter::from_fn(|| queue.begin()).count(), WINDOW);
-        (0..2).for_each(|number| queue.postpone(number));
-        assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.begin())), [full, 0]);
-    }
 }
