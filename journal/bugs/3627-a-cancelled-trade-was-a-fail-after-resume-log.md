@@ -12,4 +12,4 @@
 
 **What it cost.** Nothing.
 
-**What is left.** A replica that has neither its own record of the cancellation nor a copy from the object store goes by the repetition.
+**What is left.** Until `govern upgrade`, a replica that has no record of the cancellation goes by the repetition. From then on the log has the offset ([4103](4103-a-closed-statement-depended-on-the-journal-of-retractions.md)).

@@ -315,6 +315,19 @@ pub struct Attempt {
     pub outcome: Option<(Outcome, Offset)>,
 }
 
+/// Nodes tell each other of an expiry as it happens, and this leaves time for a change of the sequencers' leader.
+const EXPIRY_IS_TOLD_WITHIN: std::time::Duration = std::time::Duration::from_secs(5);
+
+/// The last offset at which an instruction with these attempts takes another party's word that its time ran out at `deadline`.
+/// So a day's fails are final once the log is past this, whichever nodes are down.
+pub fn last_word_of_expiry(deadline: Offset, attempts: &[Attempt]) -> Offset {
+    match attempts.iter().rfind(|it| it.requested_at <= deadline).map(|it| it.outcome) {
+        Some(None) => Offset::MAX,
+        Some(Some((_, decided_at))) => deadline.max(decided_at).plus(EXPIRY_IS_TOLD_WITHIN),
+        None => deadline.plus(EXPIRY_IS_TOLD_WITHIN),
+    }
+}
+
 /// All that one party has to do with one id of one coordinator: as a side, as the coordinator, or both.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct InstructionStatus {

@@ -26,6 +26,7 @@ pub use controls::{Amendment, Controls, Priority};
 pub use instruction::{
     Allegement, Attempt, Coordination, Deadline, Instruction, InstructionChange, InstructionState,
     InstructionStatus, MAX_ATTEMPTS, MAX_SIDES, Obligation, Obstacle, Sides, SidesSecret, Term,
+    last_word_of_expiry,
 };
 pub use mandate::{
     MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, MandateUsage, Revocation, Right,

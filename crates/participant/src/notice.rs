@@ -124,6 +124,10 @@ pub enum Notice {
     },
     /// From format 6, from a party's host to itself: an abandoned history had this change.
     LostChange { party: Party, subject: Changeable, change: MadeChange },
+    /// From format 6, in place of [`Self::Expiry`]. It names the earliest deadline that the party knew of.
+    DatedExpiry { from: Party, key: TradeKey, to: Party, deadline: Offset },
+    /// From format 6, from a node to itself: a history that was given up had this cancellation, `at` that offset.
+    CancelledEarlier { subject: Changeable, at: Offset },
 }
 
 /// What a coordination adds to its coordinator's own instruction, which has the same id and settle-by time.

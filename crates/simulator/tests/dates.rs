@@ -583,21 +583,179 @@ fn an_empty_list_keeps_a_closed_day_that_is_dated_far_ahead() {
     assert_eq!(booked_on(&market), before, "known issue 3841");
 }
 
-#[test]
-#[should_panic(expected = "known issue 3842")]
-fn a_side_counts_an_expiry_to_the_deadline_of_a_party_with_which_it_has_no_leg() {
-    let mut market = Market::new();
-    for (side, text, by) in [
-        ("a", "a pays b 500 EUR", 10),
-        ("b", "a pays b 500 EUR, b pays c 5 EUR", 30),
-        ("c", "b pays c 5 EUR", 30),
-    ] {
-        let side =
-            Instruction { party: party(side), key: key("b/t"), legs: legs(text), sides: None };
-        market.stage.instruct_until(side, Term::SettleBy(market.at(by))).unwrap();
+impl Market {
+    /// The deadline of `a` is the first close, and `c` has no leg with it.
+    fn of_three_sides() -> Self {
+        let mut market = Self::new();
+        for (side, text, by) in [
+            ("a", "a pays b 500 EUR", 10),
+            ("b", "a pays b 500 EUR, b pays c 5 EUR", 30),
+            ("c", "b pays c 5 EUR", 30),
+        ] {
+            let side =
+                Instruction { party: party(side), key: key("b/t"), legs: legs(text), sides: None };
+            market.stage.instruct_until(side, Term::SettleBy(market.at(by))).unwrap();
+        }
+        market.pass_to(3);
+        market
     }
+
+    /// The call sends its change, and goes no further.
+    fn begin(&mut self, node: &str, command: impl Command) {
+        let mut call = PendingCommand::new(command, Duration::ZERO);
+        self.stage.poll_at(member(node), &mut call, Duration::ZERO).unwrap();
+    }
+
+    #[track_caller]
+    fn assert_all_expired_at_the_close(&self, side: &str) {
+        let all = self.instructions(side);
+        assert!(!all.is_empty());
+        for it in all {
+            let was_owed = it.was_owed(Offset(self.at(10).0 - 1));
+            assert_eq!((it.state, was_owed, it.deadline()), (Expired, true, self.at(10)), "{side}");
+        }
+    }
+}
+
+#[test]
+fn an_earlier_deadline_reaches_the_counterparty_although_its_node_sends_nothing_more() {
+    for (side, other, reference) in [("a", "b", "s"), ("b", "a", "p")] {
+        let mut market = Market::new();
+        [SALE, PURCHASE].into_iter().for_each(|(name, text)| {
+            market.offer((name, &text.replace("10 BOND", "11 BOND")), 0, 30).unwrap()
+        });
+        ["a", "b"].into_iter().for_each(|it| market.instruct(it, 0, 30).unwrap());
+        market.pass_to(3);
+        let to = Amendment { settle_by: Some(market.at(10)), ..Amendment::default() };
+        market.stage.pause(side);
+        market.begin(side, Amend::new(party(side), key("c/t"), to));
+        market.begin(side, ChangeOffer::amend(party(side), reference.parse().unwrap(), to));
+        market.pass_to(19);
+        market.assert_all_expired_at_the_close(other);
+        market.stage.wake(side);
+        market.assert_all_expired_at_the_close(side);
+    }
+}
+
+#[test]
+fn a_match_that_is_in_flight_over_its_deadline_is_a_fail_of_that_day_for_both_sides() {
+    for (sell_by, buy_by) in [(10, 30), (30, 10), (10, 10)] {
+        let mut market = Market::new();
+        market.offer(SALE, 0, sell_by).unwrap();
+        market.pass_to(9);
+        market.stage.pause("registrar");
+        market.offer(PURCHASE, 0, buy_by).unwrap();
+        assert_eq!(market.stage.offer("a", "s").state, InstructionState::InFlight);
+        market.pass_to(19);
+        market.assert_all_expired_at_the_close("a");
+        market.assert_all_expired_at_the_close("b");
+    }
+}
+
+#[test]
+fn word_of_an_expiry_changes_no_day_whose_fails_are_final() {
+    let mut market = Market::of_three_sides();
+    market.stage.pause("b");
+    market.pass_to(16);
+    assert!(ledger::last_word_of_expiry(market.at(10), &[]) < market.stage.now());
+    market.stage.wake("b");
+    market.pass_to(19);
+    let status = market.stage.instruction("c", "b/t").unwrap();
+    assert_eq!((status.state, status.deadline()), (Expired, market.at(30)));
+}
+
+#[test]
+fn a_list_that_is_played_again_keeps_the_closed_days_before_it() {
+    let mut market = Market::new();
+    market.stage.abandon(stream::Abandoned::between(market.stage.now(), market.at(15)));
+    let change = market.listing(&[(11, 20, 30), (12, 40, 55)]);
+    let signed = market.stage.governor().advance_with(&change, &[keys(MemberId::GOVERNANCE)]);
+    let Ok(Standing::Send(list)) = signed else { panic!("it is a change") };
+    market.stage.replay(list);
+    let context = market.stage.context("a");
+    let closes = Vec::from_iter(context.calendar().days().iter().map(|it| it.closes_at));
+    assert_eq!(closes, [10, 30, 55].map(|it| market.at(it)));
+}
+
+#[test]
+fn a_holiday_never_had_an_opening_that_comes_after_it() {
+    let monday = Offset(1_931_500_800_000_000);
+    for (opens_at, may_be_saturdays) in
+        [(monday, false), (monday.minus(Duration::from_secs(60 * 3600)), true)]
+    {
+        let closes_at = monday.plus(Duration::from_secs(3600));
+        let day =
+            BusinessDay { date: "2031-03-17".into(), opens_at, cash_cut_off: closes_at, closes_at };
+        let past = monday.minus(Duration::from_secs(72 * 3600));
+        let friday = BusinessDay {
+            date: "2031-03-14".into(),
+            opens_at: Offset(past.0 - 9),
+            cash_cut_off: past,
+            closes_at: past,
+        };
+        let calendar = ledger::Calendar::try_from(vec![friday, day]).unwrap();
+        assert_eq!(
+            calendar.may_have_been_on("2031-03-15".parse().unwrap(), opens_at),
+            may_be_saturdays
+        );
+    }
+}
+
+#[test]
+fn a_side_counts_an_expiry_to_the_deadline_of_a_party_with_which_it_has_no_leg() {
+    let mut market = Market::of_three_sides();
     market.pass_to(11);
     let status = market.stage.instruction("c", "b/t").unwrap();
     assert_eq!(status.state, Expired);
-    assert_eq!(status.deadline(), market.at(10), "known issue 3842");
+    assert_eq!(status.deadline(), market.at(10));
+}
+
+#[test]
+#[should_panic(expected = "known issue 4104")]
+fn a_side_counts_an_expiry_to_a_close_over_which_its_coordinator_was_down() {
+    let mut market = Market::of_three_sides();
+    market.stage.pause("b");
+    market.pass_to(16);
+    market.stage.wake("b");
+    market.pass_to(19);
+    let status = market.stage.instruction("c", "b/t").unwrap();
+    assert_eq!(status.deadline(), market.at(10), "known issue 4104");
+}
+
+#[test]
+fn the_resumed_log_says_when_a_lost_history_first_cancelled_a_trade() {
+    for deadline in [10, 30] {
+        let mut market = Market::new();
+        market.agree(9, deadline);
+        market.pass_to(2);
+        let mut lost = Market { stage: market.stage.fork(), start: market.start };
+        lost.pass_to(4);
+        lost.stage.cancel("a", "c/t").unwrap();
+        lost.stage.cancel_offer("a", "s").unwrap();
+        lost.stage.cancel_offer("b", "p").unwrap();
+        let resume = |at, journals: &[&Market]| {
+            let mut resumed = Market { stage: market.stage.fork(), start: market.start };
+            let range = stream::Abandoned::between(market.stage.now(), market.at(at));
+            for lost in journals {
+                for node in ["a", "b"] {
+                    resumed.stage.pause(node);
+                    resumed.stage.come_back_from(&lost.stage, node);
+                }
+                resumed.stage.abandon(range);
+                ["a", "b"].into_iter().for_each(|it| resumed.stage.wake(it));
+                resumed.stage.pass_to(resumed.stage.now().plus(Duration::from_millis(250)));
+            }
+            resumed
+        };
+        let repeated = resume(15, &[&lost]);
+        for resumed in
+            [&resume(18, &[&repeated, &lost]), &resume(18, &[&lost, &repeated]), &repeated]
+        {
+            let owed = resumed
+                .instructions("a")
+                .into_iter()
+                .map(|it| [3, 6].map(|at| it.was_owed(market.at(at))));
+            assert_eq!(Vec::from_iter(owed), [[true, false]; 2], "{deadline}");
+        }
+    }
 }

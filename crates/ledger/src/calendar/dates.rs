@@ -72,7 +72,10 @@ impl Calendar {
     /// Whether a date that is no business day may have had that offset, when it was one.
     pub fn may_have_been_on(&self, date: Date, at: Offset) -> bool {
         let gap = self.opening_of(midnight(date)).err();
-        gap.is_some_and(|gap| (gap.start..=gap.end).contains(&at) || date_in_utc(at) == date)
+        // The next business day may have taken over its opening, but not one that comes after the date is over.
+        gap.is_some_and(|gap| {
+            gap.contains(&at) || at == gap.end && date_in_utc(at) < date || date_in_utc(at) == date
+        })
     }
 
     /// The midnight until which dates are days in UTC: that of the first day's date, or of its opening if that is earlier.

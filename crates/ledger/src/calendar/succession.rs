@@ -14,6 +14,15 @@ impl Calendar {
         &self.0[..self.booked().partition_point(|day| day.closes_at <= at)]
     }
 
+    /// The last close that has passed by `now`, of the days that precede all which are `listed`. It is zero if there is none.
+    pub fn last_close_before(&self, listed: &Self, now: Offset) -> Offset {
+        let first = listed.days().first();
+        let mut closed = self.closed_by(now).iter();
+        let last = closed
+            .rfind(|day| first.is_none_or(|it| day.date < it.date && day.closes_at <= it.opens_at));
+        last.map_or(Offset::ZERO, |day| day.closes_at)
+    }
+
     /// The calendar once governance has `listed` these days, `now`. Days that have closed stay as they
     /// were, and only the one that is under way can be given a close that has passed.
     /// A first list may have past days.

@@ -10,15 +10,14 @@ use stream::Abandoned;
 
 use super::Mirror;
 
-/// Each has the latest such offset.
 #[derive(Default)]
 pub struct Lost {
     /// For how many abandoned histories they were gathered, and whether with the object store's copies.
     basis: (usize, bool),
-    /// Held or cancelled.
+    /// When each was last held or cancelled.
     pub withheld_offers: BTreeMap<(Party, Reference), Offset>,
-    pub cancelled_offers: BTreeMap<(Party, Reference), Offset>,
-    pub cancelled_instructions: BTreeMap<(Party, TradeKey), Offset>,
+    pub cancelled_offers: BTreeMap<(Party, Reference), Vec<Offset>>,
+    pub cancelled_instructions: BTreeMap<(Party, TradeKey), Vec<Offset>>,
 }
 
 impl Mirror {
@@ -37,8 +36,12 @@ impl Mirror {
             let mut lost = Lost { basis, ..Lost::default() };
             for it in all {
                 lost.withheld_offers.extend(it.withheld_offer().zip(Some(it.at)));
-                lost.cancelled_offers.extend(it.cancelled_offer().zip(Some(it.at)));
-                lost.cancelled_instructions.extend(it.cancelled_instruction().zip(Some(it.at)));
+                if let Some(offer) = it.cancelled_offer() {
+                    lost.cancelled_offers.entry(offer).or_default().push(it.at);
+                }
+                if let Some(case) = it.cancelled_instruction() {
+                    lost.cancelled_instructions.entry(case).or_default().push(it.at);
+                }
             }
             *known = lost.into();
         }

@@ -53,14 +53,17 @@ pub async fn get_instruction(
     reach(shared, &caller, body.min_offset).await?;
     let mut status =
         shared.ask(|snapshot| snapshot.instruction(&party, &key, &|it| shared.is_silent(it)))?;
-    if status.state == InstructionState::Cancelled {
+    // Until format 6, the log does not say.
+    let has_lapsed = status.state.is_final() && status.state != InstructionState::Settled;
+    if has_lapsed && status.obligation.first_cancelled_at.is_none() {
         let (lost, case) = (shared.lost_retractions().await?, (party, key));
         let at = match shared.ask(|snapshot| snapshot.offer_behind(&case))? {
             Some(offer) => lost.cancelled_offers.get(&offer),
             None => lost.cancelled_instructions.get(&case),
         };
         // One that was lost too, and has been given again, owes nothing to that history.
-        status.obligation.first_cancelled_at = at.copied().filter(|it| status.filed_at < Some(*it));
+        status.obligation.first_cancelled_at =
+            at.into_iter().flatten().copied().find(|it| status.filed_at < Some(*it));
     }
     if status.state == InstructionState::Cancelled || status.controls.revision > 0 {
         shared.keep_retractions().await?;

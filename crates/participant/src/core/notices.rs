@@ -28,11 +28,6 @@ impl OpenedNotices {
         if notices.iter().filter_map(feature_of).any(|it| !keyring.protocol().allows(it)) {
             notices.clear();
         }
-        if !keyring.protocol().allows(Feature::BusinessDates)
-            && notices.iter().any(|it| matches!(it, Notice::CutAllegement { .. }))
-        {
-            notices.clear();
-        }
         notices.truncate(MAX_NOTICES);
         notices.retain(
             |it| !matches!(it, Notice::Contribution(it) if it.check(keyring, directory).is_err()),
@@ -61,6 +56,9 @@ fn feature_of(notice: &Notice) -> Option<Feature> {
     Some(match notice {
         Notice::ToSides { word: CoordinatorSignal::TimeLimit(_), .. } => Feature::SharedTimeLimits,
         Notice::LostChange { .. } => Feature::OrderedChanges,
+        Notice::CutAllegement { .. }
+        | Notice::DatedExpiry { .. }
+        | Notice::CancelledEarlier { .. } => Feature::BusinessDates,
         Notice::CoordinationDropped { .. } => Feature::StandingCoordinations,
         Notice::OptIn { .. } | Notice::ToSides { word: CoordinatorSignal::AllOptedIn, .. } => {
             Feature::NettingConsent
@@ -184,6 +182,10 @@ impl Step<'_> {
                 Notice::Expiry { from, key, to } if speaks_for(from) && self.shares_expiry() => {
                     self.on_expiry_notice(from, key, to, delivery.timestamp)?;
                 }
+                Notice::DatedExpiry { from, key, to, deadline } if speaks_for(from) => {
+                    self.note_told_deadline(&(to.clone(), key.clone()), from, *deadline, now)?;
+                    self.on_expiry_notice(from, key, to, now)?;
+                }
                 Notice::CancelledAlone { from, key, term, to } if is_own(from) => {
                     self.on_cancellation(from, key, *term, to, delivery)?;
                     self.owe_cancellation(&(from.clone(), key.clone()), *term, to);
@@ -218,6 +220,11 @@ impl Step<'_> {
                 Notice::Barrier { nonce, key } if delivery.sender == self.context.me() => {
                     self.pass_barrier(*nonce)?;
                     self.effects.touched.push(key.clone().map_or(Topic::Barrier, Topic::Trade));
+                }
+                Notice::CancelledEarlier { subject, at }
+                    if delivery.sender == self.context.me() =>
+                {
+                    subject.note_lost_cancellation(&mut self.db, *at)?;
                 }
                 Notice::Account { ends, replica, has_withdrawn }
                     if delivery.sender == self.context.me() =>

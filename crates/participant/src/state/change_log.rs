@@ -7,7 +7,7 @@ use stream::DedupKey;
 
 use crate::Context;
 use crate::state::schema::{
-    AMENDMENTS, BARRIERS, HELD_TO_CANCEL, LAST_CHANGES, LOST_CHANGES, LostChanges, MadeChange,
+    AMENDMENTS, BARRIERS, FIRST_CANCELLATIONS, HELD_TO_CANCEL, LAST_CHANGES, LOST_CHANGES, LostChanges, MadeChange,
 };
 
 /// Stands in the place of a nonce in a repetition that puts on no hold but that of a request to cancel.
@@ -100,6 +100,20 @@ impl Changeable {
                 LOST_CHANGES.put(db, &self.0, &lost.followed_by(change));
             }
         }
+        Ok(())
+    }
+
+    pub fn first_cancelled_at(self, db: &dyn Read) -> Result<Option<Offset>, StoreError> {
+        FIRST_CANCELLATIONS.get(db, &self.0)
+    }
+
+    pub fn note_lost_cancellation(
+        self,
+        db: &mut Transaction,
+        at: Offset,
+    ) -> Result<(), StoreError> {
+        let first = self.first_cancelled_at(db)?.map_or(at, |it| it.min(at));
+        FIRST_CANCELLATIONS.put(db, &self.0, &first);
         Ok(())
     }
 }

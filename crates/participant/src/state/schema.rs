@@ -314,6 +314,8 @@ pub const EARLY_DEADLINES: Table<InstructionKey, Offset> = Table::new(0xd1);
 pub const REPLAYS: Table<Offset, ()> = Table::new(0xd2);
 /// [The dates](ledger::Obligation::dates) of an instruction that has not always been due from its party's own.
 pub const DUE_DATES: Table<InstructionKey, Vec<(Offset, Offset)>> = Table::new(0x16);
+/// [When](ledger::Obligation::first_cancelled_at) a history that was given up cancelled an instruction or an offer.
+pub const FIRST_CANCELLATIONS: Table<stream::DedupKey, Offset> = Table::new(0xdd);
 /// When an offer matched, by its first instruction.
 pub const MATCH_TIMES: Table<InstructionKey, Offset> = Table::new(0x17);
 /// The offset from which dates follow their days. A node may open a calendar long after it was listed.

@@ -184,6 +184,9 @@ impl Step<'_> {
             && !openings::is_put_off(&self.db, self.context.calendar(), given.expires_at)?
         {
             self.note_lapse(&(coordinator.clone(), case.0.clone()), now)?;
+            if !is_alleged {
+                self.note_told_deadline(&coordinator, &case.0, given.expires_at, now)?;
+            }
             self.note_expiry_of(&case.0, &coordinator, now)?;
         }
         let life =

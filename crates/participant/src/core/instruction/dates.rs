@@ -61,7 +61,8 @@ impl Step<'_> {
             if since.is_some_and(|it| it <= *at) {
                 let founding = ERAS.with_prefix(&self.db, &()).next().transpose()?;
                 let founded_at = founding.map_or(*at, |it| it.0);
-                let listed_at = self.listed_at(*at)?;
+                // A list that is played again may be from after the close of a day that it leaves out.
+                let listed_at = self.listed_at(*at)?.max(old.last_close_before(new, *at));
                 *new = Arc::new(old.followed_by(new, founded_at, listed_at));
                 moves = Some(Moves {
                     taken_over: openings::note(&mut self.db, &old, new)?,
@@ -231,10 +232,37 @@ impl Step<'_> {
         row @ (case, sender): &(InstructionKey, Party),
         now: Offset,
     ) -> Result<(), StoreError> {
+        match ALLEGEMENTS.get(&self.db, row)? {
+            Some(alleged) => self.note_deadline_of(case, sender, alleged.term.end(), now),
+            None => Ok(()),
+        }
+    }
+
+    /// For a deadline that no allegement has shown. It does not count once a statement may have gone without it.
+    pub(crate) fn note_told_deadline(
+        &mut self,
+        case: &InstructionKey,
+        sender: &Party,
+        end: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        match INSTRUCTION_RECORDS.get(&self.db, case)? {
+            Some(life) if end <= now && now <= ledger::last_word_of_expiry(end, &life.attempts) => {
+                self.note_deadline_of(case, sender, end, now)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn note_deadline_of(
+        &mut self,
+        case: &InstructionKey,
+        sender: &Party,
+        end: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
         if self.context.protocol().allows(Feature::BusinessDates)
             && let Some(life) = INSTRUCTION_RECORDS.get(&self.db, case)?
-            && let Some(alleged) = ALLEGEMENTS.get(&self.db, row)?
-            && let end = alleged.term.end()
             && end <= now
             && end < life.term.end()
             && MatchState::awaits(&self.db, case, sender, end)?

@@ -5,6 +5,7 @@ use ledger::{InstructionState, Leg, Obligation, Party, Reference, TradeState};
 
 use crate::matching::{MatchState, offer_link};
 use crate::snapshot::{Answer, LedgerSnapshot};
+use crate::state::change_log::Changeable;
 use crate::state::schema::{
     DUE_DATES, EARLY_DEADLINES, INSTRUCTION_RECORDS, InstructionKey, MATCH_TIMES, OFFERS,
     OfferRecord,
@@ -31,10 +32,22 @@ impl LedgerSnapshot<'_> {
         let earliest = lapsed.chain(EARLY_DEADLINES.get(self.db, case)?).min();
         let earliest_deadline = earliest.filter(|it| *it < life.term.end());
         let mut obligation = Obligation { dates, earliest_deadline, ..Obligation::default() };
-        let Some(link) = offer_link(self.db, case)? else { return Ok(obligation) };
+        let first_cancelled_at = |subject: Changeable| -> Answer<_> {
+            if !life.state.is_final() || life.state == InstructionState::Settled {
+                return Ok(None);
+            }
+            Ok(subject.first_cancelled_at(self.db)?.filter(|it| life.filed_at < *it))
+        };
+        let Some(link) = offer_link(self.db, case)? else {
+            obligation.first_cancelled_at =
+                first_cancelled_at(Changeable::instruction(&case.0, &case.1))?;
+            return Ok(obligation);
+        };
         let Some(record) = OFFERS.get(self.db, &(case.0.clone(), link.serial))? else {
             return Ok(obligation);
         };
+        obligation.first_cancelled_at =
+            first_cancelled_at(Changeable::offer(&case.0, &record.offer.reference))?;
         // A remainder has no time of its own, and nor has a match from before format 6.
         let is_of_match = || record.is_matched() && parts(&record).any(|it| it == *case);
         let matched_at = MATCH_TIMES.get(self.db, case)?;

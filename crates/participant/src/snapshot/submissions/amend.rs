@@ -65,7 +65,13 @@ impl LedgerSnapshot<'_> {
         Err(Problem::new(Code::InvalidRequest, what))
     }
 
-    /// An extension takes its allegement along, or the others might end at the old deadline after all.
+    /// Whether a change of deadline takes its allegement along. If the node failed before it sent that, the others
+    /// would go by the old one.
+    pub(crate) fn must_allege(&self, old: Offset, new: Offset) -> bool {
+        old < new
+            || new < old && self.context.protocol().allows(base::version::Feature::BusinessDates)
+    }
+
     /// It is urgent only if it takes consent back, or is for no call but for a lost history.
     pub(crate) fn amendment(
         &self,
@@ -78,10 +84,12 @@ impl LedgerSnapshot<'_> {
         let amendment = Amendment { if_revision: Some(controls.revision), ..*amendment };
         let own = Notice::Amendment { party: party.clone(), key: key.clone(), amendment, barrier };
         let mut notices = vec![(self.context.me(), own.clone())];
-        if let Some((side, later)) = side.as_ref().zip(amendment.settle_by.filter(|it| end < *it)) {
+        if let Some((side, new)) =
+            side.as_ref().zip(amendment.settle_by.filter(|it| self.must_allege(end, *it)))
+        {
             let is_held = amendment.apply(controls).is_held;
             let timing = Timing { settle_from: controls.settle_from, is_held, as_of: Offset::MAX };
-            let term = Term::SettleBy(later);
+            let term = Term::SettleBy(new);
             notices.extend(self.allegement_notices(side, match_state, term, Some(timing))?);
         }
         let whole = self.notices(notices, &("amendment", party, key, controls.revision), end)?;

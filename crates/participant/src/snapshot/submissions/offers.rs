@@ -86,8 +86,8 @@ impl LedgerSnapshot<'_> {
             change.is_cancel_requested != record.is_cancel_requested && record.is_bound();
         let told = (changed.owes_advice() || has_new_stance).then(|| changed.disclosure());
         let mut others = Vec::from_iter(told.map(|_| self.advice(&changed)).transpose()?);
-        if record.offer.settle_by < change.settle_by {
-            others.extend(self.extension(&changed)?);
+        if self.must_allege(record.offer.settle_by, changed.offer.settle_by) {
+            others.extend(self.allegement_of(&changed)?);
         }
         let whole = self.notices(
             [(self.context.me(), notice(told))].into_iter().chain(others),
@@ -101,8 +101,7 @@ impl LedgerSnapshot<'_> {
         }
     }
 
-    /// An extension takes its allegement along, or the counterparty might end at the old deadline after all.
-    fn extension(&self, record: &OfferRecord) -> Answer<Vec<(MemberId, Notice)>> {
+    fn allegement_of(&self, record: &OfferRecord) -> Answer<Vec<(MemberId, Notice)>> {
         let Offer { terms, controls, settle_by, .. } = &record.offer;
         // A receiver alleges as soon as it has paired, so the old deadline may be on its way.
         let may_have_alleged = record.is_bound() || !terms.delivers();

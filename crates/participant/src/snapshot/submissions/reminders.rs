@@ -4,13 +4,15 @@
 use std::collections::BTreeMap;
 
 use base::Bound;
+use base::version::Feature;
 use ledger::{Instrument, Offset, Party, Revocation};
 use stream::{MemberId, Submission};
 
 use crate::offer_notice::restatement;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
-    UNLOGGED_CENSUS, UNSTATED_OFFERS, UNTOLD_CANCELLATIONS, UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS,
+    EARLY_DEADLINES, INSTRUCTION_RECORDS, InstructionKey, UNLOGGED_CENSUS, UNSTATED_OFFERS,
+    UNTOLD_CANCELLATIONS, UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS,
 };
 use crate::state::table::{Key, Row, Table};
 use crate::{Notice, OfferNotice};
@@ -59,8 +61,7 @@ impl LedgerSnapshot<'_> {
         }
         for (member, rows) in self.first_rows(&UNTOLD_EXPIRIES, MAX_EXPIRIES.get())? {
             for (row, (since, until)) in rows {
-                let ((from, key), to) = row.clone();
-                let notice = Notice::Expiry { from, key, to };
+                let notice = self.expiry_notice(&row.0, row.1.clone())?;
                 let other = (member != me && self.offset < until).then_some(member);
                 let notices = other.into_iter().chain([me]).map(|it| (it, notice.clone()));
                 reminders.push(self.notices(notices, &("expiry", row, since), Offset::MAX)?);
@@ -71,6 +72,17 @@ impl LedgerSnapshot<'_> {
                 .push(self.note_to_self(notice.clone().into(), &notice, Offset::MAX)?.urgent());
         }
         Ok(reminders)
+    }
+
+    fn expiry_notice(&self, case: &InstructionKey, to: Party) -> Answer<Notice> {
+        let ((from, key), life) = (case.clone(), INSTRUCTION_RECORDS.get(self.db, case)?);
+        let deadlines =
+            life.map(|it| it.term.end()).into_iter().chain(EARLY_DEADLINES.get(self.db, case)?);
+        let is_told = self.context.protocol().allows(Feature::BusinessDates);
+        Ok(match deadlines.min().filter(|it| is_told && *it <= self.offset) {
+            Some(deadline) => Notice::DatedExpiry { from, key, to, deadline },
+            None => Notice::Expiry { from, key, to },
+        })
     }
 
     fn owed_to_twins(&self) -> Answer<Vec<OfferNotice>> {

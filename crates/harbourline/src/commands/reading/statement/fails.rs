@@ -4,11 +4,14 @@
 //! So they are the same whenever they are asked for, and at either twin.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use client::Show;
 use futures::TryStreamExt;
-use ledger::{Code, InstructionState, InstructionStatus, Offset, Outcome, Problem, TradeKey};
+use ledger::{
+    Code, InstructionState, InstructionStatus, Offset, Outcome, Problem, TradeKey,
+    last_word_of_expiry,
+};
 
 use super::Statement;
 use super::printer::{Printer, Section};
@@ -23,14 +26,7 @@ impl Statement<'_> {
         printer: &mut Printer<'_>,
     ) -> Result<(), Failure> {
         // An instruction that was open at the close is either open still, or has ended since.
-        let (mut pages, mut listed_at) =
-            (self.client().instruction_pages(self.party, Show::OpenOrEnding), present);
-        let mut open_at_close = BTreeSet::new();
-        while let Some(page) = pages.try_next().await? {
-            listed_at = page.offset;
-            let late = page.value.into_iter().filter(|it| self.was_late(it));
-            open_at_close.extend(late.map(|it| it.key));
-        }
+        let (mut open_at_close, listed_at) = self.late_and_open(present).await?;
         let mut batches = std::pin::pin!(self.batches(listed_at));
         while let Some(batch) = batches.try_next().await? {
             for it in batch.updates.iter().filter(|it| it.offset <= self.closing) {
@@ -70,6 +66,35 @@ impl Statement<'_> {
             }
         }
         Ok(())
+    }
+
+    /// With the offset of the listing. It waits while any instruction may yet be told that it was out of time at the close.
+    async fn late_and_open(
+        &self,
+        present: Offset,
+    ) -> Result<(BTreeSet<TradeKey>, Offset), Problem> {
+        let (began, close) = (Instant::now(), *self.deadlines.end());
+        'listing: while began.elapsed() < self.connection.timeout {
+            let mut pages = self.client().instruction_pages(self.party, Show::OpenOrEnding);
+            let (mut late, mut listed_at) = (BTreeSet::new(), present);
+            while let Some(page) = pages.try_next().await? {
+                listed_at = page.offset;
+                let is_in_doubt = |it: &InstructionStatus| {
+                    it.was_owed(self.closing)
+                        && listed_at < last_word_of_expiry(close, &it.attempts)
+                };
+                if self.closing < close && page.value.iter().any(is_in_doubt) {
+                    tokio::time::sleep(POLL_EVERY).await;
+                    continue 'listing;
+                }
+                late.extend(page.value.into_iter().filter(|it| self.was_late(it)).map(|it| it.key));
+            }
+            return Ok((late, listed_at));
+        }
+        Err(Problem::new(
+            Code::Unavailable,
+            "The day has only just closed, and its fails are not yet final",
+        ))
     }
 
     async fn add_fail(

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use base::version::Feature;
 use ledger::{Amendment, Code, Instrument, Offset, Party, Reference, Revocation, TradeKey};
 use store::{Read, StoreError};
 
@@ -9,8 +10,9 @@ use super::withdrawn::{Asker, WithdrawnRequests};
 use super::{Consent, MAX_AT_ONCE, MAX_INSTRUMENTS, OFFER_ENDED, Retraction};
 use crate::matching::MatchState;
 use crate::snapshot::{Cancelling, Withdrawal};
+use crate::state::change_log::Changeable;
 use crate::state::schema::{MANDATES, Stance};
-use crate::{CallError, Context, LedgerSnapshot, MandateChange};
+use crate::{CallError, Context, LedgerSnapshot, MandateChange, Notice};
 
 pub enum Repetition {
     Send(Withdrawal),
@@ -33,7 +35,7 @@ impl Retraction {
             return Ok(context.check_directory().map(|()| None)?);
         }
         let owed = Owed { db, snapshot, party: &self.party };
-        Ok(match &self.of {
+        let repetition = match &self.of {
             Consent::Mandates { grantee, instruments } => {
                 owed.revocation(grantee, instruments)?.map(Repetition::Revoke)
             }
@@ -54,7 +56,11 @@ impl Retraction {
             Consent::Changed(subject, change) => {
                 owed.snapshot.lost_change(&self.party, *subject, *change)?.map(Repetition::Send)
             }
-        })
+        };
+        match repetition {
+            None => Ok(owed.time_of_cancellation(self)?.map(Repetition::Send)),
+            _ => Ok(repetition),
+        }
     }
 }
 
@@ -77,6 +83,35 @@ impl Owed<'_> {
         }
         let revocation = Revocation { grantee: grantee.clone(), instruments };
         Ok(Some(revocation).filter(|it| !it.instruments.is_empty()))
+    }
+
+    /// Statements go by when it was first made, which the log must say for as long as any replica is asked.
+    fn time_of_cancellation(&self, lost: &Retraction) -> Result<Option<Withdrawal>, CallError> {
+        let (snapshot, context, at) = (&self.snapshot, self.snapshot.context(), lost.at);
+        let (subject, made_at) = if let Some((party, key)) = lost.cancelled_instruction() {
+            (
+                Changeable::instruction(&party, &key),
+                self.own_instruction(&key)?.map(|it| it.life.filed_at),
+            )
+        } else if let Some((party, reference)) = lost.cancelled_offer() {
+            (
+                Changeable::offer(&party, &reference),
+                snapshot.find_offer(&party, &reference)?.map(|it| it.1.made_at),
+            )
+        } else {
+            return Ok(None);
+        };
+        let is_owed = context.protocol().allows(Feature::BusinessDates)
+            && context.abandoned.iter().any(|it| it.contains(at) || it.doubts(at))
+            && made_at.is_some_and(|it| it < at)
+            && subject.first_cancelled_at(self.db)?.is_none_or(|it| at < it);
+        if !is_owed {
+            return Ok(None);
+        }
+        let notice = Notice::CancelledEarlier { subject, at };
+        let whole =
+            snapshot.note_to_self(notice, &("cancelled earlier", subject, at), Offset::MAX)?;
+        Ok(Some(Withdrawal { whole: whole.urgent(), alone: None }))
     }
 
     /// One that belongs to an offer is taken back with that.
