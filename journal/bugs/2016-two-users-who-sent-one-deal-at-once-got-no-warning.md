@@ -4,12 +4,12 @@
 
 **How it showed.** Each review searched before either had sent, and found nothing.
 
-**The cause.** Nothing searched after the send.
+**The cause.** Two entries with different ids are two deals to the ledger, and nothing put their searches in an order.
 
-**The fix.** Both forms search once more when the node has answered. The log has ordered the two by then, so the later finds the earlier, and the page names it.
+**What failed.** At first both forms only searched once more after the send. That warned, and the deal still settled twice. Sending on hold until that search would not have covered a trade under mandates (argued).
 
-**Which test shows it.** `a_user_whose_send_crosses_a_colleagues_is_warned`, in a real browser.
+**The fix.** Before its last search, the console announces the entry through the log, with `AnnounceEntry`. The answer has the party's earlier announcements, from any replica. So the later of two users finds the other's, and sends nothing unless it waives that. The search after the send stays, for entries by programs.
 
-**What it cost.** One more search for each send.
+**Which test shows it.** `of_two_users_who_send_one_deal_at_once_only_the_first_enters_it`, in a real browser, failed without the fix.
 
-**What is left.** It warns and does not prevent: two entries with different ids are two deals to the ledger.
+**What it cost.** A call, a notice and a bounded row for each party, of format 6. Each send takes one more trip through the log and one more search. An entry that was announced and never sent shows to colleagues as pending for ten minutes.

@@ -3,6 +3,7 @@
 //! Each is answered by the function of the same name in one of the modules here, which checks what
 //! the token allows, parses the request, and takes it to the ledger snapshot.
 
+mod announcements;
 mod changes;
 mod consortium;
 mod dispatch;
@@ -340,6 +341,13 @@ impl Ledger for Service {
             true => self.answer(as_retraction(request), offers::get_before_change).await,
             false => self.answer(request, offers::get_offer).await,
         }
+    }
+
+    async fn announce_entry(
+        &self,
+        request: Request<v1::AnnounceEntryRequest>,
+    ) -> Reply<v1::AnnounceEntryResponse> {
+        self.answer(request, announcements::announce_entry).await
     }
 
     async fn list_offers(

@@ -10,6 +10,7 @@
 //! is touched, and when the time that the last poll gave has passed.
 
 mod amendment;
+mod announce;
 mod barrier;
 mod cancellation;
 mod change_call;
@@ -25,6 +26,7 @@ use rand::CryptoRng;
 use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Work};
 
 pub use self::amendment::Amend;
+pub use self::announce::Announce;
 pub use self::barrier::ReadBarrier;
 pub use self::cancellation::Cancellation;
 pub use self::change_call::ChangeCall;

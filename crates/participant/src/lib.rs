@@ -31,8 +31,9 @@ mod topic;
 pub mod warm_up;
 
 pub use commands::{
-    Amend, Cancellation, ChangeCall, ChangeMandates, ChangeOffer, Command, MAX_STANDSTILL,
-    MakeOffer, Node, PendingCommand, Poll, ReadBarrier, Step, SubmitCommand, SubmitResult,
+    Amend, Announce, Cancellation, ChangeCall, ChangeMandates, ChangeOffer, Command,
+    MAX_STANDSTILL, MakeOffer, Node, PendingCommand, Poll, ReadBarrier, Step, SubmitCommand,
+    SubmitResult,
 };
 pub use inspect::Inspection;
 pub use netting_notice::{
@@ -49,6 +50,7 @@ pub use snapshot::{
     CallError, Cursor, Holdings, InstructionQuery, LedgerSnapshot, MandateChange, MergedStream,
     OfferQuery, Page, Progress, Subscription, TradeCommand, UpdatePage,
 };
+pub use state::announcements::Announcement;
 pub use state::context::Context;
 pub use state::{GROWING_TABLES, State};
 pub use sweep::{Pruning, Sweep, pruned_keys};

@@ -97,6 +97,14 @@ impl<'a> LedgerSnapshot<'a> {
         self.offset.plus(DEFAULT_EXPIRY)
     }
 
+    pub(crate) fn announcements(
+        &self,
+        party: &Party,
+    ) -> Answer<Vec<(Offset, crate::Announcement)>> {
+        self.check_hosts(party)?;
+        Ok(crate::state::announcements::recent(self.db, party, self.offset)?)
+    }
+
     pub fn check_hosts(&self, party: &Party) -> Result<(), Problem> {
         if self.context.directory.host(party)? == self.context.me() {
             return Ok(());

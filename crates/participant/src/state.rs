@@ -6,6 +6,7 @@
 //! **Invariant:** the rows and the registry that [`State::view`] gives are of the same batch. It holds
 //! because a batch changes both under one lock.
 
+pub(crate) mod announcements;
 pub(crate) mod book;
 pub(crate) mod cache;
 pub(crate) mod change_log;

@@ -65,6 +65,8 @@ pub enum Feature {
     AgreeingEnds,
     /// A coordinator tells the sides of a deadline or a date that they may not know of.
     SharedTimeLimits,
+    /// The log orders what users are about to enter.
+    Announcements,
     /// Votes keep the whole order of priorities, and a coordinator passes a side's cancellation on.
     Standing,
     /// The netting agent hears of a trade only once all of its parties have opted in.
@@ -109,6 +111,7 @@ impl Feature {
             Self::AgreeingEnds => Version(6),
             Self::SharedTimeLimits => Version(6),
             Self::NettingConsent => Version(6),
+            Self::Announcements => Version(6),
             Self::Standing => Version(6),
             Self::BulkIssuesInBatches => Version(6),
             Self::CurrentParts => Version(6),

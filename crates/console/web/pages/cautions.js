@@ -8,6 +8,7 @@ import { instructionOrNothing } from "./lookup.js";
 import { findAlleged, withReference } from "./offers.js";
 
 /** @import { Allegement, Api, Draft, Instruction, Leg, Offer, OfferRequest, Reference, Term } from "../types.js" */
+/** @import { Announcement } from "./duplicates.js" */
 /**
  * @typedef {object} Caution
  * @property {string} text
@@ -101,11 +102,12 @@ export const dealOf = (party, draft) => ({
  * @param {string} party
  * @param {Draft} draft
  * @param {boolean} isRepeat Whether this tab may have sent it already.
+ * @param {Announcement[]} [rivals]
  * @param {AbortSignal} [signal]
  * @returns {Promise<Report>}
  */
-export async function examine(api, party, draft, isRepeat, signal) {
-  const { cautions, gap } = await duplicates(api, party, dealOf(party, draft), isRepeat, signal);
+export async function examine(api, party, draft, isRepeat, rivals, signal) {
+  const { cautions, gap } = await duplicates(api, party, { ...dealOf(party, draft), rivals }, isRepeat, signal);
   if (draft.way === "mandates") return { cautions, gap };
   if (draft.isMatch) cautions.push(...omissions(party, draft));
 
@@ -125,10 +127,11 @@ export async function examine(api, party, draft, isRepeat, signal) {
  * @param {OfferRequest} offer
  * @param {Offer | undefined} alleged What it answers.
  * @param {boolean} isRepeat Whether this tab may have sent it already.
+ * @param {Announcement[]} [rivals]
  * @param {AbortSignal} [signal]
  * @returns {Promise<Report>}
  */
-export async function examineOffer(api, offer, alleged, isRepeat, signal) {
+export async function examineOffer(api, offer, alleged, isRepeat, rivals, signal) {
   const { party, reference, counterparty } = offer;
   const [onFile] = await withReference(api, party, reference, signal);
   if (onFile && isRepeat) return { cautions: [], term: { settle_by: onFile.settle_by } };
@@ -140,7 +143,7 @@ export async function examineOffer(api, offer, alleged, isRepeat, signal) {
     const text = "That offer is no longer alleged: it has been matched, changed or withdrawn.";
     return { cautions: [{ text }] };
   }
-  return offerDuplicates(api, offer, alleged, isRepeat, signal);
+  return offerDuplicates(api, offer, alleged, isRepeat, rivals, signal);
 }
 
 /**
@@ -148,10 +151,11 @@ export async function examineOffer(api, offer, alleged, isRepeat, signal) {
  * @param {OfferRequest} offer
  * @param {Offer | undefined} alleged
  * @param {boolean} isRepeat
+ * @param {Announcement[]} [rivals]
  * @param {AbortSignal} [signal]
  * @returns {Promise<Report>}
  */
-export function offerDuplicates(api, offer, alleged, isRepeat, signal) {
+export function offerDuplicates(api, offer, alleged, isRepeat, rivals, signal) {
   const { party, reference, counterparty } = offer;
   // If both sides have entered the deal and one has slipped, each finds the other's offer alleged.
   /** @param {Offer} it */
@@ -164,5 +168,5 @@ export function offerDuplicates(api, offer, alleged, isRepeat, signal) {
     const needed = it.state === "STATE_UNMATCHED" ? 1 : 2;
     return !!alleged && it.counterparty === counterparty && shared.filter(Boolean).length >= needed;
   };
-  return duplicates(api, party, { id: reference, legs: deliveryOf(offer), resembles }, isRepeat, signal);
+  return duplicates(api, party, { id: reference, legs: deliveryOf(offer), resembles, rivals }, isRepeat, signal);
 }

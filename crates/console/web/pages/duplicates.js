@@ -12,9 +12,13 @@ import { legsOf as legsOfOffer } from "./offers.js";
  * @property {string} id Its id or reference.
  * @property {Leg[]} legs
  * @property {string} [submitter] An offer has none.
+ * @property {Announcement[]} [rivals] What `announce` has given for it.
  * @property {(offer: Offer) => boolean} [resembles] Finds further offers of the party.
  */
 
+/** @typedef {{author: number, submitter: string, id: string, leg_hashes: number[]}} Announcement */
+
+const THIS_TAB = crypto.getRandomValues(new Uint32Array(1))[0];
 const PAGE_SIZE = 1000;
 const MOST_PAGES = 5;
 const HAS_SETTLED = /_(COMMITTED|SETTLED)$/;
@@ -26,12 +30,12 @@ export const movement = (leg) => JSON.stringify([leg.sender, leg.receiver, leg.i
 /**
  * Whether `whole` has every item of `part`, each as often.
  *
- * @param {string[]} whole
- * @param {string[]} part
+ * @param {unknown[]} whole
+ * @param {unknown[]} part
  * @returns {boolean}
  */
 export function contains(whole, part) {
-  /** @type {(items: string[], item: string) => number} */
+  /** @type {(items: unknown[], item: unknown) => number} */
   const count = (items, item) => items.filter((it) => it === item).length;
   return part.every((item) => count(part, item) <= count(whole, item));
 }
@@ -39,13 +43,65 @@ export function contains(whole, part) {
 /**
  * Two people seldom write one memo, and a party may have been told of only some of its legs.
  *
- * @param {Leg[]} legs
- * @param {Leg[]} others
+ * @param {unknown[]} ours What stands for each leg's `movement`.
+ * @param {unknown[]} theirs
  * @returns {boolean}
  */
-function mayBeOneDeal(legs, others) {
-  const [ours, theirs] = [legs.map(movement), others.map(movement)];
+function overlap(ours, theirs) {
   return ours.length > 0 && theirs.length > 0 && (contains(ours, theirs) || contains(theirs, ours));
+}
+
+/** @type {(legs: Leg[], others: Leg[]) => boolean} */
+const mayBeOneDeal = (legs, others) => overlap(legs.map(movement), others.map(movement));
+
+/**
+ * FNV-1a, since a page that is not served over TLS has no `crypto.subtle`.
+ *
+ * @type {(leg: Leg) => number}
+ */
+const hashOf = (leg) =>
+  [...movement(leg)].reduce((hash, it) => Math.imul(hash ^ it.charCodeAt(0), 0x01000193) >>> 0, 0x811c9dc5);
+
+/**
+ * Puts in the log that the deal is about to be sent. It gives the like entries that other tabs announced first,
+ * which no search may show yet. Those that come later learn of this one.
+ *
+ * @param {Api} api
+ * @param {string} party
+ * @param {Deal} deal
+ * @returns {Promise<Announcement[]>}
+ */
+export async function announce(api, party, { id, legs, submitter = "" }) {
+  const own = { author: THIS_TAB, submitter, id, leg_hashes: legs.map(hashOf) };
+  /** @type {{announcements: Announcement[]}} */
+  const { announcements } = await api.call("announce-entry", { party, announcement: own }).catch((problem) => {
+    // A twin of format 5 has no such call.
+    if (problem.code === "INVALID_REQUEST") return { announcements: [] };
+    throw problem;
+  });
+  /** @type {(it: Announcement) => boolean} */
+  const hasSameId = (it) => it.submitter === submitter && it.id === id;
+  const place = announcements.findIndex(
+    (it) => it.author === THIS_TAB && hasSameId(it) && it.leg_hashes.join() === own.leg_hashes.join(),
+  );
+  return announcements
+    .slice(0, place)
+    .filter((it) => it.author !== THIS_TAB && !hasSameId(it) && overlap(own.leg_hashes, it.leg_hashes));
+}
+
+/**
+ * An announced entry counts as pending until the node shows what has become of it.
+ *
+ * @param {Api} api
+ * @param {string} party
+ * @param {Announcement} announcement
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Reference>}
+ */
+async function referenceTo(api, party, { submitter, id }, signal) {
+  const pending = { submitter, trade_id: id, status: "STATUS_PENDING", isOffer: !submitter };
+  if (!submitter) return pending;
+  return (await tradesById(api, party, id, signal)).trades.find((it) => it.submitter === submitter) ?? pending;
 }
 
 /**
@@ -117,6 +173,7 @@ export async function duplicates(api, party, deal, isRepeat, signal) {
   ];
   /** @type {Reference[]} */
   const alike = [
+    ...(await Promise.all((deal.rivals ?? []).map((it) => referenceTo(api, party, it, signal)))),
     ...ownOffers.map((it) => ({ submitter: "", trade_id: it.reference, status: it.state, isOffer: true })),
     ...recent.filter((it) => mayBeOneDeal(deal.legs, it.legs)),
     ...namesakes,

@@ -9,6 +9,7 @@ import { Card, Empty, Heading, Loaded, html, link, usePolled } from "../parts.js
 import { SendProblem, useSend } from "../sending.js";
 import { useMemo, useState } from "../vendor/hooks.js";
 import { examineOffer, offerDuplicates } from "./cautions.js";
+import { announce, deliveryOf } from "./duplicates.js";
 import { Unconfirmed } from "./instruct.js";
 import { CALENDAR_EVERY_MS, PriorityOptions, Terms } from "./offer.js";
 import { findAlleged } from "./offers.js";
@@ -192,7 +193,8 @@ function Review({ api, background: latest, draft, onBack }) {
   const wasInDoubt = useMemo(() => sends.all().has(address), []);
   if (sending.problem && !sending.isInDoubt && !wasInDoubt) sends.forget(address);
   const { report, isClear, warnings, recheck, findCrossed, crossed } = useCautions(
-    (signal) => examineOffer(api, request, background.alleged, sends.all().has(address), signal),
+    (rivals, signal) => examineOffer(api, request, background.alleged, sends.all().has(address), rivals, signal),
+    () => announce(api, request.party, { id: request.reference, legs: deliveryOf(request) }),
     request,
   );
   // The console chose the deadline of an earlier send without a last day, and a repeat must give the same.

@@ -7,7 +7,7 @@ import { GuardedButton } from "../guard.js";
 import { Card, Failed, Leg, html, link } from "../parts.js";
 import { useEffect, useRef, useState } from "../vendor/hooks.js";
 import { dealOf, examine } from "./cautions.js";
-import { duplicates } from "./duplicates.js";
+import { announce, duplicates } from "./duplicates.js";
 import { useCautions } from "./warnings.js";
 
 /** @import { Api, Draft, Leg as LegData, Problem as ProblemData, Term } from "../types.js" */
@@ -112,9 +112,11 @@ export function Review({ api, party, draft: latest, sends, onBack }) {
   /** @type {Draft} */
   const draft = sent?.draft ?? latest;
   const address = addressOf(party, draft);
-  /** @param {AbortSignal} [signal] */
-  const load = (signal) => examine(api, party, draft, sends.all().has(address), signal);
-  const { report, isClear, warnings, recheck, findCrossed, crossed } = useCautions(load, draft);
+  const { report, isClear, warnings, recheck, findCrossed, crossed } = useCautions(
+    (rivals, signal) => examine(api, party, draft, sends.all().has(address), rivals, signal),
+    () => announce(api, party, dealOf(party, draft)),
+    draft,
+  );
   const top = useRef(null);
   useEffect(() => top.current.focus(), []);
 

@@ -6,6 +6,7 @@ import { References } from "./lookup.js";
 
 /** @import { Reference } from "../types.js" */
 /** @import { Caution, Report } from "./cautions.js" */
+/** @import { Announcement } from "./duplicates.js" */
 
 const EXAMINE_EVERY_MS = 5000;
 
@@ -63,21 +64,24 @@ const Crossed = ({ trades, address }) => html`
  * @property {Report} [report]
  * @property {boolean} isClear
  * @property {unknown} warnings
- * @property {() => Promise<Report | undefined>} recheck Examines once more, just before a send. It gives the report
+ * @property {() => Promise<Report | undefined>} recheck Announces a send, and examines once more. It gives the report
  *   only if all of it is waived.
  * @property {(search: () => Promise<Report>, address: string) => Promise<void>} findCrossed Searches once more after a
- *   send, since of two that cross, the later then finds the other. Without a find, it goes to the address.
+ *   send, for an entry that was not announced, such as a program's. Without a find, it goes to the address.
  * @property {unknown} crossed What to show in place of the review, after such a find.
  */
 
 /**
- * @param {(signal?: AbortSignal) => Promise<Report>} examine
+ * @param {(rivals: Announcement[], signal?: AbortSignal) => Promise<Report>} examine
+ * @param {() => Promise<Announcement[]>} announce
  * @param {object} subject What is examined.
  * @returns {Cautions}
  */
-export function useCautions(examine, subject) {
+export function useCautions(examine, announce, subject) {
   const [[round, setRound], [waived, setWaived]] = [useState(0), useState({})];
-  const result = usePolled(examine, [subject, round], EXAMINE_EVERY_MS);
+  const review = useMemo(() => ({ seen: new Set(), rivals: [], isLeft: false }), []);
+  const load = (/** @type {AbortSignal} */ signal) => examine(review.rivals, signal);
+  const result = usePolled(load, [subject, round], EXAMINE_EVERY_MS);
   const isWaived = (/** @type {Caution} */ caution) => !!waived[identity(caution)];
   /** @type {Caution[]} */
   const cautions = result.data?.cautions ?? [];
@@ -95,7 +99,6 @@ export function useCautions(examine, subject) {
     )}
   `;
   const [crossed, setCrossed] = useState();
-  const review = useMemo(() => ({ seen: new Set(), isLeft: false }), []);
   useEffect(() => () => void (review.isLeft = true), []);
   /** @type {Cautions["findCrossed"]} */
   const findCrossed = async (search, address) => {
@@ -110,7 +113,8 @@ export function useCautions(examine, subject) {
     else if (!review.isLeft) location.hash = address;
   };
   const recheck = async () => {
-    const fresh = await examine();
+    review.rivals = await announce();
+    const fresh = await examine(review.rivals);
     review.seen = new Set(tradesOf(fresh).map(nameOf));
     if (fresh.cautions.every(isWaived)) return fresh;
     setRound(round + 1);

@@ -285,3 +285,34 @@ async fn a_user_whose_send_crosses_a_colleagues_is_warned() {
         browser.sees(".review", &["at the same moment", "Offer other"]).await;
     }
 }
+
+#[tokio::test]
+async fn of_two_users_who_send_one_deal_at_once_only_the_first_enters_it() {
+    let test = market().await;
+    let (trading, offering) = (signed_in(&test, "bank-a").await, signed_in(&test, "bank-a").await);
+    review_purchase(&trading, "t1", "").await;
+    enter(&offering, "P").await;
+    offering.press("Review").await;
+    // The send outlasts the page's patience, as a request that is on its way does.
+    let delay_send = "const real = fetch, gate = new Promise((open) => (window.letPass = open));
+        window.fetch = async (url, options) => {
+            if (!/instruct$/.test(url)) return real(url, options);
+            await ((window.isSending = true), gate);
+            return real(url, { ...options, signal: undefined });
+        }";
+    trading.run(delay_send).await;
+    trading.press("Confirm and send").await;
+    trading.until("window.isSending").await;
+
+    offering.press("Make offer").await;
+    is_held_back(&offering, &["would then settle twice", "t1"]).await;
+    trading.run("letPass()").await;
+    is_held_back(&offering, &["would then settle twice", "t1", "nmatched"]).await;
+    let (client, party) = (test.client("bank-a").await, "bank-a".parse().unwrap());
+    let unknown = client.offer(&party, &"P".parse().unwrap()).await.unwrap_err();
+    assert_eq!(unknown.code, ledger::Code::UnknownOffer);
+
+    offering.press("It will not settle twice").await;
+    offering.press("Make offer").await;
+    offering.sees("Progress", &["0 of 10 XS0001"]).await;
+}

@@ -11,6 +11,7 @@ use super::{Step, Topic};
 use crate::core::instruction::allegements::AllegedTimes;
 use crate::core::recovery::retransmit::Question;
 use crate::core::trade::look_ahead::Opened;
+use crate::state::announcements;
 use crate::state::schema::{BARRIERS, Timing};
 use crate::{Context, CoordinatorSignal, Notice, overload};
 
@@ -59,6 +60,7 @@ fn feature_of(notice: &Notice) -> Option<Feature> {
         Notice::CutAllegement { .. }
         | Notice::DatedExpiry { .. }
         | Notice::CancelledEarlier { .. } => Feature::BusinessDates,
+        Notice::Announcement(..) => Feature::Announcements,
         Notice::CoordinationDropped { .. } => Feature::StandingCoordinations,
         Notice::OptIn { .. } | Notice::ToSides { word: CoordinatorSignal::AllOptedIn, .. } => {
             Feature::NettingConsent
@@ -225,6 +227,10 @@ impl Step<'_> {
                     if delivery.sender == self.context.me() =>
                 {
                     subject.note_lost_cancellation(&mut self.db, *at)?;
+                }
+                Notice::Announcement(party, announcement) if is_own(party) => {
+                    announcements::add(&mut self.db, party, *announcement.clone(), now)?;
+                    self.effects.touched.push(Topic::Barrier);
                 }
                 Notice::Account { ends, replica, has_withdrawn }
                     if delivery.sender == self.context.me() =>

@@ -63,6 +63,7 @@ pub use self::resources::{Needs, Resource};
 pub use self::roster::{read_roster, write_roster};
 pub use self::trades::{LegsDigest, Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey, UpdatePlace};
+use crate::state::announcements::Announcement;
 use crate::state::book::BookPage;
 use crate::state::directory::Renumbering;
 use crate::state::table::Table;
@@ -316,6 +317,8 @@ pub const REPLAYS: Table<Offset, ()> = Table::new(0xd2);
 pub const DUE_DATES: Table<InstructionKey, Vec<(Offset, Offset)>> = Table::new(0x16);
 /// [When](ledger::Obligation::first_cancelled_at) a history that was given up cancelled an instruction or an offer.
 pub const FIRST_CANCELLATIONS: Table<stream::DedupKey, Offset> = Table::new(0xdd);
+/// Each party's latest, oldest first.
+pub const ANNOUNCEMENTS: Table<Party, Vec<(Offset, Announcement)>> = Table::new(0xdc);
 /// When an offer matched, by its first instruction.
 pub const MATCH_TIMES: Table<InstructionKey, Offset> = Table::new(0x17);
 /// The offset from which dates follow their days. A node may open a calendar long after it was listed.
