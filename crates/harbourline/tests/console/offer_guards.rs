@@ -263,24 +263,25 @@ async fn a_matched_offer_shows_the_counterpartys_earlier_deadline() {
 }
 
 #[tokio::test]
-async fn a_user_whose_send_crosses_a_colleagues_is_warned() {
-    let test = market().await;
-    let (offering, trading) = (signed_in(&test, "bank-a").await, signed_in(&test, "bank-a").await);
+async fn a_user_whose_send_crosses_a_programs_is_warned() {
     let delay_sends = "const real = fetch, gate = new Promise((open) => (window.letPass = open));
         window.fetch = async (url, options) => {
             if (/(make-offer|instruct)$/.test(url)) await ((window.isSending = true), gate);
             return real(url, options);
         }";
-    enter(&offering, "P").await;
-    offering.press("Review").await;
-    review_purchase(&trading, "t1", "").await;
-    for (browser, button) in [(&trading, "Confirm and send"), (&offering, "Make offer")] {
+    for button in ["Confirm and send", "Make offer"] {
+        let test = market().await;
+        let browser = signed_in(&test, "bank-a").await;
+        if button == "Make offer" {
+            enter(&browser, "P").await;
+            browser.press("Review").await;
+        } else {
+            review_purchase(&browser, "t1", "").await;
+        }
         browser.run(delay_sends).await;
         browser.press(button).await;
         browser.until("window.isSending").await;
-    }
-    offer(&test, "bank-a", "receive 10 XS0001 --from bank-b --reference other", "995 EUR");
-    for browser in [&trading, &offering] {
+        offer(&test, "bank-a", "receive 10 XS0001 --from bank-b --reference other", "995 EUR");
         browser.run("letPass()").await;
         browser.sees(".review", &["at the same moment", "Offer other"]).await;
     }
