@@ -668,6 +668,7 @@ fn word_of_an_expiry_changes_no_day_whose_fails_are_final() {
 fn a_list_that_is_played_again_keeps_the_closed_days_before_it() {
     let mut market = Market::new();
     market.stage.abandon(stream::Abandoned::between(market.stage.now(), market.at(15)));
+    market.stage.pass_to(market.at(15));
     let change = market.listing(&[(11, 20, 30), (12, 40, 55)]);
     let signed = market.stage.governor().advance_with(&change, &[keys(MemberId::GOVERNANCE)]);
     let Ok(Standing::Send(list)) = signed else { panic!("it is a change") };
@@ -742,6 +743,9 @@ fn the_resumed_log_says_when_a_lost_history_first_cancelled_a_trade() {
                     resumed.stage.come_back_from(&lost.stage, node);
                 }
                 resumed.stage.abandon(range);
+                resumed
+                    .stage
+                    .pass_to(resumed.stage.now().max(range.before).plus(Duration::from_millis(1)));
                 ["a", "b"].into_iter().for_each(|it| resumed.stage.wake(it));
                 resumed.stage.pass_to(resumed.stage.now().plus(Duration::from_millis(250)));
             }
@@ -756,6 +760,34 @@ fn the_resumed_log_says_when_a_lost_history_first_cancelled_a_trade() {
                 .into_iter()
                 .map(|it| [3, 6].map(|at| it.was_owed(market.at(at))));
             assert_eq!(Vec::from_iter(owed), [[true, false]; 2], "{deadline}");
+        }
+    }
+}
+
+#[test]
+fn what_is_left_after_a_part_that_settles_past_the_deadline_expires_as_an_instruction() {
+    for (sell_by, buy_by) in [(5, 5), (5, 30), (30, 5)] {
+        let mut market = Market::new();
+        let mut make = |name, text, by| {
+            let (min_partial, settle_by) = (ledger::Amount::new(1).ok(), market.at(by));
+            market.stage.make_offer(Offer { min_partial, settle_by, ..offer(name, text) }).unwrap()
+        };
+        make("s", "a delivers b 17 BOND for 1700 EUR", sell_by);
+        make("p", "b receives a 17 BOND for 1700 EUR", buy_by);
+        market.pass_to(4);
+        market.stage.pause("registrar");
+        market.stage.fund("b", "1700 EUR");
+        market.stage.pass_to(market.at(5).plus(Duration::from_millis(300)));
+        assert_eq!(market.stage.offer("a", "s").state, InstructionState::InFlight);
+        market.stage.wake("registrar");
+        market.pass_to(9);
+        for (side, reference) in [("a", "s"), ("b", "p")] {
+            let offer = market.stage.offer(side, reference);
+            assert_eq!((offer.state, offer.settled_quantity), (Expired, 10));
+            let mut fails = market.instructions(side);
+            fails.retain(|it| it.state == Expired && it.was_owed(market.at(9)));
+            let amounts = fails.iter().flat_map(|it| &it.legs).map(|it| it.amount.get());
+            assert_eq!(amounts.sum::<u64>(), 707, "{side} {sell_by} {buy_by}");
         }
     }
 }

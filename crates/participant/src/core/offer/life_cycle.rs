@@ -368,7 +368,7 @@ impl Step<'_> {
     }
 
     /// Files the instruction for all that is left, and a receiver's coordination with it. If the id is
-    /// taken or the time is over, the offer has no link to it.
+    /// taken, the offer has no link to it.
     pub(super) fn instruct_remainder(
         &mut self,
         key: &OfferKey,
@@ -379,7 +379,10 @@ impl Step<'_> {
         let Some(instruction) = record.instruction(record.remainder()) else { return Ok(()) };
         let Offer { terms, settle_by, controls, .. } = &record.offer;
         let case = (terms.party.clone(), instruction.key.clone());
-        if *settle_by < now {
+        // What is left after a part that has settled late expires at once, so that statements list it.
+        let is_listed =
+            record.delivered() > 0 && self.context.protocol().allows(Feature::BusinessDates);
+        if *settle_by < now && !is_listed {
             return self.announce_refusal(&case, &[terms.counterparty.clone()].into(), now);
         }
         if !self.is_unused(&case)? {
@@ -387,7 +390,11 @@ impl Step<'_> {
         }
         let link = OfferLink { serial: key.1, is_bound: record.is_bound(), part: None };
         OFFER_LINKS.put(&mut self.db, &case, &link);
-        self.file_instruction(&instruction, Term::SettleBy(*settle_by), *controls, release, now)?;
+        let term = Term::SettleBy(now.max(*settle_by));
+        self.file_instruction(&instruction, term, *controls, release, now)?;
+        if *settle_by < now {
+            return self.on_time_up(&case, now);
+        }
         if terms.delivers() {
             return Ok(());
         }
