@@ -198,6 +198,9 @@ impl Session {
             }
             let found = self.owner(owner.clone(), case).await?;
             let owner = &*owner.insert(found);
+            if !case.withholds() {
+                self.check_served(owner).await?;
+            }
             match &request.action {
                 Action::Instruct(Ok(it)) => self.instruct(case, request, owner, it).await,
                 Action::Cancel(Ok(it)) => Box::pin(self.cancel(case, request, owner, it)).await,
@@ -224,6 +227,13 @@ impl Session {
         };
         let answer = case.answer(self.now().await?, owner.as_ref(), document);
         self.finish(case.number, move |tables| tables.send(&answer)).await
+    }
+
+    /// The token may act for more parties than it reads, whose trades would settle untold.
+    async fn check_served(&self, owner: &Holder) -> Result<(), Stop> {
+        let why =
+            "The gateway does not serve this account, as its token may not read it at this node";
+        if self.serves(&owner.party).await? { Ok(()) } else { Err(Reason::new("SAFE", why).into()) }
     }
 
     async fn owner(&self, known: Option<Holder>, case: &Case) -> Result<Holder, Stop> {

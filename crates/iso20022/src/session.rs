@@ -43,6 +43,8 @@ pub struct Session {
     pub begun: watch::Sender<u64>,
     /// The parties that may have open offers.
     pub active: Mutex<BTreeSet<Party>>,
+    /// The parties that were served when the node was last asked.
+    served: Mutex<BTreeSet<Party>>,
     is_delayed: AtomicBool,
 }
 
@@ -89,6 +91,7 @@ impl Session {
             state: state.clone(),
             first_new_order: state.place().next_order,
             active: Mutex::default(),
+            served: Mutex::default(),
             begun: watch::Sender::new(state.place().next_task),
             is_delayed: false.into(),
         })
@@ -189,6 +192,15 @@ impl Session {
             Some(party) => Ok(vec![party.clone()]),
             None => Ok(self.persist(|| self.client.access()).await?.read.into_iter().collect()),
         }
+    }
+
+    /// Whether the party's offers are reported. Governance may have added it since the session began.
+    pub async fn serves(&self, party: &Party) -> Result<bool, Problem> {
+        if !self.served.lock().contains(party) {
+            let parties = self.parties().await?;
+            self.served.lock().extend(parties);
+        }
+        Ok(self.served.lock().contains(party))
     }
 
     pub async fn describe(

@@ -111,3 +111,27 @@ async fn utf_16_needs_no_mark_and_a_value_date_may_be_the_day_of_a_settlement_ti
     }
     assert_eq!(are_accepted, [true, true, true, false]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_party_that_the_token_may_not_read_gets_no_offer() {
+    use api::token::{Claims, Parties};
+
+    let test = market().await;
+    let read = Parties::Only(["pension-fund".parse().unwrap()].into());
+    let claims = Claims::new(read, Parties::All, std::time::Duration::from_secs(3600));
+    let mut profile = test.profile("bank-b");
+    profile.token = cluster::issue_token(&test.cluster().node_file("custodian"), &claims).unwrap();
+    let file = "clients/participants/gateway.toml";
+    std::fs::write(test.dir().join(file), profile.to_toml().unwrap()).unwrap();
+    let mut bank = Bank::start(&test, "bank-b", &format!("--all --profile {file}"));
+    bank.send(SELL);
+    let account = "</AcctOwnrTxId><SfkpgAcct><Id>bank-b</Id></SfkpgAcct>";
+    bank.send(
+        &crate::bank::cancellation("cancel", "S/204", "DELI").replace("</AcctOwnrTxId>", account),
+    );
+    for kind in ["sese.024", "sese.027"] {
+        let answer = bank.expect(kind, &[]).await;
+        assert!(answer.contains("<Rjctd>") && answer.contains("does not serve"), "{answer}");
+    }
+    assert_eq!(failure(&mut command(&test, "offers show S/204 --as bank-b")).0, "UNKNOWN_OFFER");
+}

@@ -64,7 +64,11 @@ impl Session {
         }
         let (party, reference, name) = (&owner.party, &request.reference, case.name());
         let client = self.client.with_optional_ties().before_change();
-        let standing = self.latest_through(&client, request, owner).await?;
+        let standing = self.latest_through(&client, request, owner).await;
+        if standing.is_err() {
+            self.check_served(owner).await?;
+        }
+        let standing = standing?;
         if self.check_meant(&self.directory_for_holds, &standing, meant).await.is_err() {
             self.check_meant(&self.directory, &standing, meant).await?;
         }
