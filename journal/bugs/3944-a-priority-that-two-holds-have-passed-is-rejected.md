@@ -8,6 +8,6 @@
 
 **The fix.** It is also tied again if there have been no more changes than requests that passed it (3942).
 
-**Which test shows it.** `a_priority_that_two_holds_have_passed_takes_effect`. Only the script was run without the fix. It was broken in the independent test, but held in the one later run, so the fix is unproved.
+**Which test shows it.** `a_priority_that_two_holds_have_passed_takes_effect`. That passed without the fix too, probably as its priority is tied only after both holds. `a_priority_is_tied_again_after_as_many_changes_as_have_passed_it` tests the rule itself, and failed without it.
 
 **What it cost.** Nothing more than 3942.

@@ -699,8 +699,10 @@ class Client:
         """Every try has one id and, unless it is a hold without a deadline, one revision, by which the log decides."""
         name["party"] = self.party
         if "if_revision" not in amendment and (amendment["hold"] != "HOLD_ON" or amendment["settle_by"]):
+            counts_with_holds = amendment["settle_by"] and amendment["hold"] != "HOLD_OFF"
+            purpose = "before_change" if counts_with_holds else "before_ordinary_change"
             try:
-                revision = self._call_tied(path.replace("amend-", ""), name, "before_change", True)["revision"]
+                revision = self._call_tied(path.replace("amend-", ""), name, purpose, True)["revision"]
             except Problem as problem:
                 if problem.code not in ("UNKNOWN_INSTRUCTION", "UNKNOWN_OFFER"):
                     raise

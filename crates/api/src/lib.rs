@@ -35,3 +35,8 @@ pub const MAX_TOKEN_BYTES: usize = 256 << 10;
 
 /// The limit that a server sets on a call's headers. HTTP/2's usual 16 KiB is too small for a token.
 pub const MAX_HEADER_BYTES: u32 = MAX_TOKEN_BYTES as u32 + (16 << 10);
+
+/// Whether an amendment may take consent back, so that a token's other work must not use up its quota.
+pub fn counts_with_holds(hold: v1::Hold, names_deadline: bool) -> bool {
+    hold == v1::Hold::On || hold == v1::Hold::Unspecified && names_deadline
+}

@@ -6,6 +6,11 @@ pub fn new_change_id() -> String {
     rand::random::<u128>().to_string()
 }
 
+/// The read of its revision counts against the same quota.
+pub(crate) fn counts_with_holds(amendment: Amendment) -> bool {
+    api::counts_with_holds(amendment.hold.into(), amendment.settle_by.is_some())
+}
+
 /// Ties an amendment to the present `revision`. A hold that names no deadline stays as it is, since nothing may
 /// delay or refuse it.
 pub(crate) async fn tie(

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledger::{Amendment, Calendar, InstructionStatus, Offset, Party, Problem, TradeKey};
 
-use crate::amend::tie;
+use crate::amend::{counts_with_holds, tie};
 use crate::client::rpc;
 use crate::doubt::Doubt;
 use crate::{AsOf, Client, new_change_id};
@@ -77,6 +77,7 @@ impl Client {
     ) -> Result<InstructionStatus, Problem> {
         let request = v1::GetInstructionRequest {
             before_change: false,
+            before_ordinary_change: false,
             party: party.to_string(),
             coordinator: key.submitter.to_string(),
             trade_id: key.id.to_string(),
@@ -100,7 +101,8 @@ impl Client {
             coordinator: key.submitter.to_string(),
             trade_id: key.id.to_string(),
             min_offset: self.floor().unwrap_or_default().0,
-            before_change: true,
+            before_change: counts_with_holds(amendment),
+            before_ordinary_change: !counts_with_holds(amendment),
         };
         let revision = async { Ok(self.call(read, rpc!(get_instruction)).await?.revision) };
         let amendment = tie(amendment, revision).await?;

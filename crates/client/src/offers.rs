@@ -7,7 +7,7 @@ use api::{try_convert_all, v1};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledger::{Amendment, Offer, OfferFilter, OfferStatus, Offset, Party, Problem, Reference};
 
-use crate::amend::tie;
+use crate::amend::{counts_with_holds, tie};
 use crate::client::rpc;
 use crate::doubt::Doubt;
 use crate::span::{has_span, mark};
@@ -48,6 +48,7 @@ impl Client {
             reference: reference.to_string(),
             min_offset: self.floor().unwrap_or_default().0,
             before_change: self.is_before_change,
+            before_ordinary_change: false,
         };
         let offer = self.call(request, rpc!(get_offer)).await?;
         self.observe(offer.offset);
@@ -139,7 +140,8 @@ impl Client {
             party: party.to_string(),
             reference: reference.to_string(),
             min_offset: self.floor().unwrap_or_default().0,
-            before_change: true,
+            before_change: counts_with_holds(amendment),
+            before_ordinary_change: !counts_with_holds(amendment),
         };
         tie(amendment, async { Ok(self.call(read, rpc!(get_offer)).await?.revision) }).await
     }

@@ -33,10 +33,7 @@ pub enum Purpose {
 
 impl Purpose {
     pub fn of_amendment(hold: v1::Hold, settle_by: u64) -> Self {
-        match (hold, settle_by) {
-            (v1::Hold::On, _) | (v1::Hold::Unspecified, 1..) => Self::Retraction,
-            _ => Self::Change,
-        }
+        if api::counts_with_holds(hold, settle_by > 0) { Self::Retraction } else { Self::Change }
     }
 }
 

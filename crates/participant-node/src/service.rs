@@ -339,6 +339,10 @@ impl Ledger for Service {
     async fn get_offer(&self, request: Request<v1::GetOfferRequest>) -> Reply<v1::Offer> {
         match request.get_ref().before_change {
             true => self.answer(as_retraction(request), offers::get_before_change).await,
+            false if request.get_ref().before_ordinary_change => {
+                self.answer(with_purpose(request, |_| Purpose::Change), offers::get_before_change)
+                    .await
+            }
             false => self.answer(request, offers::get_offer).await,
         }
     }
@@ -379,6 +383,10 @@ impl Ledger for Service {
     ) -> Reply<v1::InstructionStatus> {
         match request.get_ref().before_change {
             true => self.answer(as_retraction(request), instructions::get_revision).await,
+            false if request.get_ref().before_ordinary_change => {
+                self.answer(with_purpose(request, |_| Purpose::Change), instructions::get_revision)
+                    .await
+            }
             false => self.answer(request, instructions::get_instruction).await,
         }
     }

@@ -70,6 +70,28 @@ async fn calls_beyond_a_tokens_quota_are_refused_for_as_long_as_the_answer_says(
 }
 
 #[tokio::test]
+async fn releases_and_priorities_use_none_of_a_tokens_quota_for_holds() {
+    let (calls_per_s, burst_seconds) = (figure(1), figure(10));
+    let test = market_with(TokenQuota { calls_per_s, burst_seconds, ..Default::default() }).await;
+    let (client, party) = (test.client("bank-b").await, "bank-b".parse().unwrap());
+    let key = ledger::TradeKey { submitter: "bank-a".parse().unwrap(), id: "t".parse().unwrap() };
+    let reference = "R".parse().unwrap();
+    let changes = [(Some(false), None), (None, Some(ledger::Priority::Low))].repeat(20);
+    let calls = changes.into_iter().map(|(hold, priority)| {
+        let to = ledger::Amendment { hold, priority, ..Default::default() };
+        futures::future::join(
+            client.amend_offer(&party, &reference, to),
+            client.amend_instruction(&party, &key, to),
+        )
+    });
+    futures::future::join_all(calls).await;
+    for _ in 0..5 {
+        let problem = client.before_change().offer(&party, &reference).await.unwrap_err();
+        assert_ne!(problem.code, Code::QuotaExceeded);
+    }
+}
+
+#[tokio::test]
 async fn a_token_answers_for_what_its_short_requests_put_into_the_log() {
     let (bytes_per_s, burst_seconds) = (figure(1), figure(10_000));
     let test = market_with(TokenQuota { bytes_per_s, burst_seconds, ..Default::default() }).await;

@@ -67,12 +67,19 @@ final class Ties {
     }
   }
 
+  /** For an amendment that needs a revision. The read of that counts against the same quota. */
+  private static boolean countsWithHolds(Message amendment) {
+    return Fields.isSet(amendment, "settle_by")
+        && !Fields.get(amendment, "hold").equals(Hold.HOLD_OFF.getValueDescriptor());
+  }
+
   private static int revisionOfOffer(Calls calls, AmendOfferRequest amendment) {
     GetOfferRequest request =
         GetOfferRequest.newBuilder()
             .setParty(amendment.getParty())
             .setReference(amendment.getReference())
-            .setBeforeChange(true)
+            .setBeforeChange(countsWithHolds(amendment))
+            .setBeforeOrdinaryChange(!countsWithHolds(amendment))
             .build();
     return read(calls, LedgerGrpc.getGetOfferMethod(), request).getRevision();
   }
@@ -83,7 +90,8 @@ final class Ties {
             .setParty(amendment.getParty())
             .setCoordinator(amendment.getCoordinator())
             .setTradeId(amendment.getTradeId())
-            .setBeforeChange(true)
+            .setBeforeChange(countsWithHolds(amendment))
+            .setBeforeOrdinaryChange(!countsWithHolds(amendment))
             .build();
     return read(calls, LedgerGrpc.getGetInstructionMethod(), request).getRevision();
   }
