@@ -13,8 +13,11 @@ export class Problem extends Error {
   }
 }
 
-/** After such a problem, the call may have taken effect. */
-export const leavesItOpen = ({ code }) => ["UNAVAILABLE", "INTERNAL"].includes(code);
+/**
+ * After such a problem, the call may have taken effect. If a connection closes before the answer, a browser sends
+ * the request again by itself. So a refusal that depends on the moment may be that of a second try.
+ */
+export const leavesItOpen = ({ code, retryable }) => retryable || ["INTERNAL", "UNAUTHENTICATED"].includes(code);
 
 const unreachable = () =>
   new Problem({ code: "UNAVAILABLE", message: "The node does not answer.", retryable: true });

@@ -263,3 +263,26 @@ async fn a_second_deal_under_an_id_that_has_settled_does_not_pass_for_settled() 
     review_purchase(&buyer, "daily", "").await;
     is_held_back(&buyer, &["settled already", "daily by bank-a Committed"]).await;
 }
+
+#[tokio::test]
+async fn a_send_stays_listed_if_the_browsers_own_second_try_is_refused() {
+    for (code, retryable) in [("UNAUTHENTICATED", false), ("NOT_READY", true)] {
+        let test = market().await;
+        let browser = signed_in(&test, "bank-a").await;
+        review_purchase(&browser, "t1", "").await;
+        let refuse_second_try = format!(
+            "const real = fetch, error = {{ code: '{code}', message: '', retryable: {retryable} }};
+            window.fetch = async (url, options) => {{
+                const answer = await real(url, options);
+                return url.endsWith('instruct') ? Response.json({{ error }}, {{ status: 503 }}) : answer;
+            }}"
+        );
+        browser.run(&refuse_second_try).await;
+        browser.press("Confirm and send").await;
+        browser.sees(".review", &[code]).await;
+        let shown = browser.run("return document.querySelector('.review').innerText").await;
+        assert!(shown.to_string().contains("Not confirmed"), "{shown}");
+        browser.press("Edit").await;
+        browser.sees("main", &["These may have gone out", "t1"]).await;
+    }
+}
