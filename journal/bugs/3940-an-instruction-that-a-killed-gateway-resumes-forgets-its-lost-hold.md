@@ -12,4 +12,4 @@
 
 **What it cost.** On a ledger that has ever lost history, one more read for each instruction that a restart takes up.
 
-**What is left.** The retries of one send within a session are not checked again. Whether one can outlast `resume-log` has not been tried.
+**Retries within a session** are not checked again, and nor is the library's second try. From format 6 that does not matter: the node itself begins such an offer on hold (3903).

@@ -16,6 +16,8 @@ export class Problem extends Error {
 /**
  * After such a problem, the call may have taken effect. If a connection closes before the answer, a browser sends
  * the request again by itself. So a refusal that depends on the moment may be that of a second try.
+ *
+ * @param {{code: string, retryable?: boolean}} problem
  */
 export const leavesItOpen = ({ code, retryable }) => retryable || ["INTERNAL", "UNAUTHENTICATED"].includes(code);
 

@@ -128,7 +128,6 @@ pub enum Notice {
     DatedExpiry { from: Party, key: TradeKey, to: Party, deadline: Offset },
     /// From format 6, from a node to itself: a history that was given up had this cancellation, `at` that offset.
     CancelledEarlier { subject: Changeable, at: Offset },
-    CancelledEarlier { subject: Changeable, at: Offset },
     /// From format 6, from a party's host to itself.
     Announcement(Party, Box<crate::Announcement>),
 }

@@ -461,3 +461,35 @@ async fn a_lost_instruction_that_a_restart_takes_up_begins_on_hold_if_it_was_hel
     seller.expect("sese.031", &[">urge<"]).await;
     assert_eq!(run(&test, "offers show 1 --as bank-b")["hold"], true);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_void_release_is_denied_although_the_state_is_lost_too() {
+    let test = market().await;
+    let mut seller = Bank::start(&test, "bank-b", "--accept-gaps");
+    seller.send(&named(SELL, "1"));
+    seller.expect("sese.024", &[]).await;
+    begin_to_lose(&test).await;
+    let change = async |seller: &mut Bank, name: &str, id: &str, to| {
+        seller.send(&modification(&format!("{name}-{id}"), id, to));
+        seller.expect("sese.031", &[&format!(">{name}-{id}<")]).await
+    };
+    for id in ["1", "2"] {
+        seller.send(&named(SELL, id));
+        change(&mut seller, "hold", id, HOLD).await;
+        change(&mut seller, "void", id, RELEASE).await;
+        run(&test, &format!("offers amend {id} --hold --as bank-b"));
+    }
+    seller.lose_state();
+    resume_from_the_last_replica(&test).await;
+    has_the_resumed_log(&test, "bank-b").await;
+
+    seller.restart();
+    for id in ["1", "2"] {
+        seller.send(&named(SELL, id));
+        for (name, status, is_held) in [("void", "<Dnd>", true), ("meant", "<Cmpltd>", false)] {
+            let answer = change(&mut seller, name, id, RELEASE).await;
+            assert!(answer.contains(status), "{answer}");
+            assert_eq!(run(&test, &format!("offers show {id} --as bank-b"))["hold"], is_held);
+        }
+    }
+}

@@ -189,6 +189,14 @@ impl Session {
                 let case = Case::of((case.number, self.state.task(case.number)?))?;
                 Box::pin(self.amend(&case, owner, amendment, key)).await
             }
+            // The node knows a void release by its id, even if this state does not.
+            Err(Problem { code: Code::IdConflict, .. }) if amendment.hold == Some(false) => {
+                let why = "Another change has followed this release, and stands. To lift a hold, send another release";
+                Ok((
+                    Verdict::Denied(Reason::new("OTHR", why)),
+                    self.latest(&case.request, owner).await?,
+                ))
+            }
             answer => Ok((Verdict::Done, answer?)),
         }
     }

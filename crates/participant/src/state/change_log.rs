@@ -7,7 +7,8 @@ use stream::DedupKey;
 
 use crate::Context;
 use crate::state::schema::{
-    AMENDMENTS, BARRIERS, FIRST_CANCELLATIONS, HELD_TO_CANCEL, LAST_CHANGES, LOST_CHANGES, LostChanges, MadeChange,
+    AMENDMENTS, BARRIERS, FIRST_CANCELLATIONS, HELD_TO_CANCEL, LAST_CHANGES, LOST_CHANGES,
+    LostChanges, MadeChange,
 };
 
 /// Stands in the place of a nonce in a repetition that puts on no hold but that of a request to cancel.
