@@ -1074,3 +1074,15 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4046: [`govern upgrade` passed over an old object server](bugs/4046-govern-upgrade-passes-over-an-old-object-server.md)
 - 4030: [python did not take a hold to a twin of format 5](bugs/4030-python-does-not-take-a-hold-to-a-twin-of-format-5.md)
 - 4047: [`label-store` as root shut the sequencers out of the archive](bugs/4047-label-store-as-root-shuts-the-sequencers-out-of-the-archive.md)
+- 3947: [a cancelled trade was a fail after a second `resume-log`](bugs/3947-a-cancelled-trade-is-a-fail-after-a-second-resume-log.md)
+- 3980: [a deadline that was told after the close was a fail of two days](bugs/3980-a-deadline-that-is-told-after-the-close-is-a-fail-of-two-days.md)
+- 3981: [a calendar that was played again dropped a day that had closed](bugs/3981-a-replayed-calendar-drops-a-day-that-had-closed.md)
+- 4002: [a remainder that expired behind a part was no fail](bugs/4002-a-remainder-that-expires-behind-a-part-is-no-fail.md)
+- 4023: [a batch of priorities used up the quota for holds](bugs/4023-a-batch-of-priorities-uses-up-the-quota-for-holds.md)
+- 4025: [a gateway instructed for a party that it does not serve](bugs/4025-a-gateway-instructs-for-a-party-that-it-does-not-serve.md)
+- 4026: [a browser's own second try struck an unconfirmed send](bugs/4026-a-browsers-own-second-try-struck-an-unconfirmed-send.md)
+- 4100: [stray quotes gave a row without an amount the next one](bugs/4100-stray-quotes-gave-a-row-without-an-amount-the-next-one.md)
+- 4101: [an address before a host was refused](bugs/4101-an-address-before-a-host-was-refused.md)
+- 4102: [a match in flight over the close was missing from the buyer's fails](bugs/4102-a-match-in-flight-over-the-close-was-missing-from-the-buyers-fails.md)
+- 4103: [a closed statement depended on the journal of retractions](bugs/4103-a-closed-statement-depended-on-the-journal-of-retractions.md)
+- 4104: [an expiry that a node passes on late is a fail of two days](bugs/4104-an-expiry-that-a-node-passes-on-late-is-a-fail-of-two-days.md)
