@@ -1086,3 +1086,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4102: [a match in flight over the close was missing from the buyer's fails](bugs/4102-a-match-in-flight-over-the-close-was-missing-from-the-buyers-fails.md)
 - 4103: [a closed statement depended on the journal of retractions](bugs/4103-a-closed-statement-depended-on-the-journal-of-retractions.md)
 - 4104: [an expiry that a node passes on late is a fail of two days](bugs/4104-an-expiry-that-a-node-passes-on-late-is-a-fail-of-two-days.md)
+- 3960: [a low payment with its own date overtook a released one](bugs/3960-a-low-payment-with-its-own-date-overtook-a-released-one.md)
+- 3961: [a low payment overtook within 3 s of a postponement](bugs/3961-a-low-payment-overtook-within-3-s-of-a-postponement.md)
+- 4001: [a withdrawn close ended an offer that matched under it](bugs/4001-a-withdrawn-close-ended-an-offer-that-matched-under-it.md)
+- 4003: [an offer that expired unmatched ended the seller's](bugs/4003-an-offer-that-expired-unmatched-ended-the-sellers.md)

@@ -11,3 +11,5 @@
 **Which test shows it.** `releases_that_wait_for_the_payees_date_or_a_nodes_return_settle_in_the_payers_order`, and `a_normal_priority_whose_counterparty_is_short_holds_up_a_released_low_one_only_briefly`. We have not seen this fail without the fix.
 
 **What it cost.** Three more rows are written for an instruction that waits, and again at its attempt. One that gives way in vain loses up to two attempts and 0.3 s. We have not timed it.
+
+**Later.** Two released instructions without a priority are put in order too, if they are dated or have waited for a second. `of_two_released_payments_without_a_priority_the_smaller_goes_first` failed before that. The entries for 3960 and 3961 have today's rule.

@@ -475,7 +475,13 @@ impl MatchState {
         {
             return self.side.as_ref().map(|_| filed_at);
         }
-        let delay = if term.retries() { ALLEGE_AFTER.0 } else { ALLEGE_AFTER.1 };
+        // It takes its place among the contenders once it is matched, which must be before its date.
+        let is_soon = |date| filed_at < date && date < filed_at.plus(2 * ALLEGE_AFTER.0);
+        let delay = match term.retries() {
+            true if self.latest_date().is_some_and(is_soon) => Duration::ZERO,
+            true => ALLEGE_AFTER.0,
+            false => ALLEGE_AFTER.1,
+        };
         (self.side.is_some() && is_owed).then(|| filed_at.plus(delay))
     }
 }

@@ -791,3 +791,21 @@ fn what_is_left_after_a_part_that_settles_past_the_deadline_expires_as_an_instru
         }
     }
 }
+
+/// Bug 4001.
+#[test]
+fn an_undated_offer_that_matched_under_an_earlier_close_follows_it_back_while_its_node_is_down() {
+    let mut market = Market::new();
+    let [sale, purchase] = ["a delivers b 20 BOND", "b receives a 20 BOND"];
+    market.stage.make_offer(Offer { settle_by: market.at(10), ..offer("p", purchase) }).unwrap();
+    market.list(&[(10, 0, 5)]);
+    market.stage.make_offer(offer("s", sale)).unwrap();
+    market.pass_to(2);
+    market.stage.pause("b");
+    market.list(&[(10, 0, 10)]);
+    market.pass_to(7);
+    market.stage.wake("b");
+    market.stage.fund("a", "10 BOND");
+    market.pass_to(9);
+    assert_eq!(market.stage.offer("a", "s").state, Settled);
+}

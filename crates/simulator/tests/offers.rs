@@ -849,3 +849,27 @@ fn a_party_that_was_lost_with_the_log_has_nothing_to_take_back() {
     pass(&mut stage, 200);
     assert_eq!(stage.balance("a", "BOND", "a"), 10);
 }
+
+/// Bug 4003.
+#[test]
+fn an_offer_to_deliver_outlives_one_to_receive_that_expired_without_its_answer() {
+    for is_down in [true, false] {
+        let mut stage = market("10 BOND", "95 EUR");
+        make(&mut stage, [offer("s", SALE)]);
+        if is_down {
+            stage.pause("a")
+        } else {
+            stage.delay("a")
+        }
+        let settle_by = stage.now().plus(Duration::from_secs(3));
+        make(&mut stage, [held(Offer { settle_by, ..offer("first", PURCHASE) })]);
+        pass(&mut stage, 2000);
+        assert_eq!(stage.offer("b", "first").state, Unmatched);
+        pass(&mut stage, 2000);
+        make(&mut stage, [offer("p", PURCHASE)]);
+        stage.wake("a");
+        stage.let_through("a");
+        pass(&mut stage, 2000);
+        assert_eq!(states(&stage), [Settled; 2]);
+    }
+}

@@ -9,7 +9,7 @@ use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, legs, offer, party};
 use ledger::InstructionState::{self, InFlight, Pending, Settled, Unmatched};
 use ledger::Priority::{self, High, Low, Normal, Unspecified};
-use ledger::{Amendment, Amount, Controls, Instruction, Obstacle, Offer, Term};
+use ledger::{Amendment, Amount, Controls, Instruction, Obstacle, Offer, Offset, Term};
 use seal::{Change, Subject};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -298,4 +298,111 @@ fn an_amended_offer_keeps_its_age_in_matching() {
     stage.make_offer(offer("purchase", "b receives a 1 BOND for 9 EUR")).unwrap();
     pass(&mut stage, SECOND);
     assert_eq!(["older", "newer"].map(|it| stage.offer("a", it).state), [Settled, Unmatched]);
+}
+
+fn from(date: Offset, priority: Priority) -> Controls {
+    Controls { settle_from: Some(date), ..with(priority) }
+}
+
+/// `a` pays `c` 100 with these controls, and `c` is ready at once.
+fn pay_c(stage: &mut Stage, name: &str, controls: Controls) {
+    instruct(stage, "a", (name, "a pays c 100 EUR"), controls);
+    instruct(stage, "c", (name, "a pays c 100 EUR"), Controls::default());
+    stage.coordinate_within(Some(HOUR), name, &["a", "c"]).unwrap();
+}
+
+/// Bug 3960.
+#[test]
+fn a_released_payment_has_its_quarter_of_a_second_against_one_that_is_new_or_has_a_turn() {
+    for (is_new, name) in [(false, "a/low"), (false, "c/low"), (true, "c/low")] {
+        let mut stage = holding("100 EUR");
+        let date = stage.now().plus(5 * SECOND);
+        agree_with(&mut stage, "a/normal", PAYMENT, Normal, from(date, Normal));
+        if !is_new {
+            pay_c(&mut stage, name, from(date, Low));
+        }
+        pass(&mut stage, SECOND);
+        stage.restart("a", stage.disk("a"));
+        stage.delay("b");
+        stage.pass_to(date);
+        if is_new {
+            pay_c(&mut stage, name, with(Low));
+        }
+        pass(&mut stage, SECOND / 5);
+        stage.let_through("b");
+        pass(&mut stage, SECOND);
+        assert_eq!(states(&stage, ["a/normal", name]), [Settled, Pending]);
+    }
+}
+
+#[test]
+fn a_payment_that_is_given_just_before_the_payees_date_keeps_its_priority() {
+    let mut stage = holding("100 EUR");
+    let date = stage.now().plus(SECOND / 5);
+    for (name, priority) in [("b/1-low", Low), ("b/2-normal", Normal)] {
+        instruct(&mut stage, "a", (name, PAYMENT), with(priority));
+        instruct(&mut stage, "b", (name, PAYMENT), from(date, Normal));
+        stage.coordinate_within(Some(HOUR), name, &["a", "b"]).unwrap();
+    }
+    pass(&mut stage, SECOND);
+    assert_eq!(states(&stage, ["b/2-normal", "b/1-low"]), [Settled, Pending]);
+}
+
+/// Bug 3961.
+#[test]
+fn payments_keep_their_order_although_they_or_others_have_just_given_way_in_vain() {
+    for price in [100, 101] {
+        let mut stage = holding("101 EUR");
+        let date = stage.now().plus(10 * SECOND);
+        agree(&mut stage, "b/stuck", &format!("a pays b {price} EUR, b pays a 1 BOND"), Normal);
+        let earlier = from(date.minus(2 * SECOND), Normal);
+        agree_with(&mut stage, "b/small", "a pays b 1 EUR", Low, earlier);
+        agree_with(&mut stage, "b/low", PAYMENT, Low, from(date, Normal));
+        agree_with(&mut stage, "b/normal", PAYMENT, Normal, from(date, Normal));
+        pass(&mut stage, 8 * SECOND);
+        assert_eq!(states(&stage, ["b/small", "b/normal", "b/low"]), [Settled, Settled, Pending]);
+    }
+}
+
+/// Bug 3201.
+#[test]
+fn of_two_released_payments_without_a_priority_the_smaller_goes_first() {
+    for is_outage in [false, true] {
+        let mut stage = holding("100 EUR");
+        stage.silence("mint", is_outage);
+        let settle_from = (!is_outage).then(|| stage.now().plus(5 * SECOND));
+        for (name, text) in [("b/large", PAYMENT), ("b/small", "a pays b 60 EUR")] {
+            agree_with(
+                &mut stage,
+                name,
+                text,
+                Unspecified,
+                Controls { settle_from, ..with(Normal) },
+            );
+        }
+        pass(&mut stage, 2 * SECOND);
+        stage.silence("mint", false);
+        pass(&mut stage, 3 * SECOND);
+        assert_eq!(states(&stage, ["b/small", "b/large"]), [Settled, Pending]);
+    }
+}
+
+#[test]
+fn purchases_that_fall_due_one_after_another_in_vain_do_not_starve_a_low_payment() {
+    let mut stage = holding("100 EUR");
+    let date = stage.now().plus(40 * SECOND);
+    for number in 0..30 {
+        let (name, due) = (format!("b/{number}"), date.plus(number * SECOND / 5));
+        agree_with(
+            &mut stage,
+            &name,
+            "a pays b 100 EUR, b pays a 1 BOND",
+            Normal,
+            from(due, Normal),
+        );
+    }
+    stage.pass_to(date);
+    pay_c(&mut stage, "c/low", with(Low));
+    pass(&mut stage, 4 * SECOND);
+    assert_eq!(states(&stage, ["c/low"]), [Settled]);
 }

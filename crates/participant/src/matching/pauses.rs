@@ -71,7 +71,12 @@ impl MatchState {
     /// When the last attempt aborted, and the pause that follows if there is time.
     fn pause(&self) -> Option<(Offset, Duration)> {
         let (_, aborted_at) = self.life.attempts.last()?.outcome?;
-        let doublings = (self.life.attempts.len() - 1).min(16);
+        // Giving way to another takes no longer for having failed before.
+        let aborts = match self.life.postponements().count() {
+            0 => self.life.attempts.len(),
+            postponements => postponements,
+        };
+        let doublings = (aborts - 1).min(16);
         Some((aborted_at, BACKOFF.1.min(BACKOFF.0 * (1 << doublings))))
     }
 

@@ -36,7 +36,7 @@ use stream::{DedupKey, EpochHistory, MemberId, Position};
 
 pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
 pub use self::controls::{
-    Contention, ControlRecord, Demand, HighNeeds, Lane, Rank, Seniority, SumsByHours, Timing,
+    Chance, Contention, ControlRecord, HighNeeds, Lane, Rank, Seniority, SumsByHours, Timing,
     WaitKey,
 };
 pub use self::directory::{
@@ -229,7 +229,10 @@ pub const COLLECTORS: Table<(Resource, ledger::Hours, Seniority), u128> = Table:
 pub const CONTENTIONS: Table<InstructionKey, Contention> = Table::new(0x1d);
 /// Those places in order, each with whether its instruction allows netting.
 pub const CONTENDERS: Table<(Resource, WaitKey), bool> = Table::new(0x1f);
-pub const DEMANDS: Table<Resource, Demand> = Table::new(0x7f);
+/// The same, by when each could next settle.
+pub const CHANCES: Table<Chance, bool> = Table::new(0xe3);
+/// What all of those need of one resource.
+pub const DEMANDS: Table<Resource, u128> = Table::new(0x7f);
 /// The latest spans of time in which the node met overload, by where it was.
 pub const OVERLOADS: Table<Bottleneck, VecDeque<Episode>> = Table::new(b'Q');
 /// The earlier ones, by their end, where they decide the code of a refusal. None is ever pruned.

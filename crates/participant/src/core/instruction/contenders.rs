@@ -1,33 +1,51 @@
-//! The order of the priorities below high, for attempts that come without a turn in a waitlist.
+//! The order of the priorities below high, for instructions that no waitlist has put in order.
 //!
-//! A side releases as soon as its balance covers it alone, and the release stands. If several then wait for one
-//! event, such as another side's date or a node's return, the coordinators decide whose attempt is first. So the
-//! node keeps its matched instructions that have had to wait as *contenders*, in the order of its waitlists.
-//! It postpones an attempt that would leave an earlier contender short, which opens a *contest* for those funds.
+//! A side releases as soon as its balance covers it alone, and the release stands. If it then waits for an event,
+//! such as another side's date or a node's return, the coordinators decide whose attempt is first. So the node keeps
+//! its matched instructions that have had to wait as *contenders*, in the order of its waitlists, and postpones an
+//! attempt that would leave an earlier one short.
 //!
-//! **Invariant:** a contest lasts for [`PATIENCE`], and what it has postponed opens no other. So a contender
-//! whose other sides are not ready delays the rest by no more than that.
+//! Each contender has a *chance*, which lasts for [`PATIENCE`] from when it could next settle, and which every later
+//! attempt respects. An attempt whose release is old has waited for an event that the node may not know of. Any
+//! contender may have waited for the same, so it gives way to all of them for that long.
+//!
+//! **Invariant:** nothing gives way more than [`MAX_POSTPONEMENTS`] times running, or close to its last chance.
+//! So contenders whose other sides are not ready can delay the rest, but not stop them.
 
 use std::time::Duration;
 
-use ledger::{Code, Hours, Offset, Outcome, Priority};
+use ledger::{Hours, Offset, Priority};
 use store::StoreError;
 
 use crate::core::Step;
 use crate::matching::{Assessment, MatchState, PATIENCE, needs_under};
 use crate::state::high_needs;
 use crate::state::schema::{
-    CONTENDERS, CONTENTIONS, Contention, DEMANDS, InstructionKey, InstructionRecord, LocalTrade,
-    Resource, WaitKey,
+    CHANCES, CONTENDERS, CONTENTIONS, Contention, DEMANDS, InstructionKey, InstructionRecord, Lane,
+    LocalTrade, Resource, WaitKey,
 };
 use crate::state::standing::{Collected, Standing};
 
-/// The scheduler has put an instruction in order if that was filed, or had a turn, no longer ago than this.
+/// A release is old if its instruction was filed, and last had a turn, longer ago than this.
 const IN_TURN_FOR: Duration = Duration::from_secs(1);
-/// No contest opens within this long of the last for the same funds. Those ahead have just had their chance.
+/// One that has given way to all contenders does not do so again within this long.
 const BETWEEN_CONTESTS: Duration = Duration::from_secs(3);
+/// The pauses after so many add up to 1.5 s.
+const MAX_POSTPONEMENTS: usize = 4;
 /// An attempt with more than this many ahead of it is taken to leave one of them short.
 const MAX_AHEAD: usize = 1024;
+
+/// What an attempt asks of one resource.
+struct Claim<'a> {
+    resource: &'a Resource,
+    place: WaitKey,
+    /// For a part of an offer, this is less than its place says.
+    need: u128,
+    /// It gives way even to contenders whose chance is over.
+    yields_to_all: bool,
+    /// It gives way within its own priority too.
+    yields_to_peers: bool,
+}
 
 impl Step<'_> {
     /// `life` is as it was before it was `found` so.
@@ -43,17 +61,24 @@ impl Step<'_> {
         }
         let before = CONTENTIONS.get(&self.db, case)?.unwrap_or_default();
         let has_turn = life.lack.is_some() && found.lack.is_none();
-        let after = Contention {
+        let mut after = Contention {
             places: found.contends_at.clone(),
             turn_at: if has_turn { now } else { before.turn_at },
+            ready_at: before.ready_at,
         };
         if before.places != after.places {
+            // One that has given way keeps its place through the pause that follows.
+            let is_pausing = life.postponements().next().is_some();
+            after.ready_at = if is_pausing { now.plus(PATIENCE) } else { now };
             for row @ (resource, place) in &before.places {
                 CONTENDERS.delete(&mut self.db, row);
+                CHANCES.delete(&mut self.db, &before.chance(resource, place));
                 self.add_demand(resource, -place.need.cast_signed())?;
             }
             for row @ (resource, place) in &after.places {
-                CONTENDERS.put(&mut self.db, row, &life.controls().netting);
+                let allows_netting = &life.controls().netting;
+                CONTENDERS.put(&mut self.db, row, allows_netting);
+                CHANCES.put(&mut self.db, &after.chance(resource, place), allows_netting);
                 self.add_demand(resource, place.need.cast_signed())?;
             }
         }
@@ -66,82 +91,68 @@ impl Step<'_> {
     }
 
     fn add_demand(&mut self, resource: &Resource, need: i128) -> Result<(), StoreError> {
-        let mut demand = DEMANDS.get(&self.db, resource)?.unwrap_or_default();
-        demand.sum = high_needs::changed(demand.sum, need)?;
-        match demand.sum {
+        match high_needs::changed(DEMANDS.get(&self.db, resource)?.unwrap_or_default(), need)? {
             0 => DEMANDS.delete(&mut self.db, resource),
-            _ => DEMANDS.put(&mut self.db, resource, &demand),
+            demand => DEMANDS.put(&mut self.db, resource, &demand),
         }
         Ok(())
     }
 
     /// Whether an attempt that is sequenced `now` must let earlier contenders try first.
     pub(super) fn is_out_of_turn(
-        &mut self,
+        &self,
         case: &InstructionKey,
         life: &InstructionRecord,
         trade: &LocalTrade,
         now: Offset,
     ) -> Result<bool, StoreError> {
-        // A coordinator that has its turn makes the attempt with no release.
-        let is_from_waitlist = life.lack.is_some() && life.released.is_none();
-        if life.alleged_at.is_none() || is_from_waitlist || !self.has_standings() {
+        let controls = life.controls();
+        if !self.has_standings()
+            || !life.term.retries()
+            || controls.priority == Priority::High
+            || life.postponements().count() >= MAX_POSTPONEMENTS
+        {
             return Ok(false);
         }
-        let is_stale = |it: &Contention| it.turn_at.max(life.filed_at).plus(IN_TURN_FOR) < now;
-        let Some(own) = CONTENTIONS.get(&self.db, case)?.filter(is_stale) else { return Ok(false) };
-        let last = life.attempts.last().and_then(|it| it.outcome);
-        let was_postponed = matches!(last, Some((Outcome::Aborted(Code::Postponed), _)));
-        let needs = needs_under(life.controls(), &case.0, trade.legs());
-        for (resource, place) in &own.places {
-            let mut demand = DEMANDS.get(&self.db, resource)?.unwrap_or_default();
-            if !was_postponed
-                && demand.contested_at.is_none_or(|it| it.plus(BETWEEN_CONTESTS) < now)
-            {
-                demand.contested_at = Some(now);
-            }
-            let need = needs.get(resource).copied().unwrap_or_default();
-            if demand.contested_at.is_some_and(|it| now < it.plus(PATIENCE))
-                && self.would_overtake(resource, place, (need, demand.sum), now)?
-                && MatchState::read(&self.db, case)?
-                    .is_some_and(|it| now.plus(4 * PATIENCE) < it.last_chance(self.context, now))
-            {
-                DEMANDS.put(&mut self.db, resource, &demand);
-                return Ok(true);
+        for (resource, need) in needs_under(controls, &case.0, trade.legs()) {
+            let Some(demand) = DEMANDS.get(&self.db, &resource)? else { continue };
+            let own = CONTENTIONS.get(&self.db, case)?.unwrap_or_default();
+            if self.would_overtake(
+                &Claim::new(case, life, own, (&resource, need), now),
+                demand,
+                now,
+            )? {
+                let has_time =
+                    |it: MatchState| now.plus(4 * PATIENCE) < it.last_chance(self.context, now);
+                return Ok(MatchState::read(&self.db, case)?.is_some_and(has_time));
             }
         }
         Ok(false)
     }
 
-    /// Whether the funds cover the `need`, but not after the contenders ahead of its place that they cover too.
-    fn would_overtake(
-        &self,
-        resource: &Resource,
-        own: &WaitKey,
-        (need, demand): (u128, u128),
-        now: Offset,
-    ) -> Result<bool, StoreError> {
+    /// Whether the funds cover the claim, but not after the contenders ahead of it that they cover too.
+    fn would_overtake(&self, claim: &Claim, demand: u128, now: Offset) -> Result<bool, StoreError> {
+        let &Claim { resource, need, .. } = claim;
         let collected = Collected::of(&self.db, self.context, resource, now)?;
-        let taken = collected.kept_from(&[&Standing::at(own)])? + self.queues.granted(resource);
+        let taken =
+            collected.kept_from(&[&Standing::at(&claim.place)])? + self.queues.granted(resource);
         let free = resource.stored_supply(&self.db)?.saturating_sub(taken);
-        if free < need || demand <= free {
+        if free < need || demand + need <= free {
             return Ok(false);
         }
-        let Some(ahead) = self.contenders_ahead(resource, own, now)? else { return Ok(true) };
+        let Some(ahead) = self.contenders_ahead(claim, now)? else { return Ok(true) };
         Ok(ahead.iter().fold(free, |left, it| left.checked_sub(it.need).unwrap_or(left)) < need)
     }
 
-    /// Those that are due, in order, unless they are too many. Within a priority, netting has an order of its
-    /// own, and a party that gave no priority has asked for none.
+    /// Those that are due and to which the claim gives way, in order, unless they are too many.
     fn contenders_ahead(
         &self,
-        resource: &Resource,
-        own: &WaitKey,
+        claim: &Claim,
         now: Offset,
     ) -> Result<Option<Vec<WaitKey>>, StoreError> {
-        let goes_by_age = own.priority != Priority::Unspecified
-            && CONTENDERS.get(&self.db, &(resource.clone(), own.clone()))? == Some(false);
-        let counts = |it: &Priority| *it < own.priority || *it == own.priority && goes_by_age;
+        let own = &claim.place;
+        let counts =
+            |it: &Priority| *it < own.priority || *it == own.priority && claim.yields_to_peers;
         let (mut ahead, mut passed) = (Vec::new(), 0);
         for priority in
             [Priority::Normal, Priority::Unspecified, Priority::Low].into_iter().filter(counts)
@@ -149,12 +160,9 @@ impl Step<'_> {
             for hours in
                 Hours::ALL.into_iter().filter(|it| self.context.calendar().is_open(*it, now))
             {
-                for row in CONTENDERS.with_prefix(&self.db, &(resource.clone(), (priority, hours)))
-                {
-                    let ((_, place), allows_netting) = row?;
-                    if *own <= place || now < place.from {
-                        break;
-                    } else if passed == MAX_AHEAD {
+                for row in self.rivals_in((priority, hours), claim, now) {
+                    let (place, allows_netting) = row?;
+                    if passed == MAX_AHEAD {
                         return Ok(None);
                     }
                     passed += 1;
@@ -164,5 +172,56 @@ impl Step<'_> {
         }
         ahead.sort();
         Ok(Some(ahead))
+    }
+
+    /// The same for one lane, each with whether it allows netting. All have their chance when its hours begin.
+    fn rivals_in<'a>(
+        &'a self,
+        lane @ (_, hours): Lane,
+        claim: &'a Claim,
+        now: Offset,
+    ) -> Box<dyn Iterator<Item = Result<(WaitKey, bool), StoreError>> + 'a> {
+        let (prefix, lately) = ((claim.resource.clone(), lane), now.minus(PATIENCE));
+        let is_ahead = move |row: &Result<(WaitKey, bool), _>| {
+            !row.as_ref().is_ok_and(|(place, _)| claim.place <= *place || now < place.from)
+        };
+        if claim.yields_to_all || !self.context.calendar().is_open(hours, lately) {
+            let rows = CONTENDERS.with_prefix(&self.db, &prefix);
+            return Box::new(rows.map(|row| row.map(|(key, it)| (key.1, it))).take_while(is_ahead));
+        }
+        let rows =
+            CHANCES.between(&self.db, &(prefix.clone(), lately), &(prefix, now.plus(PATIENCE)));
+        Box::new(
+            rows.map(|row| row.map(|(key, it)| (key.2, it))).take(MAX_AHEAD + 1).filter(is_ahead),
+        )
+    }
+}
+
+impl<'a> Claim<'a> {
+    /// Within a priority, netting has an order of its own. So have new instructions without a priority or a date,
+    /// which settle as they come.
+    fn new(
+        (_, key): &InstructionKey,
+        life: &InstructionRecord,
+        own: Contention,
+        (resource, need): (&'a Resource, u128),
+        now: Offset,
+    ) -> Self {
+        // A coordinator that has its turn makes the attempt with no release.
+        let is_from_waitlist = life.lack.is_some() && life.released.is_none();
+        let is_old = !is_from_waitlist && own.turn_at.max(life.filed_at).plus(IN_TURN_FOR) < now;
+        let has_given_way = (life.postponements())
+            .any(|it| (PATIENCE..BETWEEN_CONTESTS).contains(&now.since(it.requested_at)));
+        let place = own.places.into_iter().find(|(it, _)| it == resource).map(|(_, place)| place);
+        let has_waited = is_old && place.is_some();
+        let place = place.unwrap_or_else(|| Standing::in_request(life).place(need, key));
+        let is_ranked = place.lane() != Lane::default() || has_waited;
+        Self {
+            resource,
+            place,
+            need,
+            yields_to_all: is_old && !has_given_way,
+            yields_to_peers: is_ranked && !life.controls().netting,
+        }
     }
 }

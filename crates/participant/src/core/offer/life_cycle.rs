@@ -229,9 +229,20 @@ impl Step<'_> {
         let pairing = record.pairing.as_ref().expect("it has an instruction");
         let (bond, (_, their_stance)) = (pairing.bond, pairing.their_stance);
         let was_attempted = life.as_ref().is_some_and(|it| !it.attempts.is_empty());
+        let is_unanswered = record.offer.terms.delivers()
+            && record.delivered() == 0
+            && life.as_ref().is_some_and(|it| it.alleged_at.is_none() && !was_attempted);
         let Some(life) = life.filter(|it| !it.state.is_final()) else {
             match state {
                 InstructionState::Settled => self.count_settlement(key, record, now)?,
+                // The receiver has never shown the match, so there was none.
+                InstructionState::Expired | InstructionState::OVERLOADED
+                    if is_unanswered && bond == Bond::Confirmed && self.has_agreeing_ends() =>
+                {
+                    MATCH_TIMES.delete(&mut self.db, &case);
+                    record.pairing.iter_mut().for_each(|it| it.bond = Bond::Loose);
+                    self.restart_offer(key, record, state, now)?
+                }
                 _ if bond == Bond::Confirmed => {
                     // Only this node knows that the id has gone to something else.
                     if state == InstructionState::Failed(Code::IdConflict)

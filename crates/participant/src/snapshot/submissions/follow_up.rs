@@ -132,7 +132,9 @@ impl LedgerSnapshot<'_> {
             (&match_state.life, match_state.life.controls());
         let is_retimed = life.control.as_ref().is_some_and(|it| it.retimed_at > Offset::ZERO);
         let timing = Timing { settle_from, is_held, as_of: self.offset };
-        let timing = (settle_from.is_some() || is_held || is_retimed).then_some(timing);
+        let is_cut =
+            cut_deadlines::given(self.db, &match_state.case, match_state.offer.as_ref())?.is_some();
+        let timing = (settle_from.is_some() || is_held || is_retimed || is_cut).then_some(timing);
         let notices = self.allegement_notices(side, match_state, life.term, timing)?;
         let subject = ("allegement", &side.key, &side.party, life.alleged_at);
         Ok(self.notices(notices, &subject, life.term.end())?)

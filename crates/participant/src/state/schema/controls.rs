@@ -64,14 +64,17 @@ pub struct Contention {
     pub places: Vec<(Resource, WaitKey)>,
     /// When it last left a waitlist.
     pub turn_at: Offset,
+    /// Since when it could have settled, but for its date.
+    pub ready_at: Offset,
 }
 
-/// What all contenders need of one resource.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Demand {
-    pub sum: u128,
-    /// When the last contest opened.
-    pub contested_at: Option<Offset>,
+/// A contender's place, by when its chance begins.
+pub type Chance = ((Resource, Lane), Offset, WaitKey);
+
+impl Contention {
+    pub fn chance(&self, resource: &Resource, place: &WaitKey) -> Chance {
+        ((resource.clone(), place.lane()), self.ready_at.max(place.from), place.clone())
+    }
 }
 
 /// A waitlist has one of these for each priority and each kind of hours.

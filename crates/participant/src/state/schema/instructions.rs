@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 
 use base::FlatSet;
 use commit::codec::encode;
-use ledger::{Attempt, Controls, InstructionState, Leg, Obstacle, Offset, Party, Term, TradeKey};
+use ledger::{
+    Attempt, Code, Controls, InstructionState, Leg, Obstacle, Offset, Outcome, Party, Term,
+    TradeKey,
+};
 use seal::SidesDigest;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
@@ -188,6 +191,13 @@ impl InstructionRecord {
 
     pub fn has_open_attempt(&self) -> bool {
         self.attempts.last().is_some_and(|it| it.outcome.is_none())
+    }
+
+    /// Its latest attempts, last first, for as long as each was postponed.
+    pub fn postponements(&self) -> impl Iterator<Item = &Attempt> {
+        let is_postponed =
+            |it: &&Attempt| matches!(it.outcome, Some((Outcome::Aborted(Code::Postponed), _)));
+        self.attempts.iter().rev().take_while(is_postponed)
     }
 
     pub fn has_both_roles(&self) -> bool {
