@@ -119,7 +119,10 @@ async fn a_member_over_its_quota_still_cancels_and_revokes() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_archive_is_released_from_a_member_that_never_reports_and_its_node_serves_no_hole() {
-    let market = market_of(&support::eager(support::consortium(3))).await;
+    let mut consortium = support::eager(support::consortium(3));
+    // The member's junk takes more of this than is kept for one that has been released.
+    consortium.retention.spare_bytes = 32 << 10;
+    let market = market_of(&consortium).await;
     fund(market.cluster(), "bank-c", "EUR", 5).await;
     market.nodes.stop("bank-c").await.unwrap();
     let (hostile, (sender, mut events)) = (member(&market, "bank-c"), link(&market, "bank-c"));

@@ -394,11 +394,14 @@ impl Archiving {
         let mut moved = None;
         while self.may_forget_oldest(duties, history) {
             self.archived_weight -= history.closed[0].weight();
-            for member in history.policy.released() {
-                history.spare.release(member, history.closed[0].through().offset);
-            }
             if self.retention.spare_bytes > 0 {
                 history.spare.keep_from(&history.closed[0]);
+            }
+            // A released member's envelopes stay only in room for which nobody is refused.
+            if history.spare.weight() >= self.retention.spare_bytes / 2 {
+                for member in history.policy.released() {
+                    history.spare.release(member, history.closed[0].through().offset);
+                }
             }
             history.forget_oldest_segment();
             moved = Some(history.start());

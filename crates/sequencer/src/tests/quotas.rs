@@ -298,3 +298,29 @@ fn work_that_has_waited_for_a_quota_is_no_overload_once_that_is_raised() {
     assert!(world.members[member].has_read("barrier"));
     assert!(world.members[reader].read.iter().all(|it| it.sender != MemberId::SEQUENCER));
 }
+
+/// Bug 4043.
+#[test]
+fn a_released_member_that_cannot_write_loses_nothing_until_half_of_the_spare_room_is_taken() {
+    for (bytes, is_kept) in [(1 << 10, true), (40 << 10, false)] {
+        let retention = crate::Retention { spare_bytes: 64 << 10, ..super::SMALL };
+        let mut world = World::new(3, retention, 0);
+        govern(&mut world, MemberPolicy { is_archive_released: true, ..MemberPolicy::default() });
+        let active = world.join_from_the_beginning(2, 0);
+        world.say(active, "unread");
+        let sent_at = world.members[active].position.offset;
+        world.send(active, submission(Class::NewWork, vec![b'x'; bytes], &[3]));
+        trade(&mut world, active, 25);
+        (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+        trade(&mut world, active, 4);
+        assert!(pruned_through(&world) > sent_at);
+
+        let released = world.join_from_the_beginning(3, 0);
+        world.members[released].may_lose = true;
+        world.until("it has its answer", |world| {
+            let member = &world.members[released];
+            member.lost_through.is_some() || member.has_read("unread")
+        });
+        assert_eq!(world.members[released].has_read("unread"), is_kept);
+    }
+}
