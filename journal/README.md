@@ -1090,3 +1090,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3961: [a low payment overtook within 3 s of a postponement](bugs/3961-a-low-payment-overtook-within-3-s-of-a-postponement.md)
 - 4001: [a withdrawn close ended an offer that matched under it](bugs/4001-a-withdrawn-close-ended-an-offer-that-matched-under-it.md)
 - 4003: [an offer that expired unmatched ended the seller's](bugs/4003-an-offer-that-expired-unmatched-ended-the-sellers.md)
+- 4043: [a released member was lost to a full disk](bugs/4043-a-released-member-was-lost-to-a-full-disk.md)
+- 4044: [a thief's copy has the log pruned past the real node](bugs/4044-a-thiefs-copy-has-the-log-pruned-past-the-real-node.md)

@@ -18,8 +18,13 @@ An independent, model-run reading of the limits listed it.
 It was taken back, because it caused a worse fault than it cured. Trades go on while the store is away. A program that cancels ten offers in turn then hangs or fails at the first, and nine settle. A script that suspends two members stops in the same way.
 That takes one ordinary fault, where this bug takes three disasters. This was argued, and not staged. A command of governance also failed once in the tests with a sound store, on a busy machine.
 
-**The second remedy** has not been built. It cannot cover a node that starts on a copy of its disk from the outage, which looks like the real one. It could still cover a node that has lost its disk.
+**The second remedy failed too.** It is one line in `Found::with`: a node trusts the store's copies only as far back as its own journal goes. It was built, tried and not kept.
+With a sound object store, a node that had lost its disk then revoked every mandate and cancelled every open instruction, although nothing had been missed. `a_revocation_holds_though_its_node_has_lost_its_disk_too` and the script 3243 both failed.
+A cancelled id is used up, so that destroys confirmed instructions after two disasters, to guard against three. It does nothing for an old copy of the disk, or for governance.
 
-**Which test shows it.** An expected failure in `crates/sequencer/src/tests/deposed.rs`, for governance. The case of a revocation has none.
+**Why no narrower rule exists,** by a model that had written none of the above. Take two runs in which the node's last write reaches the store at the same moment. In one the node then dies. In the other it is cut off from the store, confirms a revocation, and dies. The same disks are lost.
+All that is left is equal, so a restored node must act alike in both. A heartbeat in the store would stop at the same moment in each. So any rule either withholds the confirmation or withdraws consent without cause, and those are the two remedies.
+
+**Which tests show it.** Expected failures in `crates/sequencer/src/tests/deposed.rs`, for governance, and in `crates/participant-node/src/mirror/tests.rs`, for a retraction.
 
 **A lead beside it** does not occur. A repetition that meets a `Problem` stays owed, by a reading of `Repetitions::repeat`.

@@ -6,10 +6,10 @@
 
 **The cause.** The archive prunes a released member's envelopes by age, and the sequencers dropped their spare copies of them at once, however much room they had.
 
-**The fix.** They keep those copies, as for any member, until half of the spare room is taken. That is 128 MiB by default, and few trades reach a node that does not vote. It also covers a released member that is down.
+**The fix.** They keep those copies, as for any member, until released members' take half of the spare room. That is 128 MiB by default, and few trades reach a node that does not vote. It also covers a released member that is down.
 
 **What was rejected.** Waiting for any member that is connected would let a hostile one fill the archive by reading, which is what a release is to end. For that reason there has to be a bound, and a member that exceeds it is still lost.
 
 **Which tests show it.** `a_released_member_that_cannot_write_loses_nothing_until_half_of_the_spare_room_is_taken`, and the script 4043. The test of a hostile member that is released now has little spare room, so that it still loses an envelope.
 
-**What it cost.** A released member can keep up to half of that room on each sequencer. It gives that up before anybody is refused. No format changed.
+**What it cost.** A released member can keep up to half of that room on each sequencer. No format changed.

@@ -116,6 +116,8 @@ pub struct Made {
     pub to_start: Vec<String>,
     /// For each of those that is on a machine of its own: the folder to lay over its bundle.
     pub updates: BTreeMap<String, PathBuf>,
+    /// The machine that a moved sequencer has left, whose bundle still has its files.
+    pub moved_from: Option<String>,
     /// What the operator must still see to, though the change is in force.
     pub warning: Option<String>,
     /// Only an upgrade has these.

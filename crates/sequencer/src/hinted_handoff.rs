@@ -151,6 +151,14 @@ impl HintedHandoff {
         self.weight
     }
 
+    /// Whether the excerpts that these `members` need take up so many `bytes`.
+    pub fn has_at_least(&self, bytes: usize, members: impl Iterator<Item = MemberId>) -> bool {
+        let needed =
+            members.flat_map(|it| self.needed.range((it, Timestamp::ZERO)..=(it, Timestamp::MAX)));
+        let sizes = needed.map(|(_, offset)| self.excerpts[offset].0.data.len());
+        self.weight >= bytes && sizes.sum::<usize>() >= bytes
+    }
+
     /// Where an envelope is first missing that `member` still needs, between `from` and its `last`.
     pub fn first_hole(
         &self,

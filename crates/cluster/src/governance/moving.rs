@@ -327,12 +327,13 @@ impl Governance {
         self.record(&next)?;
         let warnings = made.warning.clone().into_iter().chain(leave_bundle(&node, &self.cluster)?);
         let warning = warnings.reduce(|first, second| format!("{first} Also, {second}"));
-        let node = self.cluster.node(&node.name)?.clone();
+        let (before, node) = (node.machine, self.cluster.node(&node.name)?.clone());
+        let moved_from = before.filter(|it| Some(it) != node.machine.as_ref());
         let settings = (&place, self.governor.roster().protocol());
         let update =
             bundle::write_update_with(&self.cluster, &node, settings, Vec::new(), made.offset)?;
         let updates = update.map(|it| (node.name.clone(), it)).into_iter().collect();
-        Ok(Made { to_start: vec![node.name], updates, warning, ..made })
+        Ok(Made { to_start: vec![node.name], updates, moved_from, warning, ..made })
     }
 
     /// The move takes a ready replica away for a while, which may halt the log unless the others are ready.

@@ -270,6 +270,15 @@ impl Machines {
         this
     }
 
+    /// A move is put off during an election.
+    async fn move_once_there_is_a_leader(&self, words: &str) -> Value {
+        eventually("the move is announced", async || {
+            let done = self.command(words).arg("--json").output().unwrap();
+            done.status.success().then(|| serde_json::from_slice(&done.stdout).unwrap())
+        })
+        .await
+    }
+
     /// Returns the command that is to be given again.
     fn move_in_a_halt(&self, host: u8, to: u8) -> String {
         let words =
@@ -329,7 +338,8 @@ async fn a_sequencer_that_leaves_a_shared_machine_leaves_its_neighbours_there() 
     let mut machines = Machines::start().await;
     machines.cut_power(3);
     let moving = format!("govern move-sequencer sequencer-2 {}", machines.network);
-    machines.run(&format!("{moving}.7:9200 --health-port 9201 --machine m7"));
+    let onto_another = format!("{moving}.7:9200 --health-port 9201 --machine m7");
+    machines.move_once_there_is_a_leader(&onto_another).await;
     let nodes_in = |bundle: &Path| {
         Vec::from_iter(Cluster::load(bundle).unwrap().nodes_here().map(|it| it.name.clone()))
     };
@@ -337,7 +347,7 @@ async fn a_sequencer_that_leaves_a_shared_machine_leaves_its_neighbours_there() 
     assert_eq!(nodes_in(&shared), ["sequencer-2", "bank"]);
 
     machines.run(&format!("{moving}.9:9100 --health-port 9101 --propose motion"));
-    let update = updates(&machines.run("govern submit motion")).remove("sequencer-2").unwrap();
+    let update = updates(&machines.run("govern submit motion")).remove("m7").unwrap();
     assert_eq!([nodes_in(&update), nodes_in(&shared)], [["sequencer-2"], ["bank"]]);
     assert!(own.join("nodes/sequencer-2/keys").exists() && !own.join("nodes/bank").exists());
 
@@ -358,7 +368,8 @@ async fn status_on_another_machine_finds_a_sequencer_that_has_moved() {
     for (place, has_new_port) in [("9:9100", false), ("10:9100 --health-port 9201", true)] {
         machines.cut_power(3);
         let words = format!("govern move-sequencer sequencer-2 {}.{place}", machines.network);
-        let update = updates(&machines.run(&words)).remove("m3").unwrap();
+        let update =
+            updates(&machines.move_once_there_is_a_leader(&words).await).remove("m3").unwrap();
         machines.copy(&update, 3);
         machines.boot(3);
         if has_new_port {

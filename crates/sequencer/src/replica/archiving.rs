@@ -397,8 +397,9 @@ impl Archiving {
             if self.retention.spare_bytes > 0 {
                 history.spare.keep_from(&history.closed[0]);
             }
-            // A released member's envelopes stay only in room for which nobody is refused.
-            if history.spare.weight() >= self.retention.spare_bytes / 2 {
+            // Released members leave half of the room to the others.
+            if history.spare.has_at_least(self.retention.spare_bytes / 2, history.policy.released())
+            {
                 for member in history.policy.released() {
                     history.spare.release(member, history.closed[0].through().offset);
                 }

@@ -13,7 +13,17 @@ use crate::process::this_binary;
 
 /// It also starts the nodes that the change has left to be started, if they are on this machine.
 pub async fn change(cluster: &Cluster, made: Made, output: Output) -> Result<ExitCode, Failure> {
-    let Made { what, offset, profiles, governors, to_start, updates, warning, stragglers } = made;
+    let Made {
+        what,
+        offset,
+        profiles,
+        governors,
+        to_start,
+        updates,
+        moved_from,
+        warning,
+        stragglers,
+    } = made;
     let mut text = format!("{what}, as of offset {offset}.");
     for profile in &profiles {
         text += &format!("\nA client's profile is in {}.", profile.display());
@@ -37,7 +47,11 @@ pub async fn change(cluster: &Cluster, made: Made, output: Output) -> Result<Exi
             "\nFor {name}: copy {} over the bundle on {machine}, and `run` it afresh.",
             bundle.display()
         );
-        to_copy.push(json!({ "node": name, "machine": machine, "bundle": bundle }));
+        let mut step = json!({ "node": name, "machine": machine, "bundle": bundle });
+        if let Some(old) = &moved_from {
+            (step["machine"], step["new_machine"]) = (json!(old), json!(machine));
+        }
+        to_copy.push(step);
     }
     if let Some(warning) = &warning {
         text += &format!("\nWarning: {warning}");
