@@ -302,9 +302,18 @@ impl Governance {
         let node = self.cluster.node(&format!("sequencer-{replica}"))?.clone();
         let (own_file, address) =
             (self.node_file(&node.name)?, plan.address.advertised.to_string());
-        let next = with_plan(&self.consortium()?, &node, plan)?;
+        let recorded = self.consortium()?;
+        let next = with_plan(&recorded, &node, plan)?;
         self.check_is_latest(&next)?;
-        self.check_can_be_spared(&node).await?;
+        let tls = Tls::load(&self.credentials.tls)?;
+        let has_arrived = recorded.sequencers[node.replica] == next.sequencers[node.replica]
+            && answers_at(&tls, Identity::Sequencer(replica), &address).await;
+        let to_start = match self.check_can_be_spared(&node).await {
+            Ok(()) => vec![node.name.clone()],
+            // It was moved during a halt, so only the announcement is left, and it can keep running.
+            Err(_) if has_arrived => Vec::new(),
+            Err(error) => return Err(error),
+        };
         let (made, place) = (self.make(change, approve).await?, place_of(&node, &next));
 
         // A node that starts has to find one replica by its file, before it can read of the others.
@@ -333,7 +342,7 @@ impl Governance {
         let update =
             bundle::write_update_with(&self.cluster, &node, settings, Vec::new(), made.offset)?;
         let updates = update.map(|it| (node.name.clone(), it)).into_iter().collect();
-        Ok(Made { to_start: vec![node.name], updates, moved_from, warning, ..made })
+        Ok(Made { to_start, updates, moved_from, warning, ..made })
     }
 
     /// The move takes a ready replica away for a while, which may halt the log unless the others are ready.

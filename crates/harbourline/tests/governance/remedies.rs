@@ -77,6 +77,27 @@ async fn both_sequencers_of_a_lost_site_are_moved_and_no_running_one_meanwhile()
     fund(cluster, "bank-a", "EUR", 1).await;
 }
 
+/// Bug 3921.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_that_ends_a_halt_is_announced_while_a_retired_sequencer_is_away() {
+    let test = Detached(TestCluster::start_with(&support::consortium(4)).await);
+    let cluster = test.0.cluster();
+    success(&mut test.command("govern retire-sequencer sequencer-3"));
+    for name in ["sequencer-2", "sequencer-3"] {
+        test.0.nodes.kill(name).unwrap();
+    }
+    for name in ["sequencer-0", "sequencer-1"] {
+        let port = &cluster.node(name).unwrap().health;
+        let halted = async || shell::health::probe(port).await.ok().filter(|it| !it.ready);
+        eventually("it has halted", halted).await;
+    }
+    let old: SocketAddr =
+        cluster.node("sequencer-2").unwrap().address.as_ref().unwrap().parse().unwrap();
+    let moving = format!("govern move-sequencer sequencer-2 {}:{}", old.ip(), old.port() + 1000);
+    success(&mut test.command(&moving));
+    fund(cluster, "bank-a", "EUR", 1).await;
+}
+
 /// Bug 2108.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retirement_is_not_confirmed_by_replicas_that_cannot_take_it() {
