@@ -18,3 +18,13 @@ A later election can still commit such a tail, which was [bug 1381](1381-a-tail-
 
 **What is left.** The halt stays if the election that passed the tails over was itself in doubt, since that does look like old disks. `govern resume-log` ends it.
 `two_tails_that_an_election_in_doubt_has_passed_over_do_not_halt_the_log` is expected to fail.
+
+## A doubt that has been answered
+
+**The cause.** That election was in doubt only because one voter had heard no leader since a cold start, although the audit was long over.
+
+**The fix.** A replica takes no notice of a peer's doubt once it has been assured in a term that was skipped to after that peer's start (`consensus/rollback/doubt.rs`). The audit that the doubt asks for has then been held.
+
+**Which test shows it.** The former expected failure is now the second case of `two_uncommitted_tails_beside_a_retired_replica_do_not_halt_the_log`.
+
+**What is still open.** A candidate that has restarted since, or never heard that leader, cannot know that the doubt was answered. The expected failure now has the others restart in turn.

@@ -48,14 +48,38 @@ A bare quorum does not count if one of those is absent, unless it is retired. A 
 
 A first attempt went by a second of heartbeats. It halted runs of the simulator in which a disk is lost half a second after a site. So did a second, in seed 160000000002, which took late copies of a dead replica's messages for signs of life.
 
-**Which tests show it.** `a_snapshot_that_no_clock_shows_misleads_no_empty_disk` and `a_replaced_process_misleads_no_empty_disk_and_no_old_one_once_its_successor_is_known` take the place of the two that asserted the loss. The model was not extended.
+**Which tests show it.** `a_snapshot_that_no_clock_shows_misleads_no_empty_disk` and a test of a replaced process take the place of the two that asserted the loss. The model was not extended.
 
 **What it cost.** If half of the replicas are away, and one comes back on an empty disk, it waits until another is back, replaced or retired. An independent test showed that this holds even if they went one after the other (3440), since nothing can commit without the last to go. A test had demanded that it go on.
 That test now has a whole disk, and `on_an_empty_disk_it_waits_until_the_site_is_back_or_replaced` shows the cost. An answer has a new form, so the fix waits for format 6.
 
-**What is left.** A copy of the starter's disk that is newer than all that the vouchers know passes for whole. The same rule would catch it, but a restart on a whole disk would then need an operator whenever two of four had died together.
-`a_replaced_process_misleads_no_disk_that_was_copied_after_it_was_cut_off` is expected to fail. By reading, a snapshot that no clock shows also still misleads an empty disk if it was taken during an earlier absence of the same site.
+**What that left.** A copy of the starter's disk that is newer than all that the vouchers know passes for whole. The same rule would catch it, but a restart on a whole disk would then need an operator whenever two of four had died together.
+By reading, a snapshot that no clock shows also still misleads an empty disk if it was taken during an earlier absence of the same site.
 
 **An attempt at the rest.** The rule was applied to whole disks too, and the expected failure then passed. But a restart on a whole disk halted the ledger in four other tests,
 among them `the_replicas_can_be_patched_in_turn_while_one_is_dead`, which is bug 984, with a sound store. It was taken back.
 Asking for a witness in that case alone was not built. It would spare 984, but halt a ledger that loses the store's site while a replica is being patched and a participant is away.
+
+## Every disk needs a witness
+
+**A second reading,** by a model that had not written the arguments above. They hold for the replicas' own inputs. They do not show that the loss must stay: the witnesses can tell the histories apart, and a halt is a lesser harm than a loss.
+
+**The fix.** The rule now holds for a whole disk too. A bare quorum that has not seen the log go on without the absent replicas needs a witness, [as in 3440](3440-a-long-absent-sequencer-cannot-come-back-empty.md).
+
+| the starter's disk, and the vouchers' logs | who must vouch |
+| --- | --- |
+| It seems whole, and they end within 0.1 s of each other | the object store, or every participant's nodes |
+| It is empty, damaged or known to be old, or one of them lags | every participant's nodes |
+
+A successor joins with no witness only after the log has left the other vouchers behind, which took the old process's acknowledgements. So that process has the longer log, and a store that has missed the successor cannot vouch for it.
+
+**Which tests show it.** The former expected failure is now a case of `a_replaced_process_misleads_no_disk_even_if_the_store_has_missed_its_successor`. `a_snapshot_that_no_clock_shows_misleads_no_recent_copy_while_the_store_is_away` has the snapshot.
+
+**What it cost.** A replica that went down together with a site takes about 2 s longer to rejoin. If the store and a participant's node are away too, ordering halts until one of the three is back.
+A test had demanded that it go on there, with the very inputs that lose a commit. `a_replica_that_was_down_when_the_site_was_lost_rejoins_on_its_own_disk_once_a_witness_vouches` takes its place. The model was not extended.
+
+**What is left, and why.** An unseen snapshot and a copy of the same age still lose a commit if the store answers, but has missed it. Every input is then that of 984: one replica has just died, another restarts on a whole disk,
+the store is sound, and a small member is down. That restart must need no operator. `a_snapshot_that_no_clock_shows_misleads_no_recent_copy_if_the_store_has_missed_the_commit` is expected to fail.
+
+By reading, three more cases are left. A snapshot from an earlier absence of the same site gives the inputs of 983, which must go on with no witness. So does a replaced process, if the absent replicas were cut off from the vouchers alone.
+And a store that has missed a successor still vouches if that started on a whole copy of the disk, or if the old process led for long enough to fill the others up.

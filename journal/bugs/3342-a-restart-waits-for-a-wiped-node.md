@@ -11,3 +11,6 @@ If the payment of 3441 came after it, the inputs would be those of this halt, an
 The sequencers' real disks are put back. The store has no note, and `member-4` no position, so the leader names `govern resume-log`, which the simulated operator does not give once the disks are back. Nothing is lost.
 
 **Which tests show it.** `a_twin_that_has_lost_its_disk_holds_no_restart_up` and `a_member_that_has_lost_every_disk_holds_no_restart_up` are expected to fail.
+
+**A second reading,** by a model that had not written the argument. **It stands.** Either twin confirms a commit to its client without the other, so the lost disk may have been the only one to have read it.
+The store was away, so no backup or note can be later than the copies. The wait is the only way in which anybody learns that a commit may be gone.

@@ -83,3 +83,8 @@ The damaged segment itself is copied and then cut. Renaming it and writing its s
 
 **What is still open.** A real disk in whose seat no other has marked anything is refilled, where another would be turned away. The log has forked before that disk is back, so no rule for it could keep the commit in the log.
 Its entries are copied first. `a_real_disk_is_turned_away_although_no_other_has_marked_anything_in_its_seat` is expected to fail. Turning all such disks away would also end a deposed leader after an ordinary loss of power.
+
+**An attempt at the rest.** A disk was also turned away if the election that replaces its tail had skipped terms and begun a run, as one among old disks does. The expected failure then passed.
+But a replica ended with `LOG_ABANDONED` in seed 5 of `nothing_is_lost_while_replicas_that_still_run_are_retired_and_reinstated`, and in a history with no harmed disk: both followers restart, their leader answers before it has synced its last submission, and it is then cut off and restarts.
+`a_deposed_leader_is_refilled_although_its_successor_has_begun_a_run` now builds that. Its disks differ from the expected failure's in nothing that a rule reads, since a copy of a running disk answers just as that leader did.
+The attempt was taken back. It would have saved no entry: both ways keep the last copy on the disk, and raise an alarm.

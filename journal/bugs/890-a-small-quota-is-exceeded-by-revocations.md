@@ -15,3 +15,5 @@ New work also lost half of its burst, which failed three more. It was undone.
 **Which test shows it.** `what_is_urgent_keeps_within_a_small_quota_too`, in `sequencer/src/quotas.rs`, is expected to fail. The test after it holds the excess to 4 MiB in all.
 
 **What to do.** Set no burst under 8 MiB.
+
+**A second reading,** by a model that had not written the argument. **It stands.** The sequencer sees the same class and size for a revocation as for a hostile member's filler, so it takes both or neither.

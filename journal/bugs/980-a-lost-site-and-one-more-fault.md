@@ -12,3 +12,15 @@ With one of five dead, the others could not be patched in turn (984).
 
 **A late first message can pass for a step of a clock.** That halted one of 300 new runs of `a_majority_goes_on_whenever_the_others_die`, with `FIRST_SURVIVAL=146171`. A replica of five restarted, and got a message that had waited a third of a second for its earlier run.
 Its sender stayed cut off until two others had died, and its next message looked like a step. That is bug 981, and no rule can tell it from a real step. On real connections no message reaches a later run, but a first one can be as late.
+
+**A second reading,** by a model that had not written the argument. **It stands** for the four scripts, in each of which a participant's node is away. Call the survivors V and B, and the lost replica L.
+L may be only cut off from B, so it can commit with V in any gap in which B does not hear V.
+
+| bug | the history with the same inputs |
+| --- | --- |
+| 980, 982 | L and V commit during the pause, and V is put back to a snapshot from its beginning |
+| 981 | The same, while B is suspended with both of its clocks. V's wall clock goes on, which looks like the step |
+| 983 | L and V commit while V seems to be down, and V then starts on a copy of its disk. That is one old disk, which three promise to survive |
+
+The store takes a note once a second, so it may have missed such a commit. Two halts go beyond the argument. A step of under 0.6 s is shorter than a machine is assumed to take to be put back.
+And in 983 the word of every participant's nodes would be as good as it is [for four](3440-a-long-absent-sequencer-cannot-come-back-empty.md), but is not asked.

@@ -15,3 +15,6 @@ A retirement spends it on the word of governors, who can know that the machine i
 **What changed.** `status` now shows the very command: `govern retire-sequencer` with the replica's name, or `govern resume-log`. With three replicas it says to start the absent one on an empty disk.
 
 **Which tests show it.** Those in `sequencer/src/tests/cold_starts.rs` replace one that was expected to fail. Two check that each halt names its command, and that this ends it with nothing lost. The third builds the first history above, and checks that the commit survives.
+
+**A second reading,** by a model that had not written the argument. **It stands,** for every count. A majority less the absent replica is just as many disks as may be lost: one of three, two of four or five, and three of six.
+So going on would lose a commit within what is promised. Nor can the members stand in for the absent replica, since the same loss of power may have set them back.

@@ -39,7 +39,7 @@ pub enum Feature {
     StoredProtocol,
     /// Each upload of a backup's part has a name of its own, which the catalog records.
     UniquePartNames,
-    /// A replica that vouches for an empty or old disk says without which others it has seen the log go on.
+    /// A replica that vouches for another says without which it has seen the log go on, and which witness it has heard.
     WitnessedAbsence,
     /// Each write to a sequencer's log says how far that was synced before it.
     SyncedThrough,

@@ -14,7 +14,7 @@ use super::lease::{Grant, LeaseRequest};
 use crate::consensus::rollback::contact::{Digest, Stretch};
 use crate::consensus::rollback::doubt::Assurance;
 use crate::consensus::rollback::marks::{Marks, PassedOver};
-use crate::consensus::rollback::quorum::{ClockLeads, Company, CrashVector};
+use crate::consensus::rollback::quorum::{ClockLeads, Company, Corroboration, CrashVector};
 use crate::consensus::rollback::restart::Claim;
 use crate::consensus::rollback::retirement::{Consultation, Retirement};
 use crate::consensus::rollback::survey::{Loss, Report};
@@ -107,19 +107,25 @@ impl PeerMessage {
         }
     }
 
+    pub(crate) fn vouches(&self) -> bool {
+        matches!(&self.body, Body::Answer { report, .. } if report.vouches_as.is_some())
+    }
+
     /// Puts an answer in the form in which it travels. Nothing can be added to it afterwards.
-    pub(crate) fn pack_answer(&mut self, protocol: Protocol) {
-        if let Body::Answer { nonce, report } = &mut self.body {
+    pub(crate) fn pack_answer(&mut self, protocol: Protocol, corroboration: Corroboration) {
+        if let Body::Answer { nonce, ref mut report } = self.body {
             let company = std::mem::take(&mut report.company);
             if protocol.allows(Feature::WitnessedAbsence) {
-                self.body = Body::AnswerAmong { nonce: *nonce, report: report.clone(), company };
+                let report = report.clone();
+                self.body = Body::AnswerAmong { nonce, report, company, corroboration };
             }
         }
     }
 
     pub(crate) fn unpack_answer(&mut self) {
-        if let Body::AnswerAmong { nonce, ref report, company } = self.body {
-            self.body = Body::Answer { nonce, report: Report { company, ..**report }.into() };
+        if let Body::AnswerAmong { nonce, ref report, company, corroboration } = self.body {
+            let report = Report { company, corroboration, ..**report }.into();
+            self.body = Body::Answer { nonce, report };
         }
     }
 
@@ -207,6 +213,7 @@ pub(super) enum Body {
         nonce: u64,
         report: Box<Report>,
         company: Company,
+        corroboration: Corroboration,
     },
 }
 

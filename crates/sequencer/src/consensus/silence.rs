@@ -14,7 +14,7 @@ use crate::TICK;
 
 /// In ticks. Followers lose patience at slightly different moments, so one that nearly has seconds
 /// one that has. Otherwise the first would be refused, and not try again for a whole timeout.
-pub const SECONDED_EARLY_BY: usize = 5;
+const SECONDED_EARLY_BY: usize = 5;
 /// With an election and the members' move, this leaves commits stopped for under a quarter of a second.
 const LEAST_PATIENCE: Duration = Duration::from_millis(140);
 /// A peer is waited for this many times as long as it has lately been overdue.
@@ -71,6 +71,20 @@ impl Consensus {
         if ticks_left <= within_ticks {
             self.give_up_on(leader, ticks_left);
         }
+    }
+
+    /// Gives up the lead, and campaigns at the next tick. It has the longest log, so nobody is likelier to win.
+    pub(super) fn stand_again(&mut self) {
+        self.step_down();
+        self.node.raft.election_elapsed = self.node.raft.randomized_election_timeout();
+    }
+
+    /// A leader that asks for a later term has stepped down, so there is no silence to wait out.
+    pub(super) fn hear_pre_canvass(&mut self, from: u8, term: u64) {
+        if self.followed() == Some(from) && term > self.term() {
+            self.node.raft.leader_id = INVALID_ID;
+        }
+        self.suspect_silent_leader(SECONDED_EARLY_BY);
     }
 
     pub(super) fn followed(&self) -> Option<u8> {

@@ -133,6 +133,32 @@ fn a_store_that_hangs_once_it_has_vouched_holds_a_start_up_for_seconds_only() {
     assert!(world.now - began < Duration::from_secs(6));
 }
 
+/// Bug 3642. It waits for them to vouch for its log, or else for its time.
+#[test]
+fn a_leader_that_waits_for_members_which_cannot_reach_it_gives_way() {
+    for (store_is_away, outage_s) in [(true, 0), (false, 100_000)] {
+        let (mut world, member) = running(4, Retention::default());
+        admit(&mut world, member, Policy::default());
+        let members = [member, world.join_from_the_beginning(3, 0)];
+        world.store_is_away = store_is_away;
+        world.run_ms(6000);
+        members.iter().for_each(|it| world.members[*it].is_frozen = true);
+        world.machines.iter_mut().for_each(|it| it.clock_error_s = outage_s);
+        (0..4).for_each(|replica| world.restart(replica, |_, _| {}));
+        world.run_ms(5000);
+        let waits = |it: &usize| {
+            let reason = world.health(*it).waiting_for.unwrap();
+            reason.contains("may be old") || reason.contains("confirm the time")
+        };
+        let leader = (0..4).find(waits).unwrap();
+        for it in members {
+            let it = &mut world.members[it];
+            (it.is_frozen, it.cannot_reach, it.clock_error_s) = (false, Some(leader), outage_s);
+        }
+        world.say(member, "under the next");
+    }
+}
+
 /// The store has just come back, with stale notes.
 fn restarted_beside_a_wiped_twin() -> World {
     let (mut world, member) = running(4, Retention::default());

@@ -29,18 +29,29 @@ fn no_commit_is_lost_in_whatever_order_the_replicas_restart_into_a_larger_count(
         world.say(member, "ready");
         let mut order = Vec::from_iter(0..after);
         order.shuffle(&mut world.rng);
+        // They are refused while neither count has had a majority for some seconds.
+        let (mut fillers, mut taken) = (Vec::new(), 0);
+        let mut offer = |world: &mut World, fillers: &[String]| {
+            let outbox = &mut world.members[member].outbox;
+            let due =
+                fillers[taken..].iter().map(|it| submission(Class::NewWork, it.clone(), &[2]));
+            taken += due.map_while(|filler| outbox.send(filler).ok()).count();
+            taken == fillers.len()
+        };
         for replica in order {
             for _ in 0..world.rng.random_range(1..20) {
-                let text = format!("{:?} {}", world.now, "x".repeat(900));
-                // It is refused if neither count has had a majority for some seconds.
-                _ = world.members[member].outbox.send(submission(Class::NewWork, text, &[2]));
+                fillers.push(format!("{:?} {}", world.now, "x".repeat(900)));
+                offer(&mut world, &fillers);
                 world.run_ms(40);
             }
             world.restart(replica, |_, _| {});
         }
         world.all_ready();
+        world.until("every filler is taken", |world| offer(world, &fillers));
         world.say(member, "grown");
-        assert!(world.whole_log().starts_with(&world.members[member].texts()), "seed {seed}");
+        let read = world.members[member].texts();
+        assert!(world.whole_log().starts_with(&read), "seed {seed}");
+        assert!(fillers.iter().all(|it| read.contains(it)), "seed {seed}");
 
         // The new replicas now count towards a majority.
         (0..after / 2 - 1).for_each(|replica| world.lose_power(replica));

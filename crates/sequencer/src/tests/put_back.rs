@@ -353,35 +353,64 @@ fn cut_off_with_a_tail(world: &mut World, member: usize) -> usize {
     deposed
 }
 
-/// A follower has heard no leader since a cold start. Its doubt makes an ordinary election begin a run.
-#[test]
-fn a_deposed_leader_is_refilled_although_its_successor_has_begun_a_run() {
-    let (mut world, member) = running(3, Retention::default());
-    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+/// All start, and the last replica is cut off before it has heard a leader.
+fn leave_one_in_doubt(world: &mut World) {
+    (0..world.machines.len()).for_each(|replica| world.restart(replica, |_, _| {}));
     world.run_ms(100);
-    world.machines[2].is_cut_off = true;
+    world.machines.last_mut().unwrap().is_cut_off = true;
+}
+
+/// Bug 1192.
+#[test]
+fn a_doubt_that_an_audit_has_answered_begins_no_run_and_has_no_old_copy_turned_away() {
+    let (mut world, member) = running(3, Retention::default());
+    leave_one_in_doubt(&mut world);
     world.run_ms(3000);
     let deposed = cut_off_with_a_tail(&mut world, member);
-    let run = world.members[member].position.run;
+    let (run, copy) = (world.members[member].position.run, world.machines[deposed].disk.copy());
     world.machines[2].is_cut_off = false;
     world.say(member, "later");
+    assert_eq!(world.members[member].position.run, run);
+    world.machines[deposed].is_cut_off = false;
+    world.all_ready();
+    world.run_ms(2000);
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.all_ready();
+    assert_eq!(turn_up(&mut world, deposed, copy), None);
+    assert_no_alarm(&mut world);
+}
+
+/// Both followers restart. Their leader answers them before it has synced its last submission, and is cut off. No disk is harmed.
+fn with_a_tail_from_before_a_run() -> (World, usize) {
+    let (mut world, member) = running(3, Retention::default());
+    let (deposed, run) = (world.leader(), world.members[member].position.run);
+    let others = [1, 2].map(|turn| (deposed + turn) % 3);
+    (world.machines[deposed].sync_ms, world.machines[deposed].hears_late_ms) = (200, 10);
+    others.iter().for_each(|it| world.restart(*it, |_, _| {}));
+    world.send(member, submission(Class::NewWork, "tail", &[2]));
+    world.until("both have joined", |world| {
+        others.iter().all(|it| !world.is_waiting_for(*it, "sequencer-"))
+    });
+    world.machines[deposed].is_cut_off = true;
+    (world.machines[deposed].sync_ms, world.machines[deposed].hears_late_ms) = (0, 0);
+    world.say(member, "later");
     assert_ne!(world.members[member].position.run, run);
+    (world, deposed)
+}
+
+#[test]
+fn a_deposed_leader_is_refilled_although_its_successor_has_begun_a_run() {
+    let (mut world, deposed) = with_a_tail_from_before_a_run();
     world.restart(deposed, |_, _| {});
     world.machines[deposed].is_cut_off = false;
     world.all_ready();
+    assert_eq!(set_aside(&mut world.machines[deposed].disk), ["tail"]);
 }
 
 /// The copy ends beyond where a run began, and is behind its seat's mark, just as a real disk with a lost commit is.
 fn with_an_old_copy_of_a_deposed_leaders_disk() -> (World, usize, FakeDisk) {
-    let (mut world, member) = running(3, Retention::default());
-    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
-    world.run_ms(100);
-    world.machines[2].is_cut_off = true;
-    world.run_ms(3000);
-    let deposed = cut_off_with_a_tail(&mut world, member);
+    let (mut world, deposed) = with_a_tail_from_before_a_run();
     let copy = world.machines[deposed].disk.copy();
-    world.machines[2].is_cut_off = false;
-    world.say(member, "later");
     world.machines[deposed].is_cut_off = false;
     world.all_ready();
     world.run_ms(2000);
@@ -516,15 +545,10 @@ fn a_real_disk_keeps_a_tail_that_was_committed_without_it() {
 }
 
 /// Of five, two have a deposed leader's last entry. The others have elected a successor, which has stamped nothing.
-/// All lose power, and one of those voters never comes back, and is retired. That election `is_in_doubt` if
-/// this voter had heard no leader since a cold start.
-fn with_two_tails_beside_a_retired_replica(is_in_doubt: bool) -> (World, usize) {
+/// All lose power, and one of those voters never comes back, and is retired. `before` may leave that voter cut off until the election.
+fn with_two_tails_beside_a_retired_replica(before: fn(&mut World)) -> (World, usize) {
     let (mut world, member) = running(5, Retention::default());
-    if is_in_doubt {
-        (0..5).for_each(|replica| world.restart(replica, |_, _| {}));
-        world.run_ms(100);
-        world.machines[4].is_cut_off = true;
-    }
+    before(&mut world);
     world.run_ms(1500);
     world.say(member, "paid");
     let deposed = world.leader();
@@ -557,16 +581,27 @@ fn has_halted(world: &World) -> bool {
 
 #[test]
 fn two_uncommitted_tails_beside_a_retired_replica_do_not_halt_the_log() {
-    let (mut world, member) = with_two_tails_beside_a_retired_replica(false);
-    assert!(!has_halted(&world));
-    world.say(member, "end");
-    assert!(world.whole_log().contains(&"paid".to_owned()));
+    for before in [|_: &mut World| {}, leave_one_in_doubt] {
+        let (mut world, member) = with_two_tails_beside_a_retired_replica(before);
+        assert!(!has_halted(&world));
+        world.say(member, "end");
+        assert!(world.whole_log().contains(&"paid".to_owned()));
+    }
 }
 
+/// The others have restarted in turn, and so have forgotten that the voter's doubt was answered.
 #[test]
 #[should_panic(expected = "known issue 1190")]
 fn two_tails_that_an_election_in_doubt_has_passed_over_do_not_halt_the_log() {
-    assert!(!has_halted(&with_two_tails_beside_a_retired_replica(true).0), "known issue 1190");
+    let (world, _) = with_two_tails_beside_a_retired_replica(|world| {
+        leave_one_in_doubt(world);
+        for replica in 0..4 {
+            world.run_ms(3000);
+            world.restart(replica, |_, _| {});
+        }
+        world.run_ms(3000);
+    });
+    assert!(!has_halted(&world), "known issue 1190");
 }
 
 /// Only the terms that the old disks have skipped tell this from two uncommitted tails.

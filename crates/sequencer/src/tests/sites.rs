@@ -136,7 +136,6 @@ fn the_survivors_of_a_site_go_on_when_one_is_paused_or_its_clock_steps() {
 
 /// The survivors take turns to stand still, as on a machine that is short of processors. Every witness is up.
 #[test]
-#[should_panic(expected = "known issue 1491")]
 fn three_replicas_go_on_when_one_is_cut_off_and_the_others_are_starved() {
     let mut survivors = Survivors::of(3, true);
     let seats = survivors.seats();
@@ -145,9 +144,20 @@ fn three_replicas_go_on_when_one_is_cut_off_and_the_others_are_starved() {
     survivors.world.run_ms(3000);
     let commits = Vec::from_iter((0..30).map(|turn| {
         survivors.suffer(seats[turn % 2], Mishap::Pause { ms: 1100 });
-        commits_within(&mut survivors.world, Duration::from_secs(2))
+        let ok = commits_within(&mut survivors.world, Duration::from_secs(2));
+        println!(
+            "{ok} {:?}",
+            Vec::from_iter(seats.iter().map(|it| {
+                survivors
+                    .world
+                    .health(*it)
+                    .waiting_for
+                    .map(|s| s[s.len().saturating_sub(40)..].to_owned())
+            }))
+        );
+        ok
     }));
-    assert!(commits.windows(4).all(|it| it.contains(&true)), "known issue 1491");
+    assert!(commits.windows(4).all(|it| it.contains(&true)), "{commits:?}");
 }
 
 #[test]
@@ -180,12 +190,23 @@ fn with_half_lost_at_once(count: usize) -> World {
     world
 }
 
+/// Its disk may be a copy from before that half replaced a survivor, and went on.
 #[test]
-fn a_replica_that_was_down_when_the_site_was_lost_rejoins_on_its_own_disk_despite_a_partition() {
-    for count in [4, 6] {
+fn a_replica_that_was_down_when_the_site_was_lost_rejoins_on_its_own_disk_once_a_witness_vouches() {
+    for (count, is_store_back) in [(4, false), (4, true), (6, false), (6, true)] {
         let mut world = with_half_lost_at_once(count);
         world.start(0);
-        assert!(commits_within(&mut world, Duration::from_secs(3)));
+        assert!(!commits_within(&mut world, Duration::from_secs(3)));
+        let reason = world.health(0).waiting_for.unwrap();
+        assert!(reason.contains("the object store or every participant"), "{reason}");
+        if is_store_back {
+            world.store_is_away = false;
+        } else {
+            let other = world.join_from_the_beginning(3, count - 1);
+            world.members[other].position = world.members[0].position;
+        }
+        let limit = Duration::from_secs(if is_store_back { 3 } else { 15 });
+        assert!(commits_within(&mut world, limit), "{count}, {is_store_back}");
     }
 }
 
@@ -204,6 +225,55 @@ fn on_an_empty_disk_it_waits_until_the_site_is_back_or_replaced() {
             world.start(replica);
         }
         assert!(commits_within(&mut world, Duration::from_secs(3)));
+    }
+}
+
+/// Bug 3440.
+#[test]
+fn an_empty_disk_rejoins_while_half_are_away_once_every_participant_has_shown_its_position() {
+    for (count, store_is_away) in [(4, false), (4, true), (6, false), (6, true)] {
+        let (mut world, member) = running(count, Retention::default());
+        admit(&mut world, member, Policy::default());
+        let other = world.join_from_the_beginning(3, 0);
+        world.lose_power(0);
+        world.run_ms(10_000);
+        world.say(other, "paid");
+        (world.members[other].is_frozen, world.store_is_away) = (true, store_is_away);
+        (1..count / 2).for_each(|replica| world.lose_power(replica));
+        world.restart(0, |disk, _| *disk = FakeDisk::default());
+        assert!(!commits_within(&mut world, Duration::from_secs(10)));
+        world.members[other].is_frozen = false;
+        assert!(commits_within(&mut world, Duration::from_secs(15)), "{:?}", world.health(0));
+        world.say(member, "later");
+        assert!(world.members[member].has_read("paid"));
+    }
+}
+
+/// Bug 1533. Elections in a row stretch Raft's timeouts, so it must wait for none of them.
+#[test]
+fn a_step_of_a_busy_leaders_clock_is_a_short_stop_while_a_replica_is_away() {
+    for count in [4, 6] {
+        let Survivors { mut world, member, .. } = Survivors::of(count, false);
+        world.keeps_order = true;
+        let stops = Vec::from_iter((0..24).map(|turn| {
+            world.max_delay_ms = [1, 5, 20][turn as usize % 3];
+            world.machines.iter_mut().for_each(|it| it.sync_ms = turn % 4 * 3);
+            let leader = world.leader();
+            for _ in 0..40 + turn {
+                world.send(member, submission(Class::NewWork, "filler", &[2]));
+                world.run_ms(1);
+            }
+            world.machines[leader].slewed_us += 400_000;
+            world.machines[leader].stood_still_for += Duration::from_millis(400);
+            let began = world.now;
+            commits_within(&mut world, Duration::from_secs(20));
+            let stop = world.now - began;
+            world.machines[leader].slewed_us -= 400_000;
+            world.machines[leader].stood_still_for -= Duration::from_millis(400);
+            world.run_ms(1000);
+            stop
+        }));
+        assert!(stops.iter().all(|it| *it < Duration::from_millis(500)), "{count}: {stops:?}");
     }
 }
 
@@ -414,20 +484,37 @@ fn a_replaced_survivor_that_still_runs_loses_no_commit_with_an_old_disk_of_the_o
     assert!(survivors.is_repaid_kept(halt_and_resume));
 }
 
+/// The clocks of the `unaware` one go back with it.
+fn with_both_survivors_put_back(unaware: usize) -> Survivors {
+    let [mut survivors, mut earlier] = [(); 2].map(|()| Survivors::of(3, false));
+    let seats = survivors.seats();
+    survivors.repay_while_the_site_is_back();
+    let (world, taken_at) = (&mut survivors.world, earlier.world.now);
+    seats.iter().for_each(|it| world.lose_power(*it));
+    world.run_ms(60_000);
+    world.until("a whole second", |world| (world.now - taken_at).subsec_millis() == 0);
+    seats.iter().for_each(|it| world.revert(*it, &mut earlier.world));
+    Wakes::WithClocksBehind.after(&mut world.machines[seats[unaware]], world.now - taken_at);
+    survivors
+}
+
 #[test]
 fn two_survivors_that_run_on_from_snapshots_lose_no_commit_if_the_clocks_of_one_show_it() {
     for unaware in 0..2 {
-        let [mut survivors, mut earlier] = [(); 2].map(|()| Survivors::of(3, false));
-        let seats = survivors.seats();
-        survivors.repay_while_the_site_is_back();
-        let (world, taken_at) = (&mut survivors.world, earlier.world.now);
-        seats.iter().for_each(|it| world.lose_power(*it));
-        world.run_ms(60_000);
-        world.until("a whole second", |world| (world.now - taken_at).subsec_millis() == 0);
-        seats.iter().for_each(|it| world.revert(*it, &mut earlier.world));
-        Wakes::WithClocksBehind.after(&mut world.machines[seats[unaware]], world.now - taken_at);
-        // The marks of the replica that is back show that two of the three are old.
-        assert!(survivors.is_repaid_kept(halt_and_resume), "{unaware}");
+        assert!(with_both_survivors_put_back(unaware).is_repaid_kept(halt_and_resume), "{unaware}");
+    }
+}
+
+/// The marks of the replica that is back show that two of the three are old, so they may have had later commits of their own.
+#[test]
+#[should_panic(expected = "known issue 3340")]
+fn two_survivors_that_run_on_from_snapshots_need_no_operator_once_the_third_is_back() {
+    let go_on_unaided = |world: &mut World| {
+        assert!(commits_within(world, Duration::from_secs(59)), "known issue 3340");
+        world.all_ready();
+    };
+    for unaware in 0..2 {
+        assert!(with_both_survivors_put_back(unaware).is_repaid_kept(go_on_unaided), "{unaware}");
     }
 }
 

@@ -131,10 +131,14 @@ fn a_snapshot_that_only_the_starters_clock_shows_misleads_no_old_or_empty_disk()
 }
 
 /// The starter's clock is as far behind as those of the machine that was put back.
-fn wipe_with_a_slow_clock(world: &mut World, holder: usize) {
+fn start_with_a_slow_clock(world: &mut World, holder: usize, on: FakeDisk) {
     let victim = (holder + world.machines.len() - 1) % world.machines.len();
     world.machines[holder].clock_error_s = world.machines[victim].clock_error_s;
-    world.restart(holder, |disk, _| *disk = FakeDisk::default());
+    world.restart(holder, |disk, _| *disk = on);
+}
+
+fn wipe_with_a_slow_clock(world: &mut World, holder: usize) {
+    start_with_a_slow_clock(world, holder, FakeDisk::default());
 }
 
 #[test]
@@ -172,21 +176,36 @@ fn a_snapshot_that_no_clock_shows_misleads_no_empty_disk() {
     assert_eq!(kept, [true; 2]);
 }
 
+/// The copy is as old as the snapshot, so it passes for whole.
+fn is_paid_kept_with_a_recent_copy(store: Store) -> [bool; 2] {
+    let wakes = Wakes::WithClocksBehind;
+    [4, 6].map(|count| is_paid_kept_despite(count, 5000, wakes, store, start_with_a_slow_clock))
+}
+
+#[test]
+fn a_snapshot_that_no_clock_shows_misleads_no_recent_copy_while_the_store_is_away() {
+    assert_eq!(is_paid_kept_with_a_recent_copy(Store::GoesAway), [true; 2]);
+}
+
+/// Every input is that of a restart on a whole disk, with a sound store, just as another replica dies.
+#[test]
+#[should_panic(expected = "known issue 1330")]
+fn a_snapshot_that_no_clock_shows_misleads_no_recent_copy_if_the_store_has_missed_the_commit() {
+    let kept = is_paid_kept_with_a_recent_copy(Store::MissesTheCommit);
+    assert_eq!(kept, [true; 2], "known issue 1330");
+}
+
 /// A replica is replaced, and its old process runs on, cut off. "paid" is committed without it and the last replicas.
-/// One holder then starts on a bad disk, and reaches only those. Returns whether it waits for the other holders.
-fn waits_despite_a_replaced_process(
-    count: usize,
-    is_successor_known: bool,
-    is_empty: bool,
-) -> bool {
+/// One holder then starts on a bad disk, and reaches only those. The store has been away since the replacement.
+fn beside_a_replaced_process(count: usize, is_successor_known: bool, is_empty: bool) -> World {
     let (mut world, _, member) = with_snapshots(count);
     let (starter, moved, mut old) = (count / 2 - 1, count / 2, Default::default());
     let cut_off_the_rest = |world: &mut World, is_cut_off| {
         world.machines[moved + 1..].iter_mut().for_each(|it| it.is_cut_off = is_cut_off);
     };
-    world.store_is_away = true;
     cut_off_the_rest(&mut world, !is_successor_known);
     world.run_ms(3000);
+    world.store_is_away = true;
     world.swap_machine(moved, &mut old);
     world.start(moved);
     world.until("the successor is ready", |world| world.health(moved).ready);
@@ -200,25 +219,37 @@ fn waits_despite_a_replaced_process(
     world.tell_of_running(moved);
     cut_off_the_rest(&mut world, false);
     world.restart(starter, |disk, _| *disk = bad);
-    world.run_ms(5000);
-    world.is_waiting_for(starter, "sequencer-")
+    world
+}
+
+fn waits_for_the_other_holders(world: &mut World) -> bool {
+    world.run_ms(20_000);
+    world.is_waiting_for(world.machines.len() / 2 - 1, "sequencer-")
 }
 
 #[test]
-fn a_replaced_process_misleads_no_empty_disk_and_no_old_one_once_its_successor_is_known() {
-    for count in [4, 6] {
-        for (is_successor_known, is_empty) in [(true, true), (true, false), (false, true)] {
-            assert!(waits_despite_a_replaced_process(count, is_successor_known, is_empty));
+fn a_replaced_process_misleads_no_disk_even_if_the_store_has_missed_its_successor() {
+    let shapes = [(true, true), (true, false), (false, true), (false, false)];
+    for (count, shape) in [4, 6].into_iter().flat_map(|count| shapes.map(|it| (count, it))) {
+        let mut world = beside_a_replaced_process(count, shape.0, shape.1);
+        for store_is_away in [true, false] {
+            world.store_is_away = store_is_away;
+            assert!(waits_for_the_other_holders(&mut world), "{count} {shape:?} {store_is_away}");
         }
     }
 }
 
-/// The copy is newer than all that those within reach know. So every input is that of a restart on a whole disk just as a site is lost.
 #[test]
-#[should_panic(expected = "known issue 1330")]
-fn a_replaced_process_misleads_no_disk_that_was_copied_after_it_was_cut_off() {
-    let waits = [4, 6].map(|count| waits_despite_a_replaced_process(count, false, false));
-    assert_eq!(waits, [true; 2], "known issue 1330");
+fn the_participants_do_not_vouch_for_a_bare_quorum_if_one_has_read_further() {
+    for (count, is_empty) in [(4, false), (4, true), (6, false), (6, true)] {
+        let mut world = beside_a_replaced_process(count, false, is_empty);
+        let other = world.join_from_the_beginning(3, 0);
+        world.members[other].position = world.replica(count - 1).unwrap().position();
+        (world.members[0].is_frozen, world.members[0].cannot_subscribe) = (false, true);
+        assert!(waits_for_the_other_holders(&mut world));
+        let reason = world.health(count / 2 - 1).waiting_for.unwrap();
+        assert!(reason.contains("a witness knows of a commit"), "{reason}");
+    }
 }
 
 /// They could wait only if every failover waited too. `status` tells such a ledger so.

@@ -9,7 +9,7 @@
 //!
 //! A monotonic clock may stand still in a machine that is suspended or put back, and hide that silence. So a
 //! replica that [finds it has lost time](Consensus::note_lost_time) lapses however short the silence seemed,
-//! and if it leads, stamps nothing until every follower has shown it its log.
+//! and if it leads, stamps nothing until every follower has shown it its log. If one is away, it calls an election at once.
 //!
 //! Whatever the timing, no follower takes two different entries for the same.
 
@@ -33,7 +33,7 @@ pub const LAPSES_AFTER: Duration = Duration::from_millis(600);
 /// An election takes a process that has not run for this long for one that may have been put back. A busy machine causes shorter gaps.
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// Ten probes missed.
-const LEFT_BEHIND_AFTER: Duration = Duration::from_millis(200);
+pub const LEFT_BEHIND_AFTER: Duration = Duration::from_millis(200);
 /// No leader has it.
 const FOUNDING_TERM: u64 = 1;
 
@@ -54,6 +54,13 @@ pub struct Stretch {
     since: Option<Duration>,
     /// What the receiver said of that in the last of its pre-votes that the sender has counted.
     echo: Option<Duration>,
+}
+
+impl PeerMessage {
+    /// See [`Stretch`].
+    pub(crate) fn heard_since(&self) -> Option<Duration> {
+        self.stretch.since
+    }
 }
 
 #[derive(Default)]
@@ -403,6 +410,11 @@ impl Consensus {
             && !self.seat.is_majority(heard + 1)
         {
             self.step_down();
+        } else if self.leading().is_some()
+            && !self.is_lead_confirmed()
+            && heard < self.seat.others().count()
+        {
+            self.stand_again();
         }
         // Whoever leads next must readmit it.
         if self.leading().is_none() && self.contact.unconfirmed_since.take().is_some() {

@@ -12,6 +12,9 @@
 //!
 //! A doubt that arrives after its sender has said that it is over would begin a second audit, when the witnesses may be
 //! gone. Its whole message is dropped, with the pass that it issues, as the network might have done.
+//!
+//! A replica that is cut off during a cold start stays in doubt after the audit. Whoever has been assured by a leader
+//! that was elected in doubt since takes no notice of that, or an ordinary election would look like one among old disks.
 
 use std::time::Duration;
 
@@ -20,6 +23,7 @@ use stream::Timestamp;
 
 use crate::Seat;
 use crate::consensus::message::{Body, PeerMessage};
+use crate::consensus::rollback::recovery::LEAST_TERMS_SKIPPED;
 
 /// A replica whose clock has gone back seems to send late messages too, and is heard again after this long.
 pub(super) const OVERTAKES_FOR: Duration = Duration::from_secs(10);
@@ -46,13 +50,18 @@ struct Known {
     is_covered: bool,
     /// The latest that it has said with no doubt since it joined, and when that arrived.
     settled: Option<(Sent, Duration)>,
+    life: Life,
+    /// This replica's term when either of the two last started, or that one last spoke without doubt.
+    doubts_after: u64,
 }
+
+/// A replica's run and incarnation.
+type Life = (u64, u64);
 
 /// When a message was made.
 #[derive(Clone, Copy)]
 struct Sent {
-    /// The sender's run and incarnation.
-    life: (u64, u64),
+    life: Life,
     wall_clock: Timestamp,
 }
 
@@ -68,6 +77,8 @@ pub struct Doubt {
     is_confirmed: bool,
     /// What the latest leader has said.
     is_assured: bool,
+    /// The latest term whose leader has said that it has no doubt.
+    assured_term: u64,
 }
 
 impl Doubt {
@@ -80,6 +91,7 @@ impl Doubt {
             may_overwrite: false,
             is_confirmed: false,
             is_assured: false,
+            assured_term: 0,
         }
     }
 
@@ -127,9 +139,24 @@ impl Doubt {
         is_in_doubt && is_late
     }
 
+    /// No term up to this one can have begun after a doubt that it has yet to hear of.
+    pub(crate) fn rejoin_in(&mut self, term: u64) {
+        self.replicas.iter_mut().for_each(|it| it.doubts_after = term);
+    }
+
     /// A doubt counts even in a message that does not show the current pass.
-    pub(crate) fn hear(&mut self, peer: u8, said: Assurance) {
-        self.replicas[usize::from(peer)].is_in_doubt = said == Assurance::InDoubt;
+    pub(crate) fn hear(&mut self, peer: u8, message: &PeerMessage, own_term: u64) {
+        let (said, life) = (message.assurance, (message.run, message.vector.own));
+        if let (Assurance::Assured, Body::Raft { term, .. }) = (said, &message.body) {
+            self.assured_term = self.assured_term.max(*term);
+        }
+        let known = &mut self.replicas[usize::from(peer)];
+        if std::mem::replace(&mut known.life, life) != life || said != Assurance::InDoubt {
+            known.doubts_after = own_term.max(self.assured_term);
+        }
+        let is_answered =
+            self.is_confirmed && self.assured_term >= known.doubts_after + LEAST_TERMS_SKIPPED;
+        known.is_in_doubt = said == Assurance::InDoubt && !is_answered;
         self.is_assured &= !matches!(said, Assurance::Auditing(..)) || self.leading.is_some();
     }
 
@@ -137,6 +164,7 @@ impl Doubt {
     pub fn assure(&mut self, is_at_floor: bool) {
         self.replicas.iter_mut().for_each(|it| it.is_in_doubt = false);
         self.is_confirmed |= is_at_floor;
+        self.assured_term = self.assured_term.max(self.leading.unwrap_or(0));
         (self.is_auditing, self.is_assured) = (false, true);
     }
 

@@ -16,8 +16,9 @@
 //! **A bare quorum counts only while no clock in the round shows either, since each replica last had every commit.**
 //!
 //! No clock shows the old process of a replica that was replaced. Its successor may have joined on the word of the asker and of
-//! those that are absent, if the vouchers lost them all at once. **So for a suspect disk, a bare quorum of an even count must also
-//! have seen the log go on without the absent ones.** Two such quorums cannot each have been the last to leave the other behind.
+//! those that are absent, if the vouchers lost them all at once. The asker's disk may be a copy that has forgotten this, however whole
+//! it seems. **So a bare quorum of an even count must also have seen the log go on without the absent ones, or have a [`Witness`].**
+//! Two such quorums cannot each have been the last to leave the other behind.
 
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ use stream::Timestamp;
 
 use crate::config::MAX_REPLICAS;
 use crate::consensus::message::Body;
-use crate::consensus::rollback::contact::LAPSES_AFTER;
+use crate::consensus::rollback::contact::{LAPSES_AFTER, LEFT_BEHIND_AFTER};
 use crate::consensus::rollback::survey::{Report, Survey};
 use crate::consensus::{Consensus, PeerMessage, raft_id};
 
@@ -39,6 +40,25 @@ pub type ClockLeads = [Option<Duration>; MAX_REPLICAS];
 
 /// The replicas that one has heard, and has not seen the log go on without since, in their order.
 pub type Company = [bool; MAX_REPLICAS];
+
+/// Who has said how far the log was committed, since the asker started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Witness {
+    #[default]
+    Nobody,
+    /// It may have missed the last commits, so it is enough only if nothing shows that the quorum could have missed them too.
+    Store,
+    /// Every node of every one.
+    Participants,
+}
+
+/// What a voucher has [heard from the witnesses](crate::replica::disaster::corroboration).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Corroboration {
+    pub by: Witness,
+    /// The latest offset that any of them has shown to be committed.
+    pub witnessed: Timestamp,
+}
 
 /// What every message says of incarnations.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,18 +94,9 @@ impl Survey {
         if !self.are_enough(count) || self.are_enough(count - 1) {
             return None;
         }
-        self.vouchers(known).find_map(|(voucher, report)| {
+        let sign_of_snapshot = self.vouchers(known).find_map(|(voucher, report)| {
             if report.has_stalled {
                 return Some(format!("sequencer-{voucher} was paused, as after a snapshot"));
-            }
-            let is_missed = |(other, is_company): (&Report, bool)| other.is_absent && is_company;
-            if self.0[usize::from(asker)].is_suspect
-                && self.0.len().is_multiple_of(2)
-                && let Some(other) = self.0.iter().zip(report.company).position(is_missed)
-            {
-                return Some(format!(
-                    "this disk is empty or old, and sequencer-{voucher} has seen no commit without sequencer-{other}"
-                ));
             }
             let has_gained = |(other, usual): (&Report, Option<Duration>)| {
                 let lead = other.clock_origin.since(report.clock_origin);
@@ -96,6 +107,30 @@ impl Survey {
                 "the clock of sequencer-{other} has jumped ahead of sequencer-{voucher}'s, \
                  so set it if it is wrong"
             ))
+        });
+        sign_of_snapshot.or_else(|| self.want_of_a_witness(asker, known))
+    }
+
+    /// Whose word is lacking that the absent replicas have committed nothing with an earlier run of the asker.
+    fn want_of_a_witness(&self, asker: u8, known: &Incarnations) -> Option<String> {
+        let is_missed = |(other, is_company): (&Report, bool)| other.is_absent && is_company;
+        let vouchers = || self.vouchers(known).map(|(_, report)| report);
+        let missed = vouchers().find_map(|it| self.0.iter().zip(it.company).position(is_missed));
+        let missed = missed.filter(|_| self.0.len().is_multiple_of(2))?;
+        // The others need no witness to replace one voucher once they have left the rest behind. They count
+        // that from their own logs' ends, which may have been an entry or two ahead.
+        let end = vouchers().map(|it| it.end.offset).max()?;
+        let was_left_behind = |it: &Report| end.since(it.end.offset) > LEFT_BEHIND_AFTER / 2;
+        let (needed, whom) =
+            match self.0[usize::from(asker)].is_suspect || vouchers().any(was_left_behind) {
+                true => (Witness::Participants, "every participant's nodes"),
+                false => (Witness::Store, "the object store or every participant's nodes"),
+            };
+        if vouchers().any(|it| it.corroboration.witnessed > self.end()) {
+            return Some("a witness knows of a commit that no replica within reach has".to_owned());
+        }
+        vouchers().all(|it| it.corroboration.by < needed).then(|| {
+            format!("there was no commit without sequencer-{missed}, so {whom} must vouch")
         })
     }
 }

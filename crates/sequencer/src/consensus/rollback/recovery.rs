@@ -24,7 +24,7 @@ use crate::consensus::message::{Body, Call, PeerMessage};
 use crate::consensus::rollback::doubt::Assurance;
 use crate::consensus::rollback::marks::Marks;
 use crate::consensus::rollback::restart::{Answered, Claim};
-use crate::consensus::rollback::survey::{Loss, Report, Survey, Unproven};
+use crate::consensus::rollback::survey::{Loss, Report, Runs, Survey, Unproven};
 use crate::consensus::{Consensus, raft_id, raft_node};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Resumed, Stamp};
 use crate::lineage::{self, Placement};
@@ -34,7 +34,7 @@ use crate::{Now, Output, TICK, Write};
 /// In a peer's silence. One that has halted asks three times as often.
 const ANSWER_LASTS: Duration = Duration::from_millis(300);
 /// In case the clocks are slow.
-const LEAST_TERMS_SKIPPED: u64 = 64;
+pub(super) const LEAST_TERMS_SKIPPED: u64 = 64;
 
 impl Consensus {
     fn report(&self, now: Now) -> Report {
@@ -58,6 +58,7 @@ impl Consensus {
             time: None,
             has_stalled: self.contact.has_stalled,
             company: self.company(),
+            corroboration: Default::default(),
             usual_leads: Default::default(),
             clock_origin: now.wall.minus(now.monotonic),
             marks: self.marks,
@@ -69,6 +70,10 @@ impl Consensus {
             is_absent: false,
             is_chosen: self.chosen().is_some_and(|entry| self.synced >= entry),
         }
+    }
+
+    pub fn runs(&self) -> Runs {
+        self.restart.runs()
     }
 
     pub fn is_settled(&self) -> bool {
@@ -299,6 +304,7 @@ impl Consensus {
 
     fn rejoin(&mut self, now: Duration, term: u64) {
         self.adopt(term);
+        self.doubt.rejoin_in(self.node.raft.term);
         // The floor goes by ids, which a leader that has been put back would use again.
         self.contact.lapse = Some(self.restart.fresh());
         self.mark_at_rejoining = self.marks.of(self.seat.replica);
@@ -345,8 +351,8 @@ impl Consensus {
     }
 
     /// A cold start goes on from the greatest log of all, committed or not. So a disk was not there if it has
-    /// submissions beyond the point where a run began. An election soon after a cold start can begin a run too, and
-    /// pass over a deposed leader's entries. But no other disk has then made a mark in this one's seat, or else that disk
+    /// submissions beyond the point where a run began. A leader that kept running may have gone beyond its own
+    /// answer too. But no other disk has then made a mark in this one's seat, or else that disk
     /// has had the same entries, and has [said so](super::marks::PassedOver).
     fn was_absent_from_a_cold_start(&self, call: &Call) -> bool {
         let (log, (last, own)) = (self.node.store(), self.stamped_at(u64::MAX));

@@ -15,7 +15,7 @@ use stream::{Position, Timestamp};
 use crate::config::MAX_REPLICAS;
 use crate::consensus::lease::Grant;
 use crate::consensus::rollback::marks::{Marks, PassedOver};
-use crate::consensus::rollback::quorum::{ClockLeads, Company};
+use crate::consensus::rollback::quorum::{ClockLeads, Company, Corroboration};
 use crate::entry::{LogId, Resumed};
 use crate::lineage;
 use crate::replica::MAX_ENTRIES_IN_FLIGHT;
@@ -84,6 +84,9 @@ pub struct Report {
     /// Without one that is retired. It travels beside the report, and not at all before format 6.
     #[serde(skip)]
     pub company: Company,
+    /// It travels in the same way. The replica fills it in.
+    #[serde(skip)]
+    pub corroboration: Corroboration,
     /// How the clocks stood when it last had every commit. The replica fills it in.
     pub usual_leads: ClockLeads,
     /// Its wall clock, less the asker's monotonic clock when the answer came. The asker fills it in.

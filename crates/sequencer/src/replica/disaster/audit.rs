@@ -74,6 +74,11 @@ impl Shown {
         self.0.entry(member).or_default().extend(has_position.then_some(certificate));
     }
 
+    /// Whether the participants vouch.
+    pub fn has_all(&self, policy: &Policy) -> bool {
+        !policy.terms.is_empty() && self.silent(policy).next().is_none()
+    }
+
     /// The participants of which some node has not shown its position.
     pub fn silent<'a>(&'a self, policy: &'a Policy) -> impl Iterator<Item = MemberId> + 'a {
         witnesses(policy).into_iter().filter(|member| {
@@ -259,8 +264,9 @@ impl Replica {
     }
 
     pub(crate) fn hear_a_partial_end(&mut self, end: PartialEnd) {
+        let is_asking = self.is_asking_witnesses();
         let notes = &self.audit.partial.insert(end).positions;
-        if self.candidacy.is_waiting() {
+        if is_asking {
             notes.iter().for_each(|note| self.candidacy.witness(note.offset));
         }
         let is_missing = |note: &&Position| {
@@ -327,13 +333,13 @@ impl Replica {
 
     fn ask_the_store(&mut self, now: Duration, time: Timestamp) {
         let awaits_resumption = self.has_unchecked_resumption();
-        let awaits_note = self.awaits_first_note();
+        let (awaits_note, is_asking) = (self.awaits_first_note(), self.is_asking_witnesses());
         let audit = &mut self.audit;
         let is_found = matches!(audit.found, Some(Ok(_)));
         let must_look = !is_found
             || awaits_resumption
             || audit.lacks_witness()
-            || self.candidacy.is_waiting()
+            || is_asking
             || self.consensus.halt().is_some()
             || self.archiving.problem().is_some();
         // A note of the run that is ending would only hold up the one that is awaited.

@@ -47,11 +47,17 @@ pub struct Candidacy {
     unvouched_since: Option<Duration>,
     /// The voters that have said since then that they have lost time, for as long as they are heard.
     lost_time: BTreeSet<u8>,
+    /// By candidate, since when this replica had heard it without a break, as it last sent members there.
+    seconded: BTreeMap<u8, Option<Duration>>,
 }
 
 impl Candidacy {
     pub fn witness(&mut self, offset: Timestamp) {
         self.witnessed = self.witnessed.max(offset);
+    }
+
+    pub fn witnessed(&self) -> Timestamp {
+        self.witnessed
     }
 
     pub fn note_commit(&mut self) {
@@ -99,9 +105,28 @@ impl Replica {
             self.candidacy.held.clear();
             self.candidacy.lost_time.clear();
             self.audit.look_afresh(now.monotonic);
+            self.send_witnesses_to(self.consensus.seat().replica);
         }
         self.candidacy.lost_time.extend(message.has_voter_lost_time().then_some(from));
         self.candidacy.held.insert(from, (message, now.monotonic));
+    }
+
+    /// For a pre-vote that it gives. Members are sent once for each break in touch, or their handshakes could starve the election.
+    pub(crate) fn second(&mut self, candidate: u8, vote: &PeerMessage) {
+        if vote.is_out_of_touch
+            && self.candidacy.seconded.insert(candidate, vote.heard_since())
+                != Some(vote.heard_since())
+        {
+            self.send_witnesses_to(candidate);
+        }
+    }
+
+    /// A member shows its position as it connects, and may take seconds to come round by itself. The next break in touch
+    /// voids its word, so on a busy machine it must come at once. The majority of an even count needs no member's word.
+    fn send_witnesses_to(&mut self, candidate: u8) {
+        if !self.consensus.seat().is_count_even() && !self.consensus.doubt.is_raised() {
+            self.pending_sessions.send_on(candidate, &mut self.connections);
+        }
     }
 
     pub(crate) fn advance_candidacy(&mut self, now: Now) {
@@ -128,15 +153,11 @@ impl Replica {
         candidacy.lost_time.retain(|from| is_heard(*from));
         candidacy.held.retain(|from, (_, at)| counts(*from, *at));
         candidacy.voted_at.retain(|from, at| counts(*from, *at));
-        let found = self.audit.archive_end().into_iter().flatten();
-        for position in found.flat_map(|end| end.positions()) {
-            candidacy.witness(position.offset);
-            self.consensus.hold_against(position);
-        }
-        if candidacy.held.is_empty() {
+        self.heed_the_store();
+        if self.candidacy.held.is_empty() {
             return;
         }
-        let unvouched_since = *candidacy.unvouched_since.get_or_insert(now.monotonic);
+        let unvouched_since = *self.candidacy.unvouched_since.get_or_insert(now.monotonic);
         let (policy, voters) = (self.latest_policy(), 1 + self.candidacy.voted_at.len());
         let has_members = !policy.terms.is_empty();
         let is_store_enough = !self.has_any_voter_lost_time() || !has_members;
@@ -145,7 +166,7 @@ impl Replica {
         let has_looked = has_waited || self.audit.archive_end().is_some();
         let is_vouched_for = (has_looked
             && self.consensus.seat().are_enough_despite_a_snapshot(voters))
-            || (has_members && self.candidacy.shown.silent(&policy).next().is_none())
+            || self.candidacy.shown.has_all(&policy)
             || (is_store_enough && has_waited && self.store_vouches());
         if is_vouched_for && !self.is_short() {
             self.candidacy.unvouched_since = None;
@@ -157,8 +178,17 @@ impl Replica {
         }
     }
 
+    /// Takes note of what the last look at the store has shown to be committed.
+    pub(super) fn heed_the_store(&mut self) {
+        let found = self.audit.archive_end().into_iter().flatten();
+        for position in found.flat_map(|end| end.positions()) {
+            self.candidacy.witness(position.offset);
+            self.consensus.hold_against(position);
+        }
+    }
+
     /// At the end of its log. One that has just started may have yet to apply an admission.
-    fn latest_policy(&self) -> Policy {
+    pub(super) fn latest_policy(&self) -> Policy {
         let (mut policy, mut count) =
             (self.history.policy.clone(), self.history.head.registry_count);
         for entry in self.consensus.entries_after(self.history.applied_index) {

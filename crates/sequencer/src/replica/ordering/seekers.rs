@@ -1,5 +1,6 @@
 //! A leader that members cannot reach gives way. Its peers hear it well, so only they can tell: they send a member on
-//! to it, and that member keeps coming back. Such a member is a *seeker*.
+//! to it, and that member keeps coming back. Such a member is a *seeker*. This holds too for a leader that has yet to
+//! begin, because it waits for the members to vouch for its log or its time.
 //!
 //! **Invariant.** The lead moves only to a replica that is sought by the mediator, or by more members than the leader
 //! has. So members that are down do not pass it round, and nor does one participant that cannot or will not reach it.
@@ -32,6 +33,8 @@ pub struct Seekers {
     report_at: Duration,
     /// For a leader: each follower's seekers, and when it said so.
     reports: BTreeMap<u8, (Vec<MemberId>, Duration)>,
+    /// For a leader that waits for the members: those that have come to it in that term.
+    arrived: BTreeSet<MemberId>,
     /// Since when some follower has been better placed.
     outdone_since: Option<Duration>,
 }
@@ -96,11 +99,17 @@ impl Replica {
                 && !it.is_replaying(&self.history)
         };
         let served = self.leader.as_ref().filter(is_welcoming).map(|it| it.members().collect());
+        let awaits_members = self.audit.lacks_witness() || self.disputed_time(now).is_some();
         let seekers = &mut self.seekers;
         seekers.tick(time, self.consensus.term());
         seekers.report_at = time + REPORT_EVERY;
 
-        let heir = served.and_then(|served| seekers.better_placed(&served));
+        let arrived = awaits_members.then(|| {
+            let waiting = self.pending_sessions.connections();
+            seekers.arrived.extend(waiting.filter_map(|it| self.connections.member(it)));
+            seekers.arrived.clone()
+        });
+        let heir = served.or(arrived).and_then(|served| seekers.better_placed(&served));
         seekers.outdone_since = heir.map(|_| seekers.outdone_since.unwrap_or(time));
         let is_due = seekers.outdone_since.is_some_and(|since| time >= since + MISSED_AFTER);
         self.consensus.better_placed = heir.filter(|_| is_due);
