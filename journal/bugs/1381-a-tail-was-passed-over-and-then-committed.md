@@ -10,6 +10,23 @@ It needs a majority of old disks and a stop before the last leader's first stamp
 
 **Which test shows it.** `real_disks_keep_a_tail_that_one_election_passed_over_and_the_next_committed`, in `sequencer/src/tests/put_back.rs`, went on without the tail before the fix.
 
-**What is left.** A disk that has the tail, but had no part in committing it, still gives way if every disk that had a part is lost. That is the stated limit on a real disk's last 24 entries.
-`a_real_disk_keeps_a_tail_that_was_committed_without_it` builds that with five replicas, and is expected to fail. It also checks that the tail is copied before it is overwritten.
-Its disks are byte for byte those that a loss of power just after the first election would leave, and the store has no later note. So a rule that halted here would make that ordinary restart need an operator.
+## A disk that had no part in the commit
+
+**What was left.** A disk that had the tail, but no part in committing it, still gave way if every disk that had a part was old. The disks are then byte for byte those that a loss of power just after the first election would leave.
+This entry argued that a rule which halted there would make that ordinary restart need an operator.
+
+**A second reading,** by a model that had not written that, found it true and incomplete. The log need not halt to keep the tail. It can go on with it in both histories.
+An election that has stamped nothing has decided nothing that a member can see, so to forget it is as if it had never been held.
+
+**The fix.** When most have started, a replica drops the elections at the end of its log if the first was an ordinary one, and another log goes further in the same epoch (`give_way_to_a_tail`). That log then wins.
+The floor still covers what was dropped, until a later round has seen all drop it. If the real disk is put back only after the old ones have held their election, it halts the log, as in [1530](1530-a-real-disk-was-outvoted-by-old-ones.md).
+
+The first attempt stranded a retired successor that had run on, since Raft held its election to be committed. A replica now forgets that whenever it rejoins.
+
+**Which tests show it.** `a_real_disk_keeps_a_tail_that_was_committed_without_it` was an expected failure, and now also demands that no operator is needed. `so_it_does_if_it_is_put_back_after_the_old_disks_have_held_an_election` has the later case.
+`a_successor_that_ran_on_in_retirement_follows_a_log_that_has_kept_the_tail` failed with the first attempt. The storm `restarts_soon_after_an_election_lose_nothing_and_need_no_operator` looks for a false alarm.
+
+**What it cost.** Such a start takes a second longer. By reading, whole disks can halt if a replica that kept running through one such start restarts too, and so does the tail's holder, before any leader has reached it or ended an audit. No format changes.
+
+**What is left.** A replica that has kept running drops nothing. So the tail still gives way if one with the first election's entry has run on, cut off, while most were put back, or if a replica answers with a write open.
+The tail is copied aside first. `so_it_does_if_the_first_elections_winner_has_kept_running` is expected to fail.

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
+use rand::seq::SliceRandom;
 use stream::wire::{Request, Resumption};
 use stream::{Class, Policy, Submission};
 
@@ -10,7 +12,7 @@ use super::disk::FakeDisk;
 use super::lost_disks::{running, stays_halted};
 use super::old_disks::{admit, copy_disks, roll_back, running_with_two_members};
 use super::world::World;
-use super::{SMALL, submission};
+use super::{SMALL, replica_count, submission, sweep};
 use crate::storage::files_set_aside;
 use crate::{Disk, Entry, Log, Recovered, Retention, Seat, checked};
 
@@ -506,9 +508,8 @@ fn real_disks_keep_a_tail_that_one_election_passed_over_and_the_next_committed()
 }
 
 /// The same with five, where the only real disk got the tail from its author, and was then cut off.
-#[test]
-#[should_panic(expected = "known issue 1381")]
-fn a_real_disk_keeps_a_tail_that_was_committed_without_it() {
+/// Returns old disks for all, and the real one with its replica. The first election's winner is left cut off.
+fn with_a_tail_that_was_committed_without_its_holder() -> (World, Vec<FakeDisk>, usize, FakeDisk) {
     let (mut world, member) = running(5, Retention::default());
     admit(&mut world, member, Policy::default());
     world.run_ms(1500);
@@ -527,21 +528,104 @@ fn a_real_disk_keeps_a_tail_that_was_committed_without_it() {
     world.until("an election", |world| winner(world).is_some());
     let winner = winner(&world).unwrap();
     copies[winner] = world.machines[winner].disk.copy();
-    copies[holder] = world.machines[holder].disk.copy();
-    [winner, holder].into_iter().for_each(|it| world.lose_power(it));
+    let real = world.machines[holder].disk.copy();
+    world.lose_power(holder);
+    world.machines[winner].is_cut_off = true;
     world.machines.iter_mut().for_each(|it| it.bulk_bytes_per_ms = None);
     world.cuts.clear();
     world.until("it is committed", |world| world.members[member].has_read("tail"));
     world.members[member].is_frozen = true;
-    roll_back(&mut world, &copies, 0..5);
+    (world, copies, holder, real)
+}
+
+/// Bug 1381. A loss of power just after the first election would leave the same disks, so it must need no operator.
+#[test]
+fn a_real_disk_keeps_a_tail_that_was_committed_without_it() {
+    let (mut world, mut disks, holder, real) = with_a_tail_that_was_committed_without_its_holder();
+    disks[holder] = real;
+    roll_back(&mut world, &disks, 0..5);
+    world.machines.iter_mut().for_each(|it| it.is_cut_off = false);
     world.store_is_away = false;
+    assert!(world.whole_log().contains(&"tail".to_owned()));
+}
+
+#[test]
+fn so_it_does_if_it_is_put_back_after_the_old_disks_have_held_an_election() {
+    let (mut world, copies, holder, real) = with_a_tail_that_was_committed_without_its_holder();
+    roll_back(&mut world, &copies, 0..5);
+    world.machines.iter_mut().for_each(|it| it.is_cut_off = false);
+    world.run_ms(3000);
+    world.restart(holder, |disk, _| *disk = real);
+    world.run_ms(1000);
+    world.store_is_away = false;
+    stays_halted(&mut world);
+    world.resume_log();
+    assert!(world.whole_log().contains(&"tail".to_owned()));
+}
+
+#[test]
+#[should_panic(expected = "known issue 1381")]
+fn so_it_does_if_the_first_elections_winner_has_kept_running() {
+    let (mut world, mut disks, holder, real) = with_a_tail_that_was_committed_without_its_holder();
+    disks[holder] = real;
+    let winner = world.machines.iter().position(|it| it.is_cut_off).unwrap();
+    roll_back(&mut world, &disks, (0..5).filter(|it| *it != winner));
+    (world.machines[winner].is_cut_off, world.store_is_away) = (false, false);
     world.run_ms(10_000);
     if has_halted(&world) {
         world.resume_log();
-    } else {
-        assert_eq!(set_aside(&mut world.machines[holder].disk), ["tail"]);
     }
-    assert!(world.whole_log().contains(&"tail".to_owned()), "known issue 1381");
+    let is_kept = world.whole_log().contains(&"tail".to_owned());
+    assert!(is_kept || set_aside(&mut world.machines[holder].disk) == ["tail"]);
+    assert!(is_kept, "known issue 1381");
+}
+
+/// It has taken its own election for committed, and Raft would never let that be replaced.
+#[test]
+fn a_successor_that_ran_on_in_retirement_follows_a_log_that_has_kept_the_tail() {
+    let (mut world, member) = running(4, Retention::default());
+    world.machines.iter_mut().for_each(|machine| machine.late_ms = 10);
+    let deposed = cut_off_with_a_tail(&mut world, member);
+    world.members[member].is_frozen = true;
+    let successor = world.leader();
+    (world.machines[successor].is_cut_off, world.machines[deposed].is_cut_off) = (true, false);
+    (0..4).filter(|it| *it != successor).for_each(|it| world.restart(it, |_, _| {}));
+    world.set_retired(deposed, successor, true);
+    let reader = world.join_from_the_beginning(2, deposed);
+    world.say(reader, "later");
+    assert!(world.members[reader].has_read("tail"));
+    world.machines[successor].is_cut_off = false;
+    world.set_retired(deposed, successor, false);
+    world.all_ready();
+    world.whole_log();
+}
+
+/// No disk is harmed. `TAILS=3000` makes it a sweep, which begins at `FIRST_TAIL`.
+#[test]
+fn restarts_soon_after_an_election_lose_nothing_and_need_no_operator() {
+    sweep("TAIL", 20, |seed| {
+        let count = replica_count(&[3, 5], seed);
+        let mut world = World::new(count, Retention::default(), seed);
+        let member = world.join_from_the_beginning(2, 0);
+        world.say(member, "ready");
+        world.run_ms(1500);
+        world.max_delay_ms = [1, 10, 30][world.rng.random_range(0..3)];
+        let deposed = cut_off_with_a_tail(&mut world, member);
+        let term = last_term(&world, deposed);
+        world.until("an election", |world| (0..count).any(|it| last_term(world, it) > term));
+        let mut order = Vec::from_iter(0..count);
+        order.shuffle(&mut world.rng);
+        order.extend((0..world.rng.random_range(0..5)).map(|_| world.rng.random_range(0..count)));
+        let longest_ms = [1, 20, 300][world.rng.random_range(0..3)];
+        for (turn, replica) in order.into_iter().enumerate() {
+            let span_ms = world.rng.random_range(0..if turn < count { longest_ms } else { 900 });
+            world.run_ms(span_ms);
+            world.machines[replica].is_cut_off = false;
+            world.restart(replica, |_, _| {});
+        }
+        world.all_ready();
+        assert!(world.whole_log().starts_with(&world.members[member].texts()));
+    });
 }
 
 /// Of five, two have a deposed leader's last entry. The others have elected a successor, which has stamped nothing.

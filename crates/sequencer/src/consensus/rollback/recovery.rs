@@ -142,12 +142,37 @@ impl Consensus {
     /// it held to be committed, and drops the elections at the end of its log. Returns false if that
     /// must wait for its disk.
     fn prepare_for_resumed_log(&mut self) -> bool {
+        let is_due =
+            self.abandoned_after.is_none() && self.last_stamp().resumed.at < self.resumed_at();
+        !is_due || self.forget_last_elections()
+    }
+
+    /// An election that has passed over a tail, and stamped nothing, has decided nothing that a member can see. But a later
+    /// one may have committed that tail, on disks that are now old. So a cold start goes on [with it](Survey::has_tail_to_revive).
+    /// Returns false if that must wait for its disk.
+    fn give_way_to_a_tail(&mut self) -> bool {
+        if self.restart.survey().is_some_and(|it| it.has_tail_to_revive(self.seat.replica)) {
+            return self.forget_last_elections();
+        }
+        // It may have run on through such a start, in retirement, and Raft replaces nothing that it holds to be committed.
+        let committed = self.node.raft.raft_log.committed;
+        let decided = self.stamped_at(committed).0.index;
+        if decided < committed && self.can_rewind() {
+            self.rewind(decided);
+        }
+        self.node.raft.raft_log.committed <= decided
+    }
+
+    fn can_rewind(&self) -> bool {
+        self.unsynced.is_empty() && !self.node.has_ready()
+    }
+
+    fn forget_last_elections(&mut self) -> bool {
         let (base, start) = (self.node.store().base.index, self.history_start());
-        let (stamped, stamp) = self.stamped_at(u64::MAX);
-        let is_needed = self.abandoned_after.is_none()
-            && stamp.resumed.at < self.resumed_at()
-            && (self.node.raft.raft_log.committed > start || stamped.index < self.last_index());
-        if !is_needed || !self.unsynced.is_empty() || self.node.has_ready() {
+        let stamped = self.stamped_at(u64::MAX).0;
+        let is_needed =
+            self.node.raft.raft_log.committed > start || stamped.index < self.last_index();
+        if !is_needed || !self.can_rewind() {
             return !is_needed;
         }
         self.node.mut_store().entries.truncate((stamped.index - base) as usize);
@@ -263,7 +288,7 @@ impl Consensus {
             Some(Answered::GoOn { adopt }) => {
                 if let Some(term) = adopt {
                     self.check_not_abandoned();
-                    if !self.prepare_for_resumed_log() {
+                    if !(self.prepare_for_resumed_log() && self.give_way_to_a_tail()) {
                         return self.restart.suspend();
                     }
                     self.rejoin(now.monotonic, term);

@@ -16,6 +16,7 @@ use crate::config::MAX_REPLICAS;
 use crate::consensus::lease::Grant;
 use crate::consensus::rollback::marks::{Marks, PassedOver};
 use crate::consensus::rollback::quorum::{ClockLeads, Company, Corroboration};
+use crate::consensus::rollback::recovery::LEAST_TERMS_SKIPPED;
 use crate::entry::{LogId, Resumed};
 use crate::lineage;
 use crate::replica::MAX_ENTRIES_IN_FLIGHT;
@@ -243,11 +244,31 @@ impl Survey {
         };
         let willing = self.0.iter().filter(|it| !it.is_absent && is_willing(it));
         let is_outvoted = 2 * willing.count() <= self.0.len();
-        let may_be_last_copy =
-            || !is_willing(&self.0[usize::from(asker)]) && has_submissions_after(floor.end.offset);
+        // A start of all goes on even with a tail that was passed over, so this disk has been put back since.
+        let has_missed_a_start = !floor.is_restarting
+            && floor.synced.term >= floor.stamped.term + LEAST_TERMS_SKIPPED
+            && self.0.iter().all(|it| !it.is_confirmed)
+            && self.has_passed_over_a_tail(floor);
+        let may_be_last_copy = || {
+            (has_missed_a_start || !is_willing(&self.0[usize::from(asker)]))
+                && has_submissions_after(floor.end.offset)
+        };
         let is_contested = self.is_doubtful() && (is_outvoted || may_be_last_copy());
         let loss = Loss { through: self.end(), after: Some(floor.end.offset), proof: None };
         (floor.stamped < committed || is_contested).then_some(loss)
+    }
+
+    /// Whether that log ends in an ordinary election which has passed over another's tail.
+    fn has_passed_over_a_tail(&self, log: &Report) -> bool {
+        let best = &self.0[usize::from(self.best())];
+        log.settled_term > 0 && best.end.epoch == log.end.epoch && best.stamped > log.stamped
+    }
+
+    /// One that runs may hold that election to be committed. The floor covers it only if it has nothing left to sync.
+    pub fn has_tail_to_revive(&self, replica: u8) -> bool {
+        self.is_doubtful()
+            && self.0.iter().all(|it| it.is_absent || it.is_settled)
+            && self.has_passed_over_a_tail(&self.0[usize::from(replica)])
     }
 
     pub fn suspects(&self) -> Vec<u8> {
