@@ -1092,3 +1092,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4003: [an offer that expired unmatched ended the seller's](bugs/4003-an-offer-that-expired-unmatched-ended-the-sellers.md)
 - 4043: [a released member was lost to a full disk](bugs/4043-a-released-member-was-lost-to-a-full-disk.md)
 - 4044: [a thief's copy has the log pruned past the real node](bugs/4044-a-thiefs-copy-has-the-log-pruned-past-the-real-node.md)
+- 1533: [a step of a clock stopped three sequencers of four for seconds](bugs/1533-a-step-of-a-clock-stopped-three-of-four.md)
+- 3642: [a moved leader waited for witnesses that could not find it](bugs/3642-a-moved-leader-waited-for-witnesses-that-could-not-find-it.md)
+- 3921: [a move during a halt could not be announced while another sequencer was away](bugs/3921-a-move-during-a-halt-could-not-be-announced.md)
