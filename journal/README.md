@@ -1095,3 +1095,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1533: [a step of a clock stopped three sequencers of four for seconds](bugs/1533-a-step-of-a-clock-stopped-three-of-four.md)
 - 3642: [a moved leader waited for witnesses that could not find it](bugs/3642-a-moved-leader-waited-for-witnesses-that-could-not-find-it.md)
 - 3921: [a move during a halt could not be announced while another sequencer was away](bugs/3921-a-move-during-a-halt-could-not-be-announced.md)
+- 4031: [the copy of a hold replaced a later priority](bugs/4031-the-copy-of-a-hold-replaced-a-later-priority.md)

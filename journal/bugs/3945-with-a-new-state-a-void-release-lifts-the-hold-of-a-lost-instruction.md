@@ -8,7 +8,7 @@
 
 **The fix.** Since 3903, the resumed log has the ids of lost changes, and the node refuses a release that a hold has followed. The gateway derives that id from the `BizMsgIdr`, and answers the refusal as a denial.
 
-**Which test shows it.** `a_void_release_is_denied_although_the_state_is_lost_too`, for an offer that was lost and one that was not.
+**Which test shows it.** `a_void_release_is_denied_although_the_state_is_lost_too`, for an offer that was lost and one that was not. It failed without the gateway's part. The node's part has the tests of 3903.
 
 **What it cost.** It waits for `govern upgrade`. A release that crosses another change is now denied, where it was rejected with `REFE`.
 

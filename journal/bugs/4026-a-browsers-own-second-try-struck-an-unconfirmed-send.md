@@ -8,6 +8,6 @@
 
 **The fix.** Every refusal that depends on the moment leaves a send in doubt: each retryable one, and `UNAUTHENTICATED`. One that is about the request itself would have met the first try too.
 
-**Which test shows it.** `a_send_stays_listed_if_the_browsers_own_second_try_is_refused`, in a real browser.
+**Which test shows it.** `a_send_stays_listed_if_the_browsers_own_second_try_is_refused`, in a real browser, failed without the fix.
 
 **What it cost.** A send that overload or a quota has turned away shows as not confirmed, and an offer or a change is then repeated while its page is open.

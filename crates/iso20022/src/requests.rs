@@ -22,7 +22,7 @@ use crate::GatewayError;
 use crate::directory::{Directory, Holder};
 use crate::read::{Action, PartyId, Reason, Request, Unreadable, decode, read, read_text};
 use crate::session::Session;
-use crate::state::{Tables, Task, broken};
+use crate::state::{Passer, Tables, Task, broken};
 use crate::write::answers::{Verdict, cancellation_status, modification_status, rejection};
 use crate::write::{Document, MessageId, Outgoing};
 
@@ -171,13 +171,18 @@ impl Session {
                 None => self.owner(None, &case).await.ok()?.party,
             };
             let Request { reference, action, .. } = case.request;
-            self.client.before_change().offer(&owner, &reference).await.ok()?;
+            let offer = self.client.before_change().offer(&owner, &reference).await.ok()?;
             let sets_priority =
                 matches!(action, Action::Modify(Ok(Amendment { priority: Some(_), .. })));
             let noted = self.state.change(move |tables| {
                 let key = (owner.as_str(), reference.as_str());
                 let mut note = tables.notes.get(key)?.unwrap_or_default();
-                note.passers.insert(number, sets_priority);
+                let revision = offer.controls.revision;
+                note.passers.entry(number).or_insert(Passer {
+                    sets_priority,
+                    revision,
+                    has_taken_effect: false,
+                });
                 tables.notes.put(key, &note)
             });
             noted.await.is_ok().then_some(number)

@@ -115,9 +115,19 @@ pub struct Note {
     pub read_through: Offset,
     #[serde(default)]
     pub consent: Consent,
-    /// The tasks of the holds and cancellations that were let pass others, each with whether it sets a priority.
+    /// By their tasks.
     #[serde(default)]
-    pub passers: BTreeMap<u64, bool>,
+    pub passers: BTreeMap<u64, Passer>,
+}
+
+/// A hold or a cancellation that was let pass other requests.
+#[derive(Serialize, Deserialize)]
+pub struct Passer {
+    pub sets_priority: bool,
+    /// The offer's, when it passed.
+    pub revision: u32,
+    /// It has ended, and was neither rejected nor a copy of an earlier one.
+    pub has_taken_effect: bool,
 }
 
 /// An allegement without a date.

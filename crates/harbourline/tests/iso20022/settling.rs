@@ -313,6 +313,22 @@ async fn a_priority_does_not_undo_that_of_a_hold_which_has_passed_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_priority_is_not_replaced_by_the_copy_of_an_earlier_hold_that_passes_it() {
+    let (test, mut seller) = sale_of_a_member_at_its_quota().await;
+    let rank = |number| format!("<Prty><Nmrc>000{number}</Nmrc></Prty>");
+    let hold = modification("hold", "S/204", &(rank(1) + HOLD));
+    seller.send(&hold);
+    seller.expect("sese.031", &[">hold<", "<Cmpltd>"]).await;
+    seller.send(&modification("normal", "S/204", &rank(4)));
+    seller.send(&modification("low", "S/204", &rank(9)));
+    seller.send(&hold);
+    seller.expect("sese.031", &[">hold<", "<PssblDplct>true"]).await;
+    run(&test, "govern set-quota custodian");
+    seller.expect("sese.031", &[">low<", "<Cmpltd>"]).await;
+    assert_eq!(run(&test, "offers show S/204 --as bank-b")["priority"], "PRIORITY_LOW");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_hold_passes_a_repeat_and_a_priority_of_its_own_that_wait_for_a_quota() {
     let (test, mut seller) = sale_of_a_member_at_its_quota().await;
     seller.send(&modification("urge", "S/204", "<Prty><Nmrc>0001</Nmrc></Prty>"));

@@ -8,8 +8,8 @@ use crate::GatewayError;
 use crate::consent::{Consent, Wish};
 use crate::directory::{Directory, Holder};
 use crate::read::{Action, Cancellation, Reason, Request};
-use crate::session::Session;
-use crate::state::{Tables, Task};
+use crate::session::{RETRY_AFTER, Session};
+use crate::state::{Note, Passer, Tables, Task};
 use crate::write::Outgoing;
 use crate::write::answers::{Verdict, cancellation_status, modification_status};
 
@@ -130,7 +130,13 @@ impl Session {
         let now = self.now().await?;
         let answer = case.answer(now, Some(owner), document);
         let (party, reference) = (owner.party.clone(), reference.clone());
-        let finish = self.finish(case.number, move |tables| {
+        let number = case.number;
+        let finish = self.finish(number, move |tables| {
+            tables.change_note(&party, &reference, |note| {
+                if let Some(passer) = note.passers.get_mut(&number) {
+                    passer.has_taken_effect = passer.revision < offer.controls.revision;
+                }
+            })?;
             let wish = amendment.hold.map(|it| if it { Wish::Hold } else { Wish::Release });
             tables.change_consent(&party, &reference, |it| it.note(wish, key, &offer, now))?;
             key.map_or(Ok(()), |key| tables.answers.put(key, &answer))?;
@@ -147,10 +153,31 @@ impl Session {
         Ok(self.state.change(move |tables| tables.tasks.put(number, &task)).await?)
     }
 
-    /// For each later request that was let pass this one, whether it sets a priority.
-    fn passers(&self, case: &Case, owner: &Holder) -> Result<Vec<bool>, GatewayError> {
-        let note = self.state.note(&owner.party, &case.request.reference)?.unwrap_or_default();
-        Ok(note.passers.range(case.number + 1..).map(|it| *it.1).collect())
+    /// The later requests that were let pass this one, once those that may set a priority have ended.
+    async fn passers(&self, case: &Case, owner: &Holder) -> Result<Vec<Passer>, GatewayError> {
+        loop {
+            let (party, reference, next) =
+                (owner.party.clone(), case.request.reference.clone(), case.number + 1);
+            let note = self.state.note(&party, &reference)?.unwrap_or_default();
+            if note.passers.range(next..).next().is_none() {
+                return Ok(Vec::new());
+            }
+            let ended = self.state.change(move |tables| {
+                let mut note =
+                    tables.notes.get((party.as_str(), reference.as_str()))?.unwrap_or_default();
+                let later = note.passers.split_off(&next);
+                for (number, passer) in &later {
+                    if passer.sets_priority && tables.tasks.get(*number)?.is_some() {
+                        return Ok(None);
+                    }
+                }
+                Ok(Some(later.into_values().collect()))
+            });
+            match ended.await? {
+                Some(passers) => return Ok(passers),
+                None => tokio::time::sleep(RETRY_AFTER).await,
+            }
+        }
     }
 
     async fn amend(
@@ -167,7 +194,8 @@ impl Session {
             self.persist(|| self.client.tie_to_offer(&owner.party, reference, noted)).await?;
         self.note_revision(case, tied.if_revision).await?;
         // A hold that is noted later than this takes effect after the tie, which then guards its priority.
-        if amendment.hold.is_none() && self.passers(case, owner)?.contains(&true) {
+        let replaces_it = |it: &Passer| it.sets_priority && it.has_taken_effect;
+        if amendment.hold.is_none() && self.passers(case, owner).await?.iter().any(replaces_it) {
             let offer = self.latest(&case.request, owner).await?;
             let is_over = offer.state.is_final();
             return Ok((if is_over { too_late(offer.state) } else { Verdict::Done }, offer));
@@ -182,7 +210,7 @@ impl Session {
             }
             Err(conflict @ Problem { code: Code::IdConflict, .. }) if amendment.hold.is_none() => {
                 let controls = self.latest(&case.request, owner).await?.controls;
-                if !is_only_passed(tied, controls, self.passers(case, owner)?.len()) {
+                if !is_only_passed(tied, controls, self.passers(case, owner).await?.len()) {
                     return Err(conflict.into());
                 }
                 self.note_revision(case, Some(controls.revision)).await?;
@@ -322,9 +350,18 @@ impl Tables<'_> {
         reference: &Reference,
         change: impl FnOnce(&mut Consent) -> T,
     ) -> Result<T, GatewayError> {
+        self.change_note(party, reference, |note| change(&mut note.consent))
+    }
+
+    fn change_note<T>(
+        &mut self,
+        party: &Party,
+        reference: &Reference,
+        change: impl FnOnce(&mut Note) -> T,
+    ) -> Result<T, GatewayError> {
         let offer = (party.as_str(), reference.as_str());
         let mut note = self.notes.get(offer)?.unwrap_or_default();
-        let value = change(&mut note.consent);
+        let value = change(&mut note);
         self.notes.put(offer, &note).map(|()| value)
     }
 }
