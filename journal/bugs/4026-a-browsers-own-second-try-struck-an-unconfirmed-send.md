@@ -11,3 +11,5 @@
 **Which test shows it.** `a_send_stays_listed_if_the_browsers_own_second_try_is_refused`, in a real browser, failed without the fix.
 
 **What it cost.** A send that overload or a quota has turned away shows as not confirmed, and an offer or a change is then repeated while its page is open.
+
+**A first form broke the demo's page,** whose outcomes have a code alone, so an unanswered trade read as failed. `a_second_click_on_start_does_not_kill_the_node_again` caught that.

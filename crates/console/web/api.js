@@ -19,7 +19,8 @@ export class Problem extends Error {
  *
  * @param {{code: string, retryable?: boolean}} problem
  */
-export const leavesItOpen = ({ code, retryable }) => retryable || ["INTERNAL", "UNAUTHENTICATED"].includes(code);
+export const leavesItOpen = ({ code, retryable }) =>
+  retryable || ["UNAVAILABLE", "INTERNAL", "UNAUTHENTICATED"].includes(code);
 
 const unreachable = () =>
   new Problem({ code: "UNAVAILABLE", message: "The node does not answer.", retryable: true });
