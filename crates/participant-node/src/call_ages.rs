@@ -30,6 +30,15 @@ impl CallAges {
 mod tests {
     use super::*;
 
+    /// Its calls come a millisecond apart, and each is opened at once.
+    #[test]
+    #[should_panic(expected = "known issue 2032")]
+    fn a_caller_whose_stamps_stand_still_shows_no_queue() {
+        let mut ages = CallAges::default();
+        let waits = (1..1000).map(Duration::from_millis).map(|now| now - ages.made_at(1, now));
+        assert!(waits.max() < Some(Duration::from_millis(10)), "known issue 2032");
+    }
+
     #[test]
     fn a_queue_shows_as_a_wait_and_a_slow_clock_does_not() {
         let mut ages = CallAges::default();

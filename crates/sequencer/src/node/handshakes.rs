@@ -158,9 +158,22 @@ mod tests {
         assert_eq!(idle.0.try_recv(), Err(oneshot::error::TryRecvError::Empty));
     }
 
-    /// One thread does all, as at a replica that is short of processors.
     #[tokio::test]
     async fn a_replica_overtakes_the_members_that_wait_and_none_is_answered_that_has_hung_up() {
+        assert!(replica_overtakes_most_of(None).await);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue 2032")]
+    async fn it_also_overtakes_strangers_that_claim_to_be_replicas() {
+        let (other, folder) = (shell::Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+        let stranger =
+            Tls::load(&other.issue_files(Identity::Sequencer(2), folder.path()).unwrap());
+        assert!(replica_overtakes_most_of(Some(stranger.unwrap())).await, "known issue 2032");
+    }
+
+    /// The crowd are members, unless they are `strangers`. One thread does all, as at a replica that is short of processors.
+    async fn replica_overtakes_most_of(strangers: Option<Tls>) -> bool {
         const MEMBERS: usize = 200;
         let (authority, own) = (shell::Authority::generate().unwrap(), Identity::Sequencer(0));
         let [server, member, peer] = [own, Identity::Member(7), Identity::Sequencer(1)].map(|it| {
@@ -179,7 +192,8 @@ mod tests {
             };
             tokio::join!(read, tls.connect(&address, own)).0
         };
-        let messages = [first_message(&member).await, first_message(&peer).await];
+        let messages =
+            [first_message(&strangers.unwrap_or(member)).await, first_message(&peer).await];
 
         // The first caller hangs up, and the last is the replica.
         let (mut handshakes, mut callers, mut waiting) = (Handshakes::new(256), vec![], vec![]);
@@ -197,8 +211,8 @@ mod tests {
         let _tasks = tokio::task::JoinSet::from_iter(waiting);
         assert_eq!(callers[MEMBERS].peek(&mut [0]).await.unwrap(), 1);
         let answered = callers.iter().filter(|it| it.try_read(&mut [0]).is_ok()).count();
-        assert!(answered < MEMBERS / 2, "{answered} were answered before the replica");
         assert_eq!(callers[0].peek(&mut [0]).await.unwrap(), 0);
+        answered < MEMBERS / 2
     }
 
     fn survives_a_flood(source: impl Fn(u8) -> IpAddr) -> bool {
