@@ -101,14 +101,8 @@ async fn a_call_that_waits_does_not_keep_a_stream_open_beyond_its_token() {
     let claims = Claims::new(Parties::All, Parties::All, Duration::from_secs(8));
     let token = cluster::issue_token(&test.cluster().node_file("custodian"), &claims).unwrap();
     let mut exchange = Exchange::open(Profile { token, ..test.profile("bank-b") }).await;
-    // A call that is turned away for a stalled node has not begun to wait.
-    let cut_off = loop {
-        exchange.send(1, endless("bank-b"));
-        let answer = exchange.answer().await;
-        if !matches!(&answer, (1, Answer::Problem(it)) if it.code == "NODE_SILENT") {
-            break answer;
-        }
-    };
+    exchange.send(1, endless("bank-b"));
+    let cut_off = exchange.answer().await;
     assert!(
         matches!(&cut_off, (1, Answer::Problem(it)) if it.code == "UNAVAILABLE"),
         "{cut_off:?}"

@@ -150,6 +150,7 @@ async fn an_edited_file_issues_nothing_that_a_killed_run_has_in_flight() {
         let mut killed = import(&test).spawn().unwrap();
         let sent = eventually("it is in flight", async || has_in_flight(&registrar, 1).await);
         let sent = tokio::time::timeout(Duration::from_secs(10), sent).await;
+        assert_eq!(killed.try_wait().unwrap(), None, "the run has ended by itself");
         killed.kill().unwrap();
         killed.wait().unwrap();
         sent.ok().map(|()| (test, registrar))
