@@ -1096,3 +1096,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3642: [a moved leader waited for witnesses that could not find it](bugs/3642-a-moved-leader-waited-for-witnesses-that-could-not-find-it.md)
 - 3921: [a move during a halt could not be announced while another sequencer was away](bugs/3921-a-move-during-a-halt-could-not-be-announced.md)
 - 4031: [the copy of a hold replaced a later priority](bugs/4031-the-copy-of-a-hold-replaced-a-later-priority.md)
+- 4005: [a cancelled side's deadline did not follow its close](bugs/4005-a-cancelled-sides-deadline-did-not-follow-its-close.md)
+- 4007: [a party with two deadlines outlived the close](bugs/4007-a-party-with-two-deadlines-outlived-the-close.md)

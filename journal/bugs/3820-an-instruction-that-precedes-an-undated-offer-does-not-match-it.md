@@ -2,10 +2,12 @@
 
 **Who found it.** The developer, as what was left of 3029.
 
-**How it showed.** A sese.023 for today waits, and an offer without a date is then alleged with today's. The two show the near miss `DDAT`.
+**How it showed.** A sese.023 for today waited, and an offer without a date was then alleged with today's. The two showed the near miss `DDAT`.
 
-**The cause.** An offer without a date matches only another such, and the gateway chooses when it makes the offer.
+**The cause.** An offer without a date matched only another such, and the gateway chooses when it makes the offer.
 
-**The fix.** None. An offer's date cannot be amended, and its reference stays taken once it is cancelled, so the gateway cannot make it again. Making every instruction for today without a date would part it from dated offers and from the cut-offs (argued). It needs another rule of matching in the ledger, which was not tried.
+**The fix.** From format 6 on, an offer without a date and one for the present business date match, unless the later of them finds one with its own date. The gateway could not mend it, since a date cannot be amended and a reference stays taken.
 
-**Which test shows it.** Its script, which is expected to fail.
+**Which test shows it.** `an_offer_without_a_date_matches_one_for_today_in_either_order_and_none_for_a_later_day` failed without the fix. `an_offer_without_a_date_takes_another_such_before_an_older_one_for_today` keeps the preference.
+
+**What it cost.** A second search for such an offer if the first finds nothing. Two banks that have an undated trade and one for today on the same terms can have them paired crosswise, as any identical trades can be.

@@ -809,3 +809,74 @@ fn an_undated_offer_that_matched_under_an_earlier_close_follows_it_back_while_it
     market.pass_to(9);
     assert_eq!(market.stage.offer("a", "s").state, Settled);
 }
+
+/// Bug 3820.
+#[test]
+fn an_offer_without_a_date_matches_one_for_today_in_either_order_and_none_for_a_later_day() {
+    for (from, expected) in [(0, Settled), (20, Unmatched)] {
+        for (dated, order) in
+            [0, 1].into_iter().flat_map(|it| [(it, [SALE, PURCHASE]), (it, [PURCHASE, SALE])])
+        {
+            let mut market = Market::new();
+            for (index, side) in order.into_iter().enumerate() {
+                match index == dated {
+                    true => market.offer(side, from, 99).unwrap(),
+                    false => _ = market.stage.make_offer(offer(side.0, side.1)).unwrap(),
+                }
+            }
+            market.pass_to(2);
+            assert_eq!(market.stage.offer("b", "p").state, expected);
+        }
+    }
+}
+
+#[test]
+fn an_offer_without_a_date_takes_another_such_before_an_older_one_for_today() {
+    let mut market = Market::new();
+    market.offer(("dated", SALE.1), 0, 99).unwrap();
+    [SALE, PURCHASE]
+        .into_iter()
+        .for_each(|it| _ = market.stage.make_offer(offer(it.0, it.1)).unwrap());
+    assert_eq!(["s", "dated"].map(|it| market.stage.offer("a", it).state), [Settled, Unmatched]);
+}
+
+/// `a` owes `b` more than it has until the first close, and `b` waits for longer.
+fn short_until_the_close(name: &str) -> Market {
+    let mut market = Market::new();
+    for (side, by) in [("a", 10), ("b", 99)] {
+        let legs = legs("a pays b 500 EUR");
+        let side = Instruction { party: party(side), key: key(name), legs, sides: None };
+        market.stage.instruct_until(side, Term::SettleBy(market.at(by))).unwrap();
+    }
+    market.pass_to(1);
+    market
+}
+
+/// Bug 4005.
+#[test]
+fn the_deadline_of_a_side_that_has_cancelled_follows_the_close() {
+    for (close, expected) in [(5, Expired), (10, Unmatched)] {
+        let mut market = short_until_the_close("b/t");
+        assert!(market.stage.cancel("a", "b/t").unwrap());
+        market.list(&[(10, 0, 4)]);
+        market.list(&[(10, 0, close)]);
+        market.pass_to(6);
+        assert_eq!(market.stage.instruction("b", "b/t").unwrap().state, expected);
+    }
+}
+
+/// Bug 4007.
+#[test]
+fn a_party_with_two_deadlines_ends_at_a_close_that_has_made_the_later_one_the_earlier() {
+    for (close, expected) in [(5, Expired), (10, Pending)] {
+        let mut market = short_until_the_close("a/t");
+        market.stage.coordinate_within(Some(Duration::from_secs(7)), "a/t", &["a", "b"]).unwrap();
+        market.list(&[(10, 0, 4)]);
+        market.list(&[(10, 0, close)]);
+        for (seconds, expected) in [(6, expected), (9, Expired)] {
+            market.pass_to(seconds);
+            let states = ["a", "b"].map(|it| market.stage.instruction(it, "a/t").unwrap().state);
+            assert_eq!(states, [expected; 2]);
+        }
+    }
+}

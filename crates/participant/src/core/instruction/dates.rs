@@ -19,8 +19,9 @@ use crate::matching::{MatchState, offer_link};
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::openings;
 use crate::state::schema::{
-    ALLEGEMENTS, BUSINESS_DATES_SINCE, ControlRecord, DUE_DATES, EARLY_DEADLINES, ERAS, EXPIRIES,
-    INSTRUCTION_RECORDS, InstructionKey, OPENING_DATES, REPLAYS, Timer,
+    ALLEGEMENTS, BUSINESS_DATES_SINCE, ControlRecord, DEADLINES, DUE_DATES, EARLY_DEADLINES, ERAS,
+    EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, OPENING_DATES, REPLAYS, Role,
+    Timer,
 };
 
 /// A hostile counterparty could allege one date after another.
@@ -171,12 +172,35 @@ impl Step<'_> {
         self.note_past_close(case, old_end, moves, now)?;
         if offer_link(&self.db, case)?.is_none() {
             let end = self.moved_deadline(&Subject::Instruction(case), old_end, moves, now)?;
+            let end = self.cut_by_other_role(case, &life, end, moves, now)?;
             ends.extend((end != old_end).then(|| (case.clone(), end)));
         }
         if has_moved {
             INSTRUCTION_RECORDS.put(&mut self.db, case, &life);
         }
         Ok(has_moved)
+    }
+
+    /// A party with both roles ends at the earlier of its two deadlines, which a new close may make of the later one.
+    fn cut_by_other_role(
+        &mut self,
+        case: &InstructionKey,
+        life: &InstructionRecord,
+        mut end: Offset,
+        moves: &Moves,
+        now: Offset,
+    ) -> Result<Offset, StoreError> {
+        let is_as_given = life.control.as_ref().is_none_or(|it| it.first_deadline.is_none());
+        for role in Role::ALL.into_iter().filter(|_| is_as_given && life.has_both_roles()) {
+            let given = DEADLINES.get(&self.db, &(case.clone(), role))?;
+            if let Some(close) =
+                given.and_then(|it| moves.closes.get(&it.at)).filter(|it| now.max(**it) < end)
+            {
+                cut_deadlines::put(&mut self.db, &Subject::Instruction(case), life.term.end());
+                end = now.max(*close);
+            }
+        }
+        Ok(end)
     }
 
     fn move_allegement(
@@ -186,9 +210,13 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<bool, StoreError> {
         let alleged = ALLEGEMENTS.get(&self.db, row)?;
-        let Some(mut alleged) = alleged.filter(|it| it.term.retries() && !it.is_withdrawn) else {
+        let Some(mut alleged) = alleged.filter(|it| it.term.retries()) else {
             return Ok(false);
         };
+        // An issuer keeps a withdrawal for as long as the release that it revokes.
+        if alleged.is_withdrawn && !MatchState::awaits(&self.db, case, sender, now)? {
+            return Ok(false);
+        }
         let before @ (old_from, old_end) =
             (alleged.timing.and_then(|it| it.settle_from), alleged.term.end());
         let from = self.moved_date(old_from, moves)?;
