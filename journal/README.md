@@ -1098,3 +1098,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4031: [the copy of a hold replaced a later priority](bugs/4031-the-copy-of-a-hold-replaced-a-later-priority.md)
 - 4005: [a cancelled side's deadline did not follow its close](bugs/4005-a-cancelled-sides-deadline-did-not-follow-its-close.md)
 - 4007: [a party with two deadlines outlived the close](bugs/4007-a-party-with-two-deadlines-outlived-the-close.md)
+- 3736: [a member that never votes aborts its batches](bugs/3736-a-member-that-never-votes-aborts-its-batches.md)

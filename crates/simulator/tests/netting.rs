@@ -673,3 +673,19 @@ fn a_ring_that_was_agreed_before_the_upgrade_and_extended_is_netted_after_it() {
     pass(&mut stage, 3 * SECOND);
     assert_eq!(ring(&stage), [Settled; 3]);
 }
+
+/// Bug 3736. The registrar is not silent, so the hosts go on choosing the sales as links.
+#[test]
+fn a_ring_settles_beside_links_whose_issuer_never_votes() {
+    let mut stage = market("mint");
+    stage.fund("a", "8 BOND");
+    stage.pause("registrar");
+    for number in 0..8 {
+        agree(&mut stage, &[(&format!("a/sale-{number}"), "b pays a 900 EUR, a pays b 1 BOND")]);
+    }
+    agree(&mut stage, &[("a/there", "a pays b 900 EUR")]);
+    pass(&mut stage, 40 * SECOND);
+    agree(&mut stage, &[("b/back", "b pays a 900 EUR")]);
+    pass(&mut stage, 120 * SECOND);
+    assert_eq!(state(&stage, "a/there"), Settled);
+}
