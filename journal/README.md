@@ -1099,3 +1099,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4005: [a cancelled side's deadline did not follow its close](bugs/4005-a-cancelled-sides-deadline-did-not-follow-its-close.md)
 - 4007: [a party with two deadlines outlived the close](bugs/4007-a-party-with-two-deadlines-outlived-the-close.md)
 - 3736: [a member that never votes aborts its batches](bugs/3736-a-member-that-never-votes-aborts-its-batches.md)
+- 2510: [a late twin told another history](bugs/2510-a-late-twin-told-another-history.md)
+- 3733: [a member that guesses an id learns that it has expired](bugs/3733-a-guessed-id-shows-that-it-has-expired.md)
+- 3737: [an issuer reserved funds after an earlier deadline](bugs/3737-an-issuer-reserved-funds-after-an-earlier-deadline.md)
+- 4000: [a repeat of a confirmed release lifted a later hold](bugs/4000-a-repeat-of-a-confirmed-release-lifted-a-later-hold.md)
+- 4004: [sides expired at a deadline that their coordinator had extended](bugs/4004-sides-expired-at-a-deadline-that-had-been-extended.md)
+- 4006: [an extension that a pairing overtook was not told in time](bugs/4006-an-extension-that-a-pairing-overtook-was-not-told.md)
+- 4028: [a refusal at the end of a span was not final](bugs/4028-a-refusal-at-the-end-of-a-span-was-not-final.md)

@@ -87,6 +87,29 @@
         </executions>
       </plugin>
       <plugin>
+        <!-- See Memos.java. -->
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <phase>process-sources</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <replaceregexp
+                    file="${project.build.directory}/generated-sources/protobuf/harbourline/v1/LedgerOuterClass.java"
+                    encoding="UTF-8"
+                    flags="g"
+                    match="// @@protoc_insertion_point\((class|builder)_scope:harbourline\.v1\.Leg\)"
+                    replace="@Override public java.util.Map&lt;com.google.protobuf.Descriptors.FieldDescriptor, Object&gt; getAllFields() { return Memos.hideFromToString(super.getAllFields()); }"/>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-resources-plugin</artifactId>
         <version>3.5.0</version>
       </plugin>

@@ -13,3 +13,5 @@
 **What it cost.** A release that is already out leads to one attempt that times out. An earlier deadline stops the trade, but shows only after the upgrade. Earlier builds know nothing of the row, so none may be put back in between. The ledger had been upgraded, so no node ran one.
 
 **The alarm.** No new build can make an earlier one keep to the row, so `HOLDS_DEFERRED` stands until the upgrade is repeated, and the log names each instruction. The same test checks which those are.
+
+A second, model-run reading found no other way. Format 5 stops a trade only for a row that it knows, and under format 4 that leaves the cancellation. A store that it refused to open would break the rule that builds of one format replace each other.

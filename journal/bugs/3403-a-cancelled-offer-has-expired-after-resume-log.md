@@ -6,11 +6,8 @@
 
 **The cause.** The resumed log has the expiry before the node can make the cancellation again, and an offer that has ended stays so.
 
-**It is still open.** Two fixes were considered, and neither was built.
+**The fix.** From format 6, a notice puts the cancellation in the place of such an expiry, for instructions as for offers. That had been rejected because the stream would show two ends. But no replica answers between the loss and its member's account, so the stream's row can be replaced unseen. Reading the log as if the offer had been cancelled would have made twins diverge.
 
-| fix | why not |
-| --- | --- |
-| The node reads the log as if the offer had been cancelled | What it stores would depend on its own copies of retractions, which its twin may lack. Twins would diverge |
-| A notice turns `EXPIRED` into `CANCELLED` | The offer's stream would show two ends, and a reader may rely on the first |
+**Which test shows it.** `what_was_cancelled_stays_so_although_it_expires_before_its_node_is_back` failed without the fix.
 
-Nobody else has checked this argument.
+**What it cost.** A notice for each such cancellation, and a search through its party's changes since the loss. The counterparty's own instruction has still expired.

@@ -13,3 +13,5 @@
 **What it cost.** The second changes a row, so it waits for format 6. A hold without a `change_id` that names the revision before is still taken for a retry.
 
 [3600](3600-a-confirmed-hold-went-with-a-request-to-cancel.md) has since closed that case.
+
+**A failed attempt for format 5.** Such a hold was taken for a retry only if the same request was among the remembered read barriers. That passed a test of its own. But a retry that had been forgotten took a second revision, which failed a client's next change in seed 180000000008. The store of format 5 has nothing else that tells the two apart, so the attempt was taken out.

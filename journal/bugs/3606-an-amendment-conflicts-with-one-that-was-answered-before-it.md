@@ -6,6 +6,12 @@
 
 **The cause.** A replica can date a call only to within its round trip to the log, and takes a change in that span for a later one.
 
-**It is still open.** The replica sees the same if the other change came just before the call and its way down is slow, or just after and its way up is.
-Taking such a change for an earlier one would let a release lift a later hold. A retryable error would do the same through the retry. Neither was built,
-and nobody else has checked this argument. A call that gives `if_revision`, as the libraries do, is not affected.
+**The fix.** The soundings now bound the call's start from both sides. If the other change lies between the bounds, an earlier deadline is taken, since it undoes no
+hold and gives no consent. Anything else still gets `ID_CONFLICT`, whose message no longer says that the other came later.
+
+**Which test shows it.** `only_an_earlier_deadline_passes_a_change_that_may_have_come_before_its_call` failed without the fix.
+
+**What it cost.** An earlier deadline can pass a change that came up to one round trip after its call.
+
+**What is left.** A raw release, extension or priority in that span is refused. The replica sees the same if the other change came just before the call and its way
+down is slow, or just after and its way up is. Taking it for an earlier one would let a release lift a later hold. The libraries give `if_revision`, and are not affected.

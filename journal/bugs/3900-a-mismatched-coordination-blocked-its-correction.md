@@ -13,3 +13,5 @@
 **What it cost.** A notice for each such call, and a read barrier for each such conflict.
 
 **What is left.** If the replica itself fails, its expiry stands, since its twin cannot tell that from a pause. The conflict names the time to give. Until format 6 it also stands again after 256 other read barriers.
+
+The simulator then found that a full outbox could fail such a call with `OVERLOADED` before its expiry was taken back. It now says `UNAVAILABLE`. The two tests were written with the fix, and only the script was seen to fail without it.

@@ -8,6 +8,6 @@
 
 **The fix.** Whatever could take its place is compared: a coordination with a settle-by time, and the coordinator's own instruction with one.
 
-**Which test shows it.** `no_settle_by_time_takes_the_place_of_a_coordination_that_stands`.
+**Which test shows it.** `no_settle_by_time_takes_the_place_of_a_coordination_that_stands`. It was written with the fix, and only the script was seen to fail without that.
 
 **What it cost.** At twins, one more look-up for each such call.

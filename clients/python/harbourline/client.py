@@ -570,8 +570,17 @@ class Client:
                     raise
                 return send(sent_expiry := problem.standing_deadline.at)
 
+        def close(times: Json) -> TradeStatus:
+            """The same call would get a later deadline if it were made again."""
+            return parse(TradeStatus, self._call_tied(path, request | times, "close_if_refused", True))
+
+        def send_by_span(deadline: int) -> TradeStatus:
+            status = send(expires_at, deadline)
+            has_missed = status.status == "refused" and deadline <= status.offset
+            return close({"settle_by": deadline, "wait": waits}) if has_missed else status
+
         if isinstance(settle_by, timedelta):
-            return self._within(settle_by, lambda deadline: send(expires_at, deadline))
+            return self._within(settle_by, send_by_span)
         if expires_at or settle_by:
             return send(expires_at, self._span(request, "settle_by", settle_by)[1])
         expires_at, began = self.offset(LIFETIME), time.monotonic()
@@ -586,9 +595,7 @@ class Client:
                 raise _in_doubt(problem, request | {"expires_at": expires_at}) from problem
             due = afresh - int((time.monotonic() - began) * 1e6)
             if due <= status.offset:
-                # The same call would get a later expiry if it were made again.
-                closing = request | {"expires_at": sent_expiry, "wait": True}
-                return parse(TradeStatus, self._call_tied(path, closing, "close_if_refused", True))
+                return close({"expires_at": sent_expiry, "wait": True})
             expires_at = max(expires_at, due)
             time.sleep(0.25)
         return status

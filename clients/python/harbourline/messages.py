@@ -210,6 +210,7 @@ class Obstacle:
         "closed",
         "hold",
         "cancel_requested",
+        "side_cancelled",
     ]
     party: str
     instrument: str

@@ -114,7 +114,8 @@ impl Client {
     pub async fn settle(&self, order: impl Into<Order>) -> Result<TradeStatus, Problem> {
         let order = order.into();
         let (expires_at, status) = self.attempt(&order).await?;
-        self.close_if_refused(&order, expires_at, status).await
+        let send = async |it: Self| it.settle_with_expiry(&order, expires_at).await;
+        self.close_if_refused(expires_at, status, send).await
     }
 
     /// As [`settle`](Self::settle), but a refusal leaves the id free for a later expiry. It also returns the one
@@ -131,17 +132,17 @@ impl Client {
     }
 
     /// Makes a refusal final, for an order whose caller would get a later expiry by making the same call again.
-    /// Any other `status` is returned as it is.
-    pub async fn close_if_refused(
+    /// For that, `send` repeats the call with the client that it is given. Any other `status` is returned as it is.
+    pub async fn close_if_refused<F: Future<Output = Result<TradeStatus, Problem>>>(
         &self,
-        order: &Order,
         expires_at: Offset,
         status: TradeStatus,
+        send: impl FnOnce(Self) -> F,
     ) -> Result<TradeStatus, Problem> {
         if !has_missed(&status, expires_at) {
             return Ok(status);
         }
-        Box::pin(self.closing_ids().settle_with_expiry(order, expires_at)).await
+        Box::pin(send(self.closing_ids())).await
     }
 
     /// Calls `send` with a `deadline` that has just been reckoned as `span` from [now](Self::now).

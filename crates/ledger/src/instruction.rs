@@ -241,6 +241,8 @@ pub enum Obstacle {
     Hold(Party),
     /// This party has asked to cancel a matched offer.
     CancelRequested(Party),
+    /// The coordinator says that some side has cancelled.
+    SideCancelled,
 }
 
 impl Obstacle {
@@ -253,7 +255,7 @@ impl Obstacle {
 
     /// Whether another party has said no, as against having said nothing yet.
     pub fn is_objection(&self) -> bool {
-        matches!(self, Self::InstructedOtherwise(_) | Self::CancelledBy(_))
+        matches!(self, Self::InstructedOtherwise(_) | Self::CancelledBy(_) | Self::SideCancelled)
     }
 }
 
@@ -264,6 +266,7 @@ impl fmt::Display for Obstacle {
             Self::NotInstructed(party) => write!(f, "{party} to instruct"),
             Self::InstructedOtherwise(party) => write!(f, "{party}, which instructed otherwise"),
             Self::CancelledBy(party) => write!(f, "{party}, which has cancelled"),
+            Self::SideCancelled => write!(f, "another side, which has cancelled"),
             Self::Funds(instrument) => write!(f, "its own {instrument}"),
             Self::Node(Some(party)) => write!(f, "the node of {party}"),
             Self::Node(None) => write!(f, "the mediator"),

@@ -233,7 +233,9 @@ impl MatchState {
         let mut restraints = self.restraints(context, now);
         let may_release = self.may_release(&obstacles, context)
             && !restraints.is_held
-            && (suspensions.is_empty() || !self.life.term.retries());
+            && (suspensions.is_empty()
+                || !self.life.term.retries()
+                || self.overlooks_suspensions(context));
         let (released, unready) = self.hear_sides(db, now, &mut obstacles)?;
         // A release under retired keys cannot serve, and its side makes another. Until then it still
         // counts for the state, which a rotation must not change unseen.
@@ -339,6 +341,13 @@ impl MatchState {
         })
     }
 
+    /// In format 4, only those of the coordinator and of the party's own legs hold a release back.
+    fn overlooks_suspensions(&self, context: &Context) -> bool {
+        let sides = self.legs().flat_map(|it| [&it.sender, &it.receiver]);
+        !context.protocol().allows(base::version::Feature::SuspensionObstacles)
+            && context.suspensions(sides.chain([&self.case.1.submitter]), self.legs()).is_empty()
+    }
+
     fn suspensions(&self, named: &[&Party], context: &Context) -> Vec<Obstacle> {
         let sides = self.side.iter().flat_map(|it| &it.sides).flat_map(|it| &it.parties);
         context.suspensions(named.iter().copied().chain(sides).chain([&self.case.0]), self.legs())
@@ -374,9 +383,9 @@ impl MatchState {
         }));
         let coordinator = &side.key.submitter;
         if !counterparties.contains(coordinator)
-            && self.heard.get(coordinator).is_some_and(|it| it.is_withdrawn)
+            && let Some(it) = self.heard.get(coordinator).filter(|it| it.is_withdrawn)
         {
-            found.push(Obstacle::CancelledBy(coordinator.clone()));
+            found.push(it.withdrawal_by(coordinator));
         }
         found
     }
@@ -384,7 +393,7 @@ impl MatchState {
     fn disagreement(&self, other: &Party, agrees: impl Fn(&Alleged) -> bool) -> Option<Obstacle> {
         match self.heard.get(other) {
             None => Some(Obstacle::NotInstructed(other.clone())),
-            Some(it) if it.is_withdrawn => Some(Obstacle::CancelledBy(other.clone())),
+            Some(it) if it.is_withdrawn => Some(it.withdrawal_by(other)),
             Some(it) if it.term.retries() == self.life.term.retries() && agrees(it) => None,
             Some(_) => Some(Obstacle::InstructedOtherwise(other.clone())),
         }

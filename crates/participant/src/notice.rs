@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use commit::codec::encode;
 use ledger::{
     Amendment, Controls, Coordination, Deadline, Instruction, Leg, Mandate, Offset, Party,
-    Revocation, Term, TradeKey,
+    Reference, Revocation, Term, TradeKey,
 };
 use seal::{Contribution, Excerpt, Release};
 use serde::{Deserialize, Serialize};
@@ -130,6 +130,14 @@ pub enum Notice {
     CancelledEarlier { subject: Changeable, at: Offset },
     /// From format 6, from a party's host to itself.
     Announcement(Party, Box<crate::Announcement>),
+    /// From format 6, from a node to itself: the change with this nonce has succeeded without taking a revision.
+    MetChange { subject: Changeable, nonce: u64 },
+    /// From format 6, in place of the cancellation of a coordinator that only passes a side's on.
+    SideCancelled { key: TradeKey, term: Term, to: BTreeSet<Party> },
+    /// From format 6, from a party's host to itself: an abandoned history cancelled this before it expired.
+    CancelledInTime { party: Party, key: TradeKey, at: Offset },
+    /// The same for an offer.
+    OfferCancelledInTime { party: Party, reference: Reference, at: Offset },
 }
 
 /// What a coordination adds to its coordinator's own instruction, which has the same id and settle-by time.

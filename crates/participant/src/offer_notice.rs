@@ -32,6 +32,8 @@ pub enum OfferNotice {
         change: OfferChange,
         told: Option<Disclosure>,
         barrier: Option<u64>,
+        /// With what the offer was paired when the change was made.
+        pairing: Option<OfferId>,
     },
     /// From a party's host to itself, with an advice that it owed.
     AdvisedByName { name: OfferName, told: Disclosure },

@@ -508,3 +508,86 @@ fn no_settle_by_time_takes_the_place_of_a_coordination_that_stands() {
         assert_eq!(give(&mut stage, "c", Term::Once(end)), Ok(TradeState::Pending));
     }
 }
+
+/// In the trade `a/t`, `a` pays `b` and `b` pays `c`. Nobody has funds.
+fn chain(protocol: Protocol) -> Stage {
+    let mut stage = Stage::founded_under(protocol);
+    let all = [legs(PAYMENT), legs("b pays c 20 EUR")].concat();
+    for side in ["a", "b", "c"].map(party) {
+        let legs = all.iter().filter(|it| it.has_side(&side)).cloned().collect();
+        let side = Instruction { party: side, key: key("a/t"), legs, sides: None };
+        stage.instruct_until(side, Term::SettleBy(stage.now().plus(HOUR))).unwrap();
+    }
+    stage.coordinate_within(Some(HOUR), "a/t", &["a", "b", "c"]).unwrap();
+    pass(&mut stage, 2 * SECOND);
+    stage
+}
+
+#[test]
+fn under_format_4_a_coordinator_makes_its_attempt_although_a_side_of_other_legs_is_suspended() {
+    for (protocol, attempts) in [(Protocol::OLDEST, 1), (Protocol::default(), 0)] {
+        let mut stage = chain(protocol);
+        stage.fund("b", "20 EUR");
+        pass(&mut stage, SECOND);
+        let subject = Subject::Party(party("c"));
+        stage.govern(&Change::Suspend { subject, is_suspended: true }).unwrap();
+        stage.fund("a", "10 EUR");
+        pass(&mut stage, 2 * SECOND);
+        assert_eq!(stage.instruction("a", "a/t").unwrap().attempts.len(), attempts);
+    }
+}
+
+#[test]
+fn a_side_is_not_told_that_the_coordinator_has_cancelled_if_another_side_has() {
+    let mut stage = chain(Protocol::default());
+    stage.cancel("c", "a/t").unwrap();
+    pass(&mut stage, 2 * SECOND);
+    let shown = stage.instruction("b", "a/t").unwrap().waiting_for;
+    let mut objections =
+        Vec::from_iter(shown.iter().filter(|it| it.is_objection()).map(Obstacle::to_string));
+    objections.sort();
+    assert_eq!(objections, ["another side, which has cancelled", "c, which has cancelled"]);
+}
+
+#[test]
+fn a_cancellation_that_was_passed_on_outlasts_the_deadline_which_its_coordinator_had_then() {
+    let mut stage = Stage::default();
+    stage.coordinate_within(Some(5 * SECOND), "c/t", &["a", "b", "mint"]).unwrap();
+    ["a", "b"].into_iter().for_each(|name| give_within(&mut stage, name, HOUR));
+    stage.instruct_within(Some(HOUR), "mint", trade("c/t", "mint pays b 1 EUR")).unwrap();
+    stage.cancel("mint", "c/t").unwrap();
+    pass(&mut stage, SECOND);
+    let settle_by = Some(stage.now().plus(10 * SECOND));
+    stage.amend("c", "c/t", Amendment { settle_by, ..Amendment::default() }).unwrap();
+    pass(&mut stage, 7 * SECOND);
+    let status = stage.instruction("a", "c/t").unwrap();
+    assert!(status.waiting_for.contains(&Obstacle::SideCancelled), "{:?}", status.state);
+    pass(&mut stage, 5 * SECOND);
+    assert_eq!(states(&stage), [Expired; 3]);
+}
+
+#[test]
+fn the_deadline_of_a_side_that_has_cancelled_follows_an_earlier_close() {
+    let mut stage = Stage::default();
+    let opening = stage.now();
+    let [close, early] = [HOUR, 5 * SECOND].map(|it| opening.plus(it));
+    stage.set_calendar(&[[opening, close, close]]).unwrap();
+    give(&mut stage, "a", Term::SettleBy(close)).unwrap();
+    give_within(&mut stage, "b", 2 * HOUR);
+    stage.cancel("a", "c/t").unwrap();
+    stage.set_calendar(&[[opening, early, early]]).unwrap();
+    pass(&mut stage, 7 * SECOND);
+    assert_eq!(stage.instruction("b", "c/t").unwrap().state, Expired);
+}
+
+#[test]
+fn a_coordination_that_has_missed_its_settle_by_time_can_close_its_id() {
+    let mut stage = Stage::default();
+    let missed = Term::SettleBy(stage.now());
+    let late = stage.ask(&party("c"), |it| trade_command(it, "c", missed)).unwrap();
+    let call =
+        PendingCommand::new(SubmitCommand::new(late, false).closing_if(true), Duration::ZERO);
+    assert_eq!(finish(&mut stage, call).0, Ok(TradeState::Refused));
+    let later = Term::SettleBy(stage.now().plus(HOUR));
+    assert_eq!(give(&mut stage, "c", later).unwrap_err().code, Code::IdConflict);
+}

@@ -695,3 +695,93 @@ fn a_lost_extension_that_has_only_an_id_does_not_undo_the_deadline_that_followed
     lose(&mut stage, &[extension, back]);
     assert_eq!(amend_both(&mut stage, "1", extension), [Err(Code::IdConflict); 2]);
 }
+
+#[test]
+fn a_release_that_succeeded_because_another_had_done_its_work_lifts_no_later_hold() {
+    for mut stage in before_and_after_the_upgrade() {
+        assert_eq!(amend_both(&mut stage, "1", FIRST_RELEASE), [Ok(()); 2]);
+        assert_eq!(amend_both(&mut stage, "2", FIRST_RELEASE), [Ok(()); 2]);
+        assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
+        assert_eq!(amend_both(&mut stage, "2", RELEASE), [Ok(()); 2]);
+        assert_eq!(standing(&stage), [(true, 2); 2]);
+    }
+}
+
+#[test]
+fn nor_does_one_that_another_had_overtaken() {
+    for mut stage in before_and_after_the_upgrade() {
+        let first = Call::begin(&stage, of_instruction("2", RELEASE));
+        let second = Call::begin(&stage, of_offer("2", RELEASE));
+        assert_eq!(amend_both(&mut stage, "1", RELEASE), [Ok(()); 2]);
+        assert_eq!([first.finish(&mut stage).err(), second.finish(&mut stage).err()], [None; 2]);
+        assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
+        assert_eq!(amend_both(&mut stage, "2", RELEASE), [Ok(()); 2]);
+        assert_eq!(standing(&stage).map(|it| it.0), [true; 2]);
+    }
+}
+
+/// A read barrier takes a [`MOMENT`], so the replica can date a call no more closely.
+#[test]
+fn only_an_earlier_deadline_passes_a_change_that_may_have_come_before_its_call() {
+    let within = |stage: &Stage, seconds| Amendment {
+        settle_by: Some(stage.now().plus(Duration::from_secs(seconds))),
+        ..Amendment::default()
+    };
+    for (waited, seconds, answer) in [
+        (MOMENT / 2, 60, Ok(())),
+        (MOMENT / 2, 900, Err(Code::IdConflict)),
+        (MOMENT * 2, 60, Err(Code::IdConflict)),
+    ] {
+        let mut stage = held(Protocol::default());
+        assert!(stage.amend("a", "c/t", within(&stage, 600)).unwrap());
+        let call = of_instruction("", within(&stage, seconds));
+        assert_eq!(run(&mut stage, call.for_call(ChangeCall { waited, ..under("") })), answer);
+    }
+}
+
+#[test]
+fn an_extension_that_a_pairing_overtakes_is_confirmed_only_once_the_counterparty_has_it() {
+    let mut stage = Stage::default();
+    let [soon, later] = [2, 600].map(|it| stage.now().plus(Duration::from_secs(it)));
+    stage.make_offer(Offer { settle_by: soon, ..offer("s", "a receives b 1 BOND") }).unwrap();
+    stage.delay("a");
+    let extension = Amendment { settle_by: Some(later), ..Amendment::default() };
+    let mut call = Call::begin(&stage, of_offer("", extension));
+    stage.poll_at(member("a"), &mut call.0, Duration::ZERO).unwrap();
+    stage.make_offer(offer("p", "b delivers a 1 BOND")).unwrap();
+    stage.pause("a");
+    stage.let_through("a");
+    stage.delay("a");
+    stage.wake("a");
+    if let Poll::Pending(_) = stage.poll_at(member("a"), &mut call.0, Duration::ZERO).unwrap() {
+        stage.let_through("a");
+        call.finish(&mut stage).unwrap();
+    }
+    stage.pause("a");
+    (0..200).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
+    assert_eq!(stage.offer("b", "p").state, ledger::InstructionState::Pending);
+}
+
+#[test]
+fn what_was_cancelled_stays_so_although_it_expires_before_its_node_is_back() {
+    use ledger::InstructionState::Cancelled;
+    let mut stage = Stage::default();
+    let span = Duration::from_secs(2);
+    stage.instruct_within(Some(span), "a", trade("c/t", "a pays b 1 EUR")).unwrap();
+    let settle_by = stage.now().plus(span);
+    stage.make_offer(Offer { settle_by, ..offer("s", "a delivers b 1 BOND") }).unwrap();
+    let (mut abandoned, shared) = (stage.fork(), stage.now());
+    abandoned.cancel("a", "c/t").unwrap();
+    abandoned.cancel_offer("a", "s").unwrap();
+    stage.pause("a");
+    stage.pass_to(settle_by.plus(span));
+    stage.come_back_from(&abandoned, "a");
+    stage.abandon(stream::Abandoned::between(shared, abandoned.now().plus(MOMENT)));
+    stage.wake("a");
+    (0..100).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
+    assert_eq!(stage.instruction("a", "c/t").unwrap().state, Cancelled);
+    assert_eq!(stage.offer("a", "s").state, Cancelled);
+    let of_offer = stage.offer_changes("a", Offset::ZERO).unwrap().into_iter().map(|it| it.state);
+    let streamed = stage.changes("a").into_iter().map(|it| it.state).chain(of_offer);
+    assert_eq!(Vec::from_iter(streamed.filter(|it| it.is_final())), [Cancelled; 3]);
+}

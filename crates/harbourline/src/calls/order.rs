@@ -5,7 +5,7 @@ use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
-use client::{DEFAULT_LIFETIME, Order, Wait};
+use client::{Client, DEFAULT_LIFETIME, Order, Wait};
 use ledger::{
     Code, Controls, InstructionState, Leg, Offset, Problem, Term, Trade, TradeId, TradeKey,
     TradeState, TradeStatus,
@@ -67,7 +67,7 @@ impl Instructing {
                 return self.sending.send(order, connection, output).await;
             }
         };
-        let send = async |settle_by| match &order {
+        let send = async |client: Client, settle_by| match &order {
             Order::Instruction(side) => {
                 client.instruct_with(side, Term::SettleBy(settle_by), controls, Wait::No).await
             }
@@ -139,12 +139,12 @@ impl Sending {
         connection: &Connection,
         output: Output,
     ) -> Result<(), Failure> {
-        let (client, key) = (&connection.client, order.key());
+        let key = order.key();
         let deadline = match self.expires_at {
             Some(offset) => Deadline::At(Offset(offset)),
             None => Deadline::Within(self.expires_in),
         };
-        let send = async |expires_at| match self.no_wait {
+        let send = async |client: Client, expires_at| match self.no_wait {
             true => client.send(&order, expires_at, Wait::No).await,
             false => client.settle_with_expiry(&order, expires_at).await,
         };
@@ -169,7 +169,7 @@ impl Deadline {
         self,
         order: &Order,
         Connection { client, timeout, .. }: &Connection,
-        send: impl Fn(Offset) -> F,
+        send: impl Fn(Client, Offset) -> F,
         interruption: impl Future<Output = ()>,
     ) -> Result<(Offset, Result<TradeStatus, Problem>), Problem> {
         let mut interruption = pin!(async {
@@ -183,21 +183,17 @@ impl Deadline {
                 problem = &mut interruption => return Err(problem),
             },
         });
-        let send = |deadline| {
+        let send_by = |deadline| {
             last.set(deadline);
-            send(deadline)
+            send(client.clone(), deadline)
         };
         let answer = async {
-            match self {
-                Self::At(offset) => send(offset).await,
-                Self::Within(Some(span)) => {
-                    client.give_time(order.key(), span, last.get(), send).await
-                }
-                Self::Within(None) => {
-                    let status = client.give_time(order.key(), None, last.get(), send).await?;
-                    client.close_if_refused(order, last.get(), status).await
-                }
-            }
+            let span = match self {
+                Self::At(offset) => return send_by(offset).await,
+                Self::Within(span) => span,
+            };
+            let status = client.give_time(order.key(), span, last.get(), send_by).await?;
+            client.close_if_refused(last.get(), status, |it| send(it, last.get())).await
         };
         let late = |_| Err(Problem::new(Code::Unavailable, "No outcome came in time"));
         let answer = tokio::select! {

@@ -307,3 +307,15 @@ async fn an_interrupted_command_names_the_id_that_it_has_made_up() {
         assert!(said.contains(&format!("--id {id} --expires-at")), "{said}");
     }
 }
+
+#[tokio::test]
+async fn a_refusal_at_the_end_of_a_span_closes_the_id() {
+    let test = TestCluster::start().await;
+    let coordinate = |options| {
+        command(&test, &format!("coordinate --id t1 {options} --as bank-a"), &["bank-a", "bank-b"])
+    };
+    for options in ["--expires-in 0s", "--expires-in 1h --no-wait"] {
+        let code = failure(&mut coordinate(options)).0;
+        assert!(["EXPIRED", "OVERLOADED_UNTIL_DEADLINE"].contains(&code.as_str()), "{code}");
+    }
+}

@@ -55,7 +55,7 @@ fn look(
     let next = match has_taken_effect {
         true => Next::Answer,
         false if !is_met && settle_by <= now => Next::Wait,
-        false => change.next(snapshot, controls.revision, is_met)?,
+        false => change.next(snapshot, controls.revision, settle_by, is_met)?,
     };
     Ok(match next {
         Next::Send if !is_ending => {
@@ -69,7 +69,10 @@ fn look(
         }
         Next::Wait if !is_ending => Found::Waits,
         _ if !is_met || stops && fate == Some(State::InFlight) => Found::Waits,
-        _ => Found::Done(snapshot.instruction(party, key, &|_| false)?.into()),
+        _ => {
+            let status = snapshot.instruction(party, key, &|_| false)?.into();
+            if has_taken_effect || is_ending { Found::Done(status) } else { Found::Met(status) }
+        }
     })
 }
 

@@ -41,6 +41,11 @@ pub(super) struct CallStart {
     soundings: u8,
     /// The call's age when its first barrier came back.
     caught_up_at: Option<Duration>,
+    /// Its age when it sent the barrier that is out.
+    sounded_at: Option<Duration>,
+    /// A barrier that was sent at the age `a`, and read by the offset `O`, shows that the call had begun by `O - a`.
+    at_most: Option<Offset>,
+    has_sounded: bool,
 }
 
 impl CallStart {
@@ -55,10 +60,16 @@ impl CallStart {
 
     /// The last offset that is known to precede the call, which has read `offset` at this `age`.
     pub fn reckon(&mut self, offset: Offset, age: Duration) -> Offset {
-        let age_us = u64::try_from((self.waited + age).as_micros()).unwrap_or(u64::MAX);
-        let in_hindsight = Offset(offset.0.saturating_sub(age_us));
+        let in_hindsight = offset.minus(self.waited + age);
         self.at_least = self.at_least.max(in_hindsight.min(self.reckoned.unwrap_or(Offset::MAX)));
         self.at_least
+    }
+
+    /// Whether all of its soundings have left open that the call began after this offset.
+    pub fn may_follow(&self, offset: Offset) -> bool {
+        self.has_sounded
+            && Some(offset) <= self.at_most
+            && offset <= self.at_least.plus(SOUNDING_TIME)
     }
 
     pub fn note_caught_up(&mut self, age: Duration) {
@@ -75,10 +86,15 @@ impl CallStart {
         if self.soundings == MAX_SOUNDINGS
             || self.caught_up_at.is_some_and(|it| it + SOUNDING_TIME < age)
         {
-            return Ok(None);
+            let was_over = std::mem::replace(&mut self.has_sounded, true);
+            return Ok((!was_over).then_some(Step::Held(Duration::ZERO)));
         }
+        let sent_at = *self.sounded_at.get_or_insert(age);
         match self.barrier.step(node, age, rng)? {
-            Step::Done(_) => {
+            Step::Done(offset) => {
+                let bound = offset.minus(self.waited + sent_at);
+                (self.at_most, self.sounded_at) =
+                    (self.at_most.min(Some(bound)).or(Some(bound)), None);
                 self.note_caught_up(age);
                 (self.barrier, self.soundings) = (ReadBarrier::default(), self.soundings + 1);
             }

@@ -204,7 +204,7 @@ fn look(
         true if came_late => return Ok(Found::Waits),
         true => Next::Answer,
         false if change.is_some() && is_ending => return Ok(Found::Waits),
-        false => call.next(snapshot, controls.revision, change.is_none())?,
+        false => call.next(snapshot, controls.revision, status.settle_by, change.is_none())?,
     };
     Ok(match next {
         Next::Send if !is_ending => {
@@ -232,7 +232,8 @@ fn look(
         Next::Wait if !is_ending => Found::Waits,
         _ if stops && status.state == State::InFlight => Found::Waits,
         _ if status.state.is_final() => Found::Final(Ok(status.into())),
-        _ => Found::Done(status.into()),
+        _ if has_taken_effect || is_ending => Found::Done(status.into()),
+        _ => Found::Met(status.into()),
     })
 }
 

@@ -30,6 +30,8 @@ const LIKENESS: u64 = 0xffff_ffff;
 /// What a call finds at one snapshot.
 pub(super) enum Found<T> {
     Done(Box<T>),
+    /// The same, but the change has taken no revision, and a later copy of it still could.
+    Met(Box<T>),
     /// No later snapshot would answer otherwise.
     Final(Result<Box<T>, Problem>),
     /// It is for this revision.
@@ -62,10 +64,16 @@ pub(super) struct Revising {
     start: CallStart,
     /// The last change may have come after the call began.
     is_overtaken: bool,
+    /// By the closest reckoning that is to be had, the call may have begun after the last change.
+    may_be_later: bool,
     /// It took effect in an abandoned history, and would now undo a change that came after that.
     is_superseded: bool,
+    /// The last revision went to this very change, which has yet to take effect.
+    is_put_off: bool,
     /// For a hold without an id: whether the last change was the very same request, if the store says.
     follows_its_like: Option<bool>,
+    /// Until then, the notice that the change was met may yet be sequenced.
+    receipt_until: Offset,
     /// The revision for which it was last sent, and until when that may yet be sequenced.
     sent: Option<(u32, Offset)>,
     sends: u32,
@@ -88,7 +96,10 @@ impl Revising {
             start: CallStart::default(),
             is_overtaken: false,
             is_superseded: false,
+            is_put_off: false,
             follows_its_like: None,
+            receipt_until: Offset::ZERO,
+            may_be_later: false,
             sent: None,
             sends: 0,
             barrier,
@@ -101,7 +112,7 @@ impl Revising {
     }
 
     pub fn was_sent(&self) -> bool {
-        self.has_sent_change() || self.barrier.was_sent()
+        self.has_sent_change() || self.receipt_until > Offset::ZERO || self.barrier.was_sent()
     }
 
     pub fn has_sent_change(&self) -> bool {
@@ -135,11 +146,12 @@ impl Revising {
         self.sent.map(|it| it.0).or(self.amendment.if_revision)
     }
 
-    /// For something that has this `revision`. If it `is_met`, it is as the change asks.
+    /// For something that has this `revision` and this deadline. If it `is_met`, it is as the change asks.
     pub fn next(
         &self,
         snapshot: &LedgerSnapshot,
         revision: u32,
+        settle_by: Offset,
         is_met: bool,
     ) -> Result<Next, Problem> {
         let passed = self.sent.map_or(0, |(sent_for, _)| revision.saturating_sub(sent_for));
@@ -164,7 +176,10 @@ impl Revising {
         let may_be_retry = |named| is_met && revision.checked_sub(1) == Some(named);
         let may_be_new_hold =
             self.stops() && (!self.id.is_empty() || self.follows_its_like.is_some());
-        match self.amendment.if_revision {
+        let undoes_nothing = self.amendment.settle_by.is_some_and(|it| it < settle_by)
+            && self.amendment.priority.is_none()
+            && self.amendment.hold != Some(false);
+        match self.amendment.if_revision.filter(|_| !self.is_put_off) {
             _ if self.is_superseded && !is_met => {
                 conflict("This change was lost with the log, and another has followed it")
             }
@@ -174,7 +189,12 @@ impl Revising {
                 conflict(&format!("The revision is {revision} and not {named}"))
             }
             None if self.gives_way() && is_met => Ok(Next::Answer),
-            None if self.gives_way() => conflict("Another change has come since this call began"),
+            None if self.gives_way() && !self.may_be_later => {
+                conflict("Another change has come since this call began")
+            }
+            None if self.gives_way() && !undoes_nothing => conflict(
+                "Another change came just as this call began, and the call names no revision",
+            ),
             _ if self.sent.is_some_and(|it| it.0 == revision && snapshot.offset() < it.1) => {
                 Ok(Next::Wait)
             }
@@ -184,6 +204,7 @@ impl Revising {
 
     fn gives_way(&self) -> bool {
         self.is_overtaken
+            && !self.is_put_off
             && !self.is_logged
             && !self.insists()
             && self.amendment.if_revision.is_none()
@@ -206,6 +227,8 @@ impl Revising {
         });
         let last = snapshot.last_change(self.subject)?;
         self.is_last = last.map(|(_, by)| by == Some(nonce));
+        self.is_put_off =
+            last.is_some_and(|(_, by)| by == Some(change_log::nonce_of_put_off(nonce)));
         if let Some(likeness) = likeness {
             self.follows_its_like =
                 last.map(|(_, by)| by.is_some_and(|it| it & LIKENESS == likeness));
@@ -213,8 +236,9 @@ impl Revising {
         self.is_recorded |= snapshot.was_amended_by(self.subject, nonce)?;
         self.is_logged |= self.is_recorded || snapshot.has_old_nonce(nonce)?;
         self.is_superseded = snapshot.is_superseded(self.subject, nonce, &self.amendment)?;
-        self.is_overtaken =
-            self.start.reckon(snapshot.offset(), age) < snapshot.last_changed_at(self.subject)?;
+        let changed_at = snapshot.last_changed_at(self.subject)?;
+        self.is_overtaken = self.start.reckon(snapshot.offset(), age) < changed_at;
+        self.may_be_later = self.start.may_follow(changed_at);
         self.is_fresh |= self.is_logged
             || self.barrier.has_passed(snapshot)?
             || snapshot.has_passed_barrier(nonce)?;
@@ -241,7 +265,7 @@ impl Revising {
         })?;
         match found {
             Ok(Found::Final(answer)) => return answer.map(|it| Step::Done(*it)),
-            Ok(Found::Done(_)) | Err(_) if !self.is_fresh => {
+            Ok(Found::Done(_) | Found::Met(_)) | Err(_) if !self.is_fresh => {
                 let tag = node.ask(|it| Ok(filing_tag(it)))?;
                 if !node.is_sending(tag) {
                     if self.stops() || self.amendment.settle_by.is_some() {
@@ -250,7 +274,10 @@ impl Revising {
                     return self.barrier.wait(offset, node, rng);
                 }
             }
-            Ok(Found::Done(status)) => return self.conclude(Ok(*status), node, age, rng),
+            Ok(Found::Met(_)) if !self.id.is_empty() => self.use_up_id(node, offset)?,
+            Ok(Found::Done(status) | Found::Met(status)) => {
+                return self.conclude(Ok(*status), node, age, rng);
+            }
             Err(problem) => return self.conclude(Err(problem), node, age, rng),
             Ok(Found::Send(Withdrawal { whole, alone }, revision)) => {
                 // A refusal would say that nothing of this call is on its way.
@@ -265,6 +292,17 @@ impl Revising {
             Ok(Found::Waits) => {}
         }
         Ok(Step::WaitingAt(offset))
+    }
+
+    /// The call is answered only once the log has its nonce, so that no repeat passes for a new change.
+    fn use_up_id(&mut self, node: &mut impl Node, offset: Offset) -> Result<(), Problem> {
+        if let Some(nonce) = self.nonce.filter(|_| self.receipt_until <= offset) {
+            let receipt = node.ask(|it| it.met_change(self.subject, nonce))?;
+            let until = receipt.expires_at;
+            node.send(receipt)?;
+            self.receipt_until = until;
+        }
+        Ok(())
     }
 
     /// A change that seems to have overtaken the call may yet turn out to have come before it.

@@ -33,7 +33,6 @@ const KEEP_HELD_FOR: Duration = Duration::from_secs(2);
 pub struct SubmitCommand {
     trade_command: TradeCommand,
     until: Until,
-    closes_if_refused: bool,
     /// How far the node had read when it last sent the notice of a refusal.
     refusal_sent_at: Option<Offset>,
     /// This is what admission control has held back. It is as good as a send that is slow on its way, and
@@ -74,7 +73,6 @@ impl SubmitCommand {
         Self {
             trade_command,
             until,
-            closes_if_refused: false,
             refusal_sent_at: None,
             held: None,
             was_carried: false,
@@ -107,8 +105,9 @@ impl SubmitCommand {
     }
 
     /// For a caller that gave an expiry, and wants a refusal to hold for any later one too.
-    pub fn closing_if(self, closes_if_refused: bool) -> Self {
-        Self { closes_if_refused, ..self }
+    pub fn closing_if(mut self, closes_if_refused: bool) -> Self {
+        self.trade_command.closes_if_refused = closes_if_refused;
+        self
     }
 
     /// For a caller that needs no legs and no contracts in its answer.
@@ -131,7 +130,9 @@ impl Command for SubmitCommand {
     }
 
     fn was_sent(&self) -> bool {
-        self.trade_command.was_sent() || self.refusal_sent_at.is_some()
+        self.trade_command.was_sent()
+            || self.trade_command.logged.is_some()
+            || self.refusal_sent_at.is_some()
     }
 
     fn is_watched(&self) -> bool {
@@ -209,7 +210,7 @@ impl SubmitCommand {
         let advance = |snapshot: &LedgerSnapshot| {
             let progress = snapshot.advance(trade_command, rng)?;
             let state = &progress.status.state;
-            let is_asked = self.closes_if_refused
+            let is_asked = trade_command.closes_if_refused
                 && snapshot.context().protocol().allows(Feature::RecordedRefusals);
             let must_close = (trade_command.has_default_expiry || is_asked)
                 && state.is_final()

@@ -13,3 +13,4 @@ mod netting_consents;
 mod priorities;
 pub(crate) mod reminders;
 pub(crate) mod shared_expiry;
+mod shortenings;

@@ -56,11 +56,15 @@ impl OpenedNotices {
 fn feature_of(notice: &Notice) -> Option<Feature> {
     Some(match notice {
         Notice::ToSides { word: CoordinatorSignal::TimeLimit(_), .. } => Feature::SharedTimeLimits,
-        Notice::LostChange { .. } => Feature::OrderedChanges,
         Notice::CutAllegement { .. }
         | Notice::DatedExpiry { .. }
         | Notice::CancelledEarlier { .. } => Feature::BusinessDates,
         Notice::Announcement(..) => Feature::Announcements,
+        Notice::LostChange { .. } | Notice::MetChange { .. } => Feature::OrderedChanges,
+        Notice::CancelledInTime { .. } | Notice::OfferCancelledInTime { .. } => {
+            Feature::AgreeingEnds
+        }
+        Notice::SideCancelled { .. } => Feature::Standing,
         Notice::CoordinationDropped { .. } => Feature::StandingCoordinations,
         Notice::OptIn { .. } | Notice::ToSides { word: CoordinatorSignal::AllOptedIn, .. } => {
             Feature::NettingConsent
@@ -241,6 +245,18 @@ impl Step<'_> {
                     if delivery.sender == self.context.me() =>
                 {
                     self.on_lost_change(party, *subject, *change, now)?;
+                }
+                Notice::MetChange { subject, nonce } if delivery.sender == self.context.me() => {
+                    subject.note_nonce(&mut self.db, *nonce);
+                }
+                Notice::SideCancelled { key, term, to } if speaks_for(&key.submitter) => {
+                    self.on_side_cancelled(key, *term, to, (delivery.sender, now))?;
+                }
+                Notice::CancelledInTime { party, key, at } if is_own(party) => {
+                    self.on_cancelled_in_time(party, key, *at)?;
+                }
+                Notice::OfferCancelledInTime { party, reference, at } if is_own(party) => {
+                    self.on_offer_cancelled_in_time(party, reference, *at)?;
                 }
                 Notice::Netting(notice) => {
                     self.scheduler.netting.on_notice(notice, delivery, self.context)

@@ -87,6 +87,10 @@ impl Changeable {
         }
     }
 
+    pub fn note_nonce(self, db: &mut Transaction, nonce: u64) {
+        AMENDMENTS.put(db, &(self.0, nonce), &());
+    }
+
     pub fn note_amendment(
         self,
         db: &mut Transaction,
@@ -95,7 +99,7 @@ impl Changeable {
     ) -> Result<(), StoreError> {
         self.note_change(db, context, change.nonce, change.at);
         if let Some(nonce) = change.nonce {
-            AMENDMENTS.put(db, &(self.0, nonce), &());
+            self.note_nonce(db, nonce);
             let lost = LOST_CHANGES.get(db, &self.0)?;
             if let Some(lost) = lost.filter(|it| !it.made_at.contains_key(&nonce)) {
                 LOST_CHANGES.put(db, &self.0, &lost.followed_by(change));
@@ -134,4 +138,9 @@ pub fn is_kept(context: &Context) -> bool {
 
 pub fn nonce_of(tag: DedupKey) -> u64 {
     u64::from_be_bytes(*tag.0.first_chunk().expect("it has 16 bytes"))
+}
+
+/// What is recorded in place of a change's nonce, if the core has put that change off to the next revision.
+pub fn nonce_of_put_off(nonce: u64) -> u64 {
+    !nonce
 }

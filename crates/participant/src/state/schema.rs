@@ -201,6 +201,8 @@ pub const INSTRUCTIONS: Table<InstructionKey, Option<Instruction>> = Table::new(
 /// The time that a party gave in each role, while it has both and is open. Its life has only the earlier.
 /// No vote depends on these rows, and what an earlier build filed has none.
 pub const DEADLINES: Table<(InstructionKey, Role), Deadline> = Table::new(b'$');
+/// The latest deadline that an open instruction had before its party gave an earlier one, from format 6 on.
+pub const FORMER_DEADLINES: Table<InstructionKey, Offset> = Table::new(0xd9);
 /// Who is known to allow the netting of a trade, from format 6 on.
 pub const NETTING_CONSENTS: Table<InstructionKey, NettingConsent> = Table::new(0x5c);
 /// What its coordinator has last told an open instruction of the trade's time, from format 6 on.

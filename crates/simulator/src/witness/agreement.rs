@@ -54,7 +54,10 @@ fn false_belief(
         _ if other.state == State::Settled && own.state != State::Alleged => Some("a settlement"),
         _ if other.state.is_final() => None,
         None if sides.iter().any(|it| is_called_off(it, sides))
-            && own.waiting_for.iter().any(|it| matches!(it, Obstacle::CancelledBy(_))) =>
+            && own
+                .waiting_for
+                .iter()
+                .any(|it| matches!(it, Obstacle::CancelledBy(_) | Obstacle::SideCancelled)) =>
         {
             None
         }

@@ -95,10 +95,9 @@ fn a_release_with_the_old_expiry_is_of_no_use_after_an_earlier_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 3737")]
 fn nor_does_the_issuer_reserve_funds_for_it() {
     let (scene, at) = attempt_after_an_earlier_deadline();
-    assert!(matches!(scene.ballot("mint", at), Ballot::Reject(_)), "known issue 3737");
+    assert!(matches!(scene.ballot("mint", at), Ballot::Reject(_)));
 }
 
 /// The margin call leaves 15 EUR. One payment fits, and the second does not while the first is undecided.

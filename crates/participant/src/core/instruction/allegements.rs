@@ -4,8 +4,10 @@
 //! row is charged to its sender until it goes. It goes when its instruction is over or expires, by
 //! the log's time and never by a sweep, so that every replica has room for the same ones.
 
+use std::collections::BTreeSet;
+
 use base::Bound;
-use ledger::{Leg, MAX_LEGS, Obstacle, Offset, Party, Term};
+use ledger::{Leg, MAX_LEGS, Obstacle, Offset, Party, Term, TradeKey};
 use store::StoreError;
 use stream::{Delivery, MemberId};
 
@@ -111,7 +113,7 @@ impl Step<'_> {
     }
 
     /// A side that cancels tells only the parties that it names. So a coordinator that has this among its
-    /// `obstacles` withdraws the trade from the other sides, in its own name.
+    /// `obstacles` withdraws the trade from the other sides, without saying whose cancellation it was.
     pub(super) fn pass_on_cancellation(
         &mut self,
         case @ (coordinator, key): &InstructionKey,
@@ -131,23 +133,39 @@ impl Step<'_> {
             sides.iter().filter(|it| *it != coordinator && !has_cancelled(it)).cloned().collect();
         self.owe_cancellation(case, life.term, &rest);
         // The outbox serves other nodes only.
-        rest.into_iter().try_for_each(|side| {
-            self.file_withdrawal(
-                &(side, key.clone()),
-                coordinator,
-                life.term,
-                (self.context.me(), now),
-            )
+        self.on_side_cancelled(key, life.term, &rest, (self.context.me(), now))
+    }
+
+    pub(crate) fn on_side_cancelled(
+        &mut self,
+        key: &TradeKey,
+        term: Term,
+        to: &BTreeSet<Party>,
+        sent: (MemberId, Offset),
+    ) -> Result<(), StoreError> {
+        to.iter().try_for_each(|side| {
+            self.keep_withdrawal(&(side.clone(), key.clone()), &key.submitter, term, sent, true)
         })
     }
 
-    /// It stays until it expires, whatever is decided meanwhile, as the coordinator's parcels do.
     pub(crate) fn file_withdrawal(
         &mut self,
         case: &InstructionKey,
         from: &Party,
         term: Term,
+        sent: (MemberId, Offset),
+    ) -> Result<(), StoreError> {
+        self.keep_withdrawal(case, from, term, sent, false)
+    }
+
+    /// It stays until it expires, whatever is decided meanwhile, as the coordinator's parcels do.
+    fn keep_withdrawal(
+        &mut self,
+        case: &InstructionKey,
+        from: &Party,
+        term: Term,
         (sender, now): (MemberId, Offset),
+        is_passed_on: bool,
     ) -> Result<(), StoreError> {
         if !self.is_addressed_here(case, term, now) || *from == case.0 {
             return Ok(());
@@ -164,7 +182,7 @@ impl Step<'_> {
         }
         // An allegement may be large, so it is read only when it is sure to be replaced.
         let earlier = ALLEGEMENTS.get(&self.db, &key)?;
-        if earlier.as_ref().is_some_and(|it| it.is_withdrawn) {
+        if earlier.as_ref().is_some_and(|it| it.is_withdrawn && !it.is_passed_on()) {
             return Ok(());
         }
         earlier.iter().try_for_each(|earlier| self.discard(&key, earlier))?;
@@ -172,7 +190,7 @@ impl Step<'_> {
             return self.reconsider(case, now);
         }
         let (at, legs, is_shown) = (now, Vec::new(), earlier.is_some());
-        let (names_sides, asks, is_withdrawn) = (false, false, true);
+        let (names_sides, asks, is_withdrawn) = (is_passed_on, false, true);
         let alleged = Alleged {
             at,
             legs,
@@ -203,6 +221,16 @@ impl Step<'_> {
 
     pub(crate) fn expire_allegement(&mut self, key: &Key, now: Offset) -> Result<(), StoreError> {
         let alleged = self.indexed(key)?;
+        // The coordinator may have extended its time since, and says itself when that is over.
+        if alleged.is_passed_on() {
+            self.discard(key, &alleged)?;
+            return match INSTRUCTION_RECORDS.get(&self.db, &key.0)? {
+                Some(own) if !own.state.is_final() && now < own.term.end() => {
+                    self.keep(key, &Alleged { at: now, term: own.term, is_shown: false, ..alleged })
+                }
+                _ => Ok(()),
+            };
+        }
         self.note_lapse(key, now)?;
         self.discard(key, &alleged)?;
         self.note_expiry_of(&key.1, &key.0, now)?;

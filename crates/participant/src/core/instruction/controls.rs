@@ -116,6 +116,9 @@ impl Step<'_> {
             cut_deadlines::take(&mut self.db, &Subject::Instruction(case))?;
         }
         let (new, end) = (amendment.apply(old), amendment.settle_by.unwrap_or(old_end).max(now));
+        if end < old_end {
+            self.note_shortening(case, old_end)?;
+        }
         self.set_controls(case, &life, new, end, now)
     }
 
@@ -135,6 +138,8 @@ impl Step<'_> {
         }
         if let Some(sides) = life.coordinates.as_ref().filter(|_| old_end < end) {
             self.extend_contributions(&case.1, sides, end)?;
+            let extended = InstructionRecord { term: Term::SettleBy(end), ..life.clone() };
+            self.pass_on_cancellation(case, &extended, &life.waiting_for, now)?;
         }
         self.amend(case, now, |life| {
             let control = life.control.get_or_insert_default();

@@ -612,6 +612,7 @@ impl Step<'_> {
         if state.is_final() {
             self.clear_expiry(&(life.term.end(), case.clone(), Timer::InstructionRecord));
             self.effects.touched.push(Topic::Trade(case.1.clone()));
+            self.void_release(case, &life, state)?;
             if life.may_pause() && TIME_LIMITS.get(&self.db, case)?.is_some() {
                 TIME_LIMITS.delete(&mut self.db, case);
             }

@@ -24,7 +24,7 @@ use crate::Topic;
 use crate::core::Step;
 use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::state::book::{Book, BookEntry};
-use crate::state::change_log::Changeable;
+use crate::state::change_log::{Changeable, nonce_of_put_off};
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::schema::{
     Advice, Bond, Expiry, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, MATCH_TIMES,
@@ -70,9 +70,13 @@ impl Step<'_> {
                 self.on_part(from, key, *quantity, *release, now)
             }
             _ if !self.context.protocol().allows(Feature::StableOffers) => Ok(()),
-            OfferNotice::ChangedByName { name, change, told, barrier } if is_own(&name.0) => {
+            OfferNotice::ChangedByName { name, change, told, barrier, pairing }
+                if is_own(&name.0) =>
+            {
                 let Some(key) = offer_key(&self.db, name)? else { return Ok(()) };
-                let (change, told, barrier) = (*change, *told, *barrier);
+                let (change, barrier) =
+                    self.put_off_if_untold(&key, *pairing, *change, *barrier)?;
+                let told = *told;
                 self.on_offer_notice(&OfferNotice::Changed { key, change, told, barrier }, delivery)
             }
             OfferNotice::AdvisedByName { name, told } if is_own(&name.0) => {
@@ -123,6 +127,29 @@ impl Step<'_> {
             true => self.on_advice(&advice, false, now),
             false => Ok(()),
         }
+    }
+
+    /// A receiver that has been paired while its extension was on its way may have alleged the old deadline. That
+    /// extension then takes its revision and alters nothing, and its call makes it again together with an allegement.
+    fn put_off_if_untold(
+        &self,
+        key: &OfferKey,
+        made_with: Option<OfferId>,
+        change: OfferChange,
+        nonce: Option<u64>,
+    ) -> Result<(OfferChange, Option<u64>), StoreError> {
+        let is_untold = |it: &OfferRecord| {
+            !it.offer.terms.delivers()
+                && it.offer.settle_by < change.settle_by
+                && it.pairing.as_ref().is_some_and(|it| Some(it.id) != made_with)
+        };
+        let Some(record) = OFFERS.get(&self.db, key)?.filter(is_untold) else {
+            return Ok((change, nonce));
+        };
+        let mut idle = OfferChange::standing(&record);
+        (idle.controls.revision, idle.settle_by) =
+            (change.controls.revision, OfferChange::SAME_DEADLINE);
+        Ok((idle, nonce.map(nonce_of_put_off)))
     }
 
     /// It applies only to the revision from which it was made.

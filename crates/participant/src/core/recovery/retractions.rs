@@ -9,6 +9,7 @@
 //! **Invariant: no revision of an instruction or an offer comes back once it has been passed.** Each amendment takes
 //! back the late copies of those that name an earlier revision, so each is kept, with the revision that it took.
 
+mod lapsed;
 mod missed;
 mod repetition;
 mod unlogged;

@@ -1,12 +1,18 @@
 //! What a call asks of [the record of changes](crate::state::change_log).
 
+use std::time::Duration;
+
 use ledger::{Amendment, Mandate, Offer, Offset, Party};
 use serde::Serialize;
+use stream::Submission;
 
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
 use crate::state::change_log::{Changeable, is_kept, nonce_of};
 use crate::state::schema::{BUDGETS, MANDATE_CHANGES, MANDATES, MadeChange};
 use crate::{MandateChange, Notice};
+
+/// Until format 6 a nonce may be forgotten before its call looks, and is then sent again after this long.
+const RECEIPT_LIFETIME: Duration = Duration::from_secs(2);
 
 impl LedgerSnapshot<'_> {
     /// It is the same at both twins.
@@ -32,6 +38,16 @@ impl LedgerSnapshot<'_> {
 
     pub(crate) fn last_change(&self, subject: Changeable) -> Answer<Option<(Offset, Option<u64>)>> {
         Ok(subject.last_change(self.db)?)
+    }
+
+    /// The notice that records the nonce of a change which found all as it asks.
+    pub(crate) fn met_change(&self, subject: Changeable, nonce: u64) -> Answer<Submission> {
+        let notice = match is_kept(self.context) {
+            true => Notice::MetChange { subject, nonce },
+            false => Notice::Barrier { nonce, key: None },
+        };
+        let until = self.offset.plus(RECEIPT_LIFETIME);
+        Ok(self.note_to_self(notice, &("met", nonce, self.offset), until)?.urgent())
     }
 
     /// The notice that enters a lost change in the resumed log. `None` once that has it, or if it cannot.

@@ -77,8 +77,11 @@ impl LedgerSnapshot<'_> {
             change.settle_by = OfferChange::SAME_DEADLINE;
         }
         let name = self.stable_name(record);
+        let pairing = record.pairing.as_ref().map(|it| it.id);
         let notice = |told| match name.clone() {
-            Some(name) => OfferNotice::ChangedByName { name, change, told, barrier }.into(),
+            Some(name) => {
+                OfferNotice::ChangedByName { name, change, told, barrier, pairing }.into()
+            }
             None => OfferNotice::Changed { key: key.clone(), change, told, barrier }.into(),
         };
         // The last advice in the log may be one that the counterparty has passed over for a later revision.

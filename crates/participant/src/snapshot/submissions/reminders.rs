@@ -53,7 +53,15 @@ impl LedgerSnapshot<'_> {
                 let mut notices = vec![(me, told)];
                 // Once the instruction's time is over, nobody needs to hear of it.
                 if self.offset < term.end() {
-                    notices.push((member, Notice::Cancellation { from, key, term, to }));
+                    let is_passed_on = self.context.protocol().allows(Feature::Standing)
+                        && INSTRUCTION_RECORDS.get(self.db, &case)?.is_some_and(|it| {
+                            !it.is_cancelling && it.coordinates.is_some_and(|it| it.len() > 2)
+                        });
+                    let notice = match is_passed_on {
+                        true => Notice::SideCancelled { key, term, to },
+                        false => Notice::Cancellation { from, key, term, to },
+                    };
+                    notices.push((member, notice));
                 }
                 let subject = ("reminder", member, case);
                 reminders.push(self.notices(notices, &subject, Offset::MAX)?.urgent());

@@ -49,6 +49,8 @@ pub struct TradeCommand {
     rider: Option<Box<Rider>>,
     /// What it last made for the log had the rider.
     has_carried: bool,
+    /// The caller wants a refusal to hold for any later time too.
+    pub(crate) closes_if_refused: bool,
     /// The caller wants the outcome without its legs and contracts.
     pub(crate) is_brief: bool,
 }
@@ -201,6 +203,7 @@ impl TradeCommand {
             was_lost: false,
             rider: None,
             has_carried: false,
+            closes_if_refused: false,
             is_brief: false,
         }
     }
@@ -355,7 +358,8 @@ impl LedgerSnapshot<'_> {
                 this.standing_of_instruction(it, *term, *controls)?
             }
         };
-        let waits = matches!(trade_command.task, Task::Coordinate(_, Term::SettleBy(_), _));
+        let waits = matches!(trade_command.task, Task::Coordinate(_, Term::SettleBy(_), _))
+            && !trade_command.closes_if_refused;
         let standing = match standing {
             DedupStatus::Absent => self.standing_by_refusals(&trade_command.role(), waits)?,
             found => found,

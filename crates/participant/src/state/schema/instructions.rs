@@ -254,6 +254,20 @@ pub struct Alleged {
     pub timing: Option<Timing>,
 }
 
+impl Alleged {
+    /// Whether it stands for a side's cancellation that a coordinator has passed on. No other withdrawal `names_sides`.
+    pub(crate) fn is_passed_on(&self) -> bool {
+        self.is_withdrawn && self.names_sides
+    }
+
+    pub(crate) fn withdrawal_by(&self, sender: &Party) -> Obstacle {
+        match self.is_passed_on() {
+            true => Obstacle::SideCancelled,
+            false => Obstacle::CancelledBy(sender.clone()),
+        }
+    }
+}
+
 /// A hash of a party's legs, in whatever order, and one of the sides that it named. The node's vote rests on them.
 /// A counterparty can choose the memos of both the agreed legs and its own, so they must resist collisions.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

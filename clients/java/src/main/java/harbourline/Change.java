@@ -42,7 +42,22 @@ final class Change<Q extends Message, A extends Message> {
   /** Gives it a settle-by time that is this span from now. A repeat keeps the first call's time. */
   A makeWithin(Duration span) {
     return explained(
-        () -> sendBy("settle_by", mark(calls.timeAfter(span), span), it -> mayHaveSpan(it, span)));
+        () -> {
+          long deadline = mark(calls.timeAfter(span), span);
+          A answer = sendBy("settle_by", deadline, it -> mayHaveSpan(it, span));
+          return answer instanceof TradeStatus it && hasMissed(it, deadline) ? close() : answer;
+        });
+  }
+
+  /** A refusal before the deadline is of an instruction that has ended for good. */
+  private static boolean hasMissed(TradeStatus trade, long deadline) {
+    return trade.getStatus() == Status.STATUS_REFUSED && deadline <= trade.getOffset();
+  }
+
+  /** The same call would get a later deadline if it were made again. */
+  private A close() {
+    request = Fields.with(request, "close_if_refused", true);
+    return send();
   }
 
   private A explained(Supplier<A> sending) {
@@ -71,18 +86,13 @@ final class Change<Q extends Message, A extends Message> {
     long began = System.nanoTime();
     while (true) {
       A answer = sendBy("expires_at", expiresAt, standing -> true);
-      // A refusal before the expiry is of an instruction that has ended for good.
-      if (!(answer instanceof TradeStatus trade)
-          || trade.getStatus() != Status.STATUS_REFUSED
-          || trade.getOffset() < expiresAt) {
+      if (!(answer instanceof TradeStatus trade) || !hasMissed(trade, expiresAt)) {
         return answer;
       }
       long due =
           calls.timeAfter(LIFETIME) - TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - began);
       if (due <= trade.getOffset()) {
-        // The same call would get a later expiry if it were made again.
-        request = Fields.with(request, "close_if_refused", true);
-        return send();
+        return close();
       }
       expiresAt = due;
     }

@@ -34,6 +34,9 @@ impl Retraction {
         if !context.hosts(&self.party) {
             return Ok(context.check_directory().map(|()| None)?);
         }
+        if let Some(notice) = self.in_place_of_expiry(db, &snapshot)? {
+            return Ok(Some(Repetition::Send(notice)));
+        }
         let owed = Owed { db, snapshot, party: &self.party };
         let repetition = match &self.of {
             Consent::Mandates { grantee, instruments } => {

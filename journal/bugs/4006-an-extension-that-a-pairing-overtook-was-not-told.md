@@ -1,0 +1,13 @@
+# 4006: an extension that a pairing overtook was not told in time
+
+**Who found it.** An independent, model-run test of the fixes to the core.
+
+**How it showed.** A buyer extended its offer just as the seller made its own. The extension was confirmed, and both expired at the old time. This was left of 3605.
+
+**The cause.** The extension had no allegement with it, and the node meanwhile alleged the old deadline. The correction could come too late, or never.
+
+**The fix.** A change says with what its offer was paired. If a receiver's extension finds another pairing, it takes its revision and alters nothing, and its call sends it again with the allegement. A first attempt only held the answer back until the correction was in the log, which does not help if that comes too late.
+
+**Which test shows it.** `an_extension_that_a_pairing_overtakes_is_confirmed_only_once_the_counterparty_has_it` failed without the fix. Two tests in `simulator/tests/offers.rs` had demanded that such an extension take effect untold, one of them although both offers then expired. They now demand the new rule.
+
+**What it cost.** Such an extension takes two revisions and two trips through the log, and is `TOO_LATE` if the second is. It waits for format 6.
