@@ -1106,3 +1106,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4004: [sides expired at a deadline that their coordinator had extended](bugs/4004-sides-expired-at-a-deadline-that-had-been-extended.md)
 - 4006: [an extension that a pairing overtook was not told in time](bugs/4006-an-extension-that-a-pairing-overtook-was-not-told.md)
 - 4028: [a refusal at the end of a span was not final](bugs/4028-a-refusal-at-the-end-of-a-span-was-not-final.md)
+- 4048: [a mediator finds no moved sequencer](bugs/4048-a-mediator-finds-no-moved-sequencer.md)

@@ -74,6 +74,7 @@ Asking for a witness in that case alone was not built. It would spare 984, but h
 A successor joins with no witness only after the log has left the other vouchers behind, which took the old process's acknowledgements. So that process has the longer log, and a store that has missed the successor cannot vouch for it.
 
 **Which tests show it.** The former expected failure is now a case of `a_replaced_process_misleads_no_disk_even_if_the_store_has_missed_its_successor`. `a_snapshot_that_no_clock_shows_misleads_no_recent_copy_while_the_store_is_away` has the snapshot.
+The first failed when the store could vouch despite a voucher that lags, and the second when a whole disk needed no witness.
 
 **What it cost.** A replica that went down together with a site takes about 2 s longer to rejoin. If the store and a participant's node are away too, ordering halts until one of the three is back.
 A test had demanded that it go on there, with the very inputs that lose a commit. `a_replica_that_was_down_when_the_site_was_lost_rejoins_on_its_own_disk_once_a_witness_vouches` takes its place. The model was not extended.

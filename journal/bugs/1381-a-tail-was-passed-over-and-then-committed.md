@@ -23,7 +23,7 @@ The floor still covers what was dropped, until a later round has seen all drop i
 
 The first attempt stranded a retired successor that had run on, since Raft held its election to be committed. A replica now forgets that whenever it rejoins.
 
-**Which tests show it.** `a_real_disk_keeps_a_tail_that_was_committed_without_it` was an expected failure, and now also demands that no operator is needed. `so_it_does_if_it_is_put_back_after_the_old_disks_have_held_an_election` has the later case.
+**Which tests show it.** `a_real_disk_keeps_a_tail_that_was_committed_without_it` was an expected failure, and now also demands that no operator is needed. `so_it_does_if_it_is_put_back_after_the_old_disks_have_held_an_election` failed without the halt.
 `a_successor_that_ran_on_in_retirement_follows_a_log_that_has_kept_the_tail` failed with the first attempt. The storm `restarts_soon_after_an_election_lose_nothing_and_need_no_operator` looks for a false alarm.
 
 **What it cost.** Such a start takes a second longer. By reading, whole disks can halt if a replica that kept running through one such start restarts too, and so does the tail's holder, before any leader has reached it or ended an audit. No format changes.

@@ -14,7 +14,7 @@ The first comes back, and has a part in a commit. The copy is then put back with
 The quorum counts once every node of every participant has shown its position since the start, and neither those nor the store's notes go beyond the longest log within reach. Three replicas rely on the same word after a snapshot.
 The store alone is not enough for an empty disk, since it may have missed the commit.
 
-**Which tests show it.** `an_empty_disk_rejoins_while_half_are_away_once_every_participant_has_shown_its_position` failed without the fix. `the_participants_do_not_vouch_for_a_bare_quorum_if_one_has_read_further` checks the other side.
+**Which tests show it.** `an_empty_disk_rejoins_while_half_are_away_once_every_participant_has_shown_its_position` failed without the fix. `the_participants_do_not_vouch_for_a_bare_quorum_if_one_has_read_further` failed when their positions were not compared with the logs.
 
 **What it cost.** An answer of format 6 has one more field. Members take up to some ten seconds to come round. While a participant's node is down as well, the wait is as before, and the history above shows that it must be.
 The witnesses do not protect a commit that neither the store nor any participant's node remembers. To lose one would still take an unseen snapshot or a replaced process, besides the empty disk and the absent holders.

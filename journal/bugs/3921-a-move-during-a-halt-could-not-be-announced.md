@@ -8,6 +8,6 @@
 
 **The fix.** If the records have that place and the replica's key answers there, only the announcement is left. It is then made whoever else is away, and the replica is not started again unless it can be spared.
 
-**Which test shows it.** `a_move_that_ends_a_halt_is_announced_while_a_retired_sequencer_is_away`.
+**Which test shows it.** `a_move_that_ends_a_halt_is_announced_while_a_retired_sequencer_is_away` failed with `NOT_READY` without the fix.
 
 **What it cost.** One more handshake in the command.

@@ -38,3 +38,6 @@ It is read back like any other ([700](700-a-damaged-backup-became-the-anchor.md)
 The fix widened the window in which a deletion that lands late can take the anchor, which is [bug 832](832-a-late-deletion-takes-the-anchor.md).
 
 **A second reader** of the narrowing followed a backup that is reached while another is read back, one that is replaced at the same offset, an archive's end that goes back, and a failure in mid-turn, all by reading. In none does the anchor move to an earlier backup, or is one named before it is pinned and read back. The test was seen to fail with the fix taken out.
+
+**A reading of 3735,** by a model that had not written the above. The archive alone cannot mend it. Whatever it keeps is what a member would need if the log had to go on from the archive's end, so to delete that would risk the member for the sake of new trades.
+A fix must have the members keep backups of their own through the outage, and store them afterwards. That was not tried.
