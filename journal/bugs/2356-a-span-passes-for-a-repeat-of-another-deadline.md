@@ -20,4 +20,6 @@ script's digits, 6001, and 9.95 s left, as the script's has. `--settle-within 35
 in a case that must pass and in one that must fail. A new field cannot part them, since neither first caller knows of it. The first fix
 above would close the bug at the price of that promise, and can be made once clients of format 5 are no longer served.
 
-Nobody else has checked this argument.
+**A second, model-run reading agrees, with one correction of scope.** No rule keeps both promises, but one does make the script hold: the first fix above. So this is a
+choice, and no proof that nothing can be done. Other digits would also make it hold, but only move the slip. The first fix would turn away every repeat across an upgrade
+of the client. The slip leaves a deadline at most 30 s earlier than was asked, as an honest repeat may too. It was not built in that reading either.

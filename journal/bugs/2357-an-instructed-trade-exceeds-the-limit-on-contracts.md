@@ -27,4 +27,7 @@ The nodes of the cash leg, the coordinator's among them, may see nothing in the 
 differs from the second, and mediators see no legs. So nobody can refuse only the third. A new field would have to show the content of a hidden leg,
 against promise N85. A joint computation would leak less, but still whether the sum is too large. It was not tried.
 
-Nobody else has checked this argument.
+**A second, model-run reading finds that it proves less than it says.** It rules out any check by one node on what it may see today. But an outcome already depends on
+hidden legs, as when a stranger lacks funds, so the one bit that a joint comparison leaks would break no promise. That needs a secure comparison among nodes that may
+not know of each other. Masked counts that the coordinator adds up and the mediator opens are simpler, but show the mediator the total, against N85. A flag for "more than
+half of the limit" would make the script hold, but leaks and lets three issuers through. None was built. The limit bounds one node's work, and still does.

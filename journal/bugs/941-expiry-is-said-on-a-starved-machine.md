@@ -35,3 +35,5 @@ and all wrong expiries had fallen due in the first 3 s of that. There were two h
 The two changes were not run apart. `an_overload_is_marked_however_long_the_log_then_stands_still_but_not_for_all_of_that_time` shows the first, and only these runs show the second.
 
 **What it rests on.** Some member must have reached a replica that later leads, and that has not restarted since.
+
+**A later reading made no new attempt.** What is left needs a sign from a node that got no turn to give one. Counting every silence as overload would give that code to trades that a mere outage has ended.
