@@ -1107,3 +1107,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4006: [an extension that a pairing overtook was not told in time](bugs/4006-an-extension-that-a-pairing-overtook-was-not-told.md)
 - 4028: [a refusal at the end of a span was not final](bugs/4028-a-refusal-at-the-end-of-a-span-was-not-final.md)
 - 4048: [a mediator finds no moved sequencer](bugs/4048-a-mediator-finds-no-moved-sequencer.md)
+- 4203: [a repeat that hung up let another call oust a coordination](bugs/4203-a-repeat-that-hung-up-let-a-rival-in.md)

@@ -591,3 +591,23 @@ fn a_coordination_that_has_missed_its_settle_by_time_can_close_its_id() {
     let later = Term::SettleBy(stage.now().plus(HOUR));
     assert_eq!(give(&mut stage, "c", later).unwrap_err().code, Code::IdConflict);
 }
+
+#[test]
+fn a_repeat_that_hangs_up_leaves_the_expiry_of_a_call_that_still_waits() {
+    for mut stage in twins_before_and_after_the_upgrade() {
+        let calls = [(); 2]
+            .map(|()| PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO));
+        let [mut first, repeat] = calls.map(|mut call| {
+            stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
+            pass(&mut stage, PERIOD);
+            call
+        });
+        finish(&mut stage, repeat.withdrawal(Duration::ZERO).unwrap()).0.unwrap_err();
+        stage.poll_at(member("c"), &mut first, Duration::ZERO).unwrap();
+        pass(&mut stage, PERIOD);
+        let rival = Term::SettleBy(stage.now().plus(HOUR));
+        assert_eq!(give(&mut stage, "c", rival).unwrap_err().code, Code::IdConflict);
+        finish(&mut stage, first.withdrawal(Duration::ZERO).unwrap()).0.unwrap_err();
+        assert_eq!(give(&mut stage, "c", rival), Ok(TradeState::Pending));
+    }
+}

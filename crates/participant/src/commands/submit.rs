@@ -185,7 +185,10 @@ impl SubmitCommand {
             Ok((dropping, it.offset(), it.removes_held_coordinations()))
         })?;
         match dropping {
-            Dropping::Send(notice) => node.send(notice)?,
+            Dropping::Send(notice, begun) => {
+                node.send(notice)?;
+                self.trade_command.logged = Some(begun.into());
+            }
             Dropping::Wait => {}
             Dropping::Done => {
                 self.trade_command.logged = None;

@@ -455,12 +455,21 @@ impl LedgerSnapshot<'_> {
                 let awaited = self.awaited_hosts(it)?;
                 let until = term.end();
                 // A call with the earlier expiry must not be refused while this one can commit.
-                if self.logs_held_coordinations()
+                let word = if self.logs_held_coordinations()
                     && held.map_or(!awaited.is_empty(), |it| it.at < until)
                 {
                     let notice = Notice::CoordinationHeld { key: it.key.clone(), until };
-                    let subject = ("held", &it.key, until, self.offset);
-                    let send = self.note_to_self(notice, &subject, until)?;
+                    Some(self.note_to_self(
+                        notice,
+                        &("held", &it.key, until, self.offset),
+                        until,
+                    )?)
+                } else if let Some(held) = held.filter(|it| it.at == until && !awaited.is_empty()) {
+                    self.mark(&it.key, held, false)?
+                } else {
+                    None
+                };
+                if let Some(send) = word {
                     return progress(TradeState::Pending, Some(send), false)
                         .map(|progress| Progress { awaited, awaits_twin: true, ..progress });
                 }
