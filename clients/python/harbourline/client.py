@@ -8,6 +8,7 @@ import uuid
 from base64 import b64encode
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
+from dataclasses import asdict
 from datetime import timedelta
 from os import PathLike
 from pathlib import Path
@@ -17,6 +18,7 @@ from .dates import When, span_of, start_of
 from .messages import (
     Access,
     AllUpdatesBatch,
+    Announcement,
     Balance,
     BusinessDay,
     Comparison,
@@ -67,6 +69,7 @@ CHANGES = {
     "/v1/coordinate",
     "/v1/cancel-instruction",
     "/v1/amend-instruction",
+    "/v1/announce-entry",
     "/v1/make-offer",
     "/v1/amend-offer",
     "/v1/cancel-offer",
@@ -322,6 +325,11 @@ class Client:
         """Withdraws this party's request to cancel, and keeps a hold that the offer has apart from that."""
         request = {"hold": "HOLD_UNSPECIFIED", "withdraw_cancellation": True}
         return parse(Offer, self._amend("/v1/amend-offer", request, reference=reference))
+
+    def announce_entry(self, announcement: Announcement) -> list[Announcement]:
+        """Tells the console's users of a deal that is about to be sent. Returns the party's latest, oldest first."""
+        answer = self.call("/v1/announce-entry", party=self.party, announcement=asdict(announcement))
+        return parse(list[Announcement], answer["announcements"])
 
     def cancel_offer(self, reference: str) -> Offer:
         """Cancels an unmatched offer. A matched one is on hold until the counterparty cancels too."""
@@ -706,7 +714,7 @@ class Client:
         """Every try has one id and, unless it is a hold without a deadline, one revision, by which the log decides."""
         name["party"] = self.party
         if "if_revision" not in amendment and (amendment["hold"] != "HOLD_ON" or amendment["settle_by"]):
-            counts_with_holds = amendment["settle_by"] and amendment["hold"] != "HOLD_OFF"
+            counts_with_holds = amendment.get("settle_by") and amendment["hold"] != "HOLD_OFF"
             purpose = "before_change" if counts_with_holds else "before_ordinary_change"
             try:
                 revision = self._call_tied(path.replace("amend-", ""), name, purpose, True)["revision"]

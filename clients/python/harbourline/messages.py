@@ -367,6 +367,16 @@ class FoundTrade:
 
 
 @dataclass(frozen=True)
+class Announcement:
+    """A deal that one of the party's users is about to enter. An offer has no `submitter`."""
+
+    author: int
+    submitter: str
+    id: str
+    leg_hashes: list[int]
+
+
+@dataclass(frozen=True)
 class Access:
     """The parties that a token may read, and those that it may act for."""
 

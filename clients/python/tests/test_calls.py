@@ -10,7 +10,7 @@ from unittest import mock
 
 from test_client import AUTHORITY, client, issue, profile
 
-from harbourline import Contract, Problem, TradeStatus, Update
+from harbourline import Announcement, Contract, Problem, TradeStatus, Update
 from harbourline.client import CHANGES
 from harbourline.messages import parse
 from harbourline.transport import Transport
@@ -26,6 +26,12 @@ class CallsTest(unittest.TestCase):
         source = Path("harbourline/client.py").read_text()
         self.assertEqual(set(re.findall(r'\("(/v1/[^"]+)"', source)), set(paths))
         self.assertEqual(CHANGES, {path for path in paths if "get" not in paths[path]})
+
+    def test_an_announcement_is_answered_with_those_before_it(self) -> None:
+        first, second = Announcement(1, "", "R/1", [7, 2**32 - 1]), Announcement(2, "bank-a", "t1", [7])
+        client("bank-b").announce_entry(first)
+        found = client("bank-b").announce_entry(second)
+        self.assertEqual((found[0], found[-1]), (first, second))
 
     def test_a_listing_in_columns_has_what_plain_json_has(self):
         holder = client("bank-b")

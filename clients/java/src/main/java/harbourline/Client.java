@@ -4,6 +4,8 @@ import harbourline.v1.LedgerGrpc;
 import harbourline.v1.LedgerOuterClass.AllUpdatesBatch;
 import harbourline.v1.LedgerOuterClass.AmendInstructionRequest;
 import harbourline.v1.LedgerOuterClass.AmendOfferRequest;
+import harbourline.v1.LedgerOuterClass.AnnounceEntryRequest;
+import harbourline.v1.LedgerOuterClass.AnnounceEntryResponse;
 import harbourline.v1.LedgerOuterClass.Calendar;
 import harbourline.v1.LedgerOuterClass.CancelInstructionRequest;
 import harbourline.v1.LedgerOuterClass.CancelOfferRequest;
@@ -189,6 +191,11 @@ public final class Client implements AutoCloseable {
   /** Cancels an unmatched offer. A matched one is on hold until the counterparty cancels too. */
   public Offer cancelOffer(CancelOfferRequest request) {
     return new Change<>(calls, LedgerGrpc.getCancelOfferMethod(), request).make();
+  }
+
+  /** Tells the console's users of a deal that is about to be sent. It is safe to repeat. */
+  public AnnounceEntryResponse announceEntry(AnnounceEntryRequest request) {
+    return calls.read(LedgerGrpc.getAnnounceEntryMethod(), request);
   }
 
   /** Grants, replaces or revokes mandates. It chooses a change's id and expiry, unless you have. */
