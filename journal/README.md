@@ -1108,3 +1108,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4028: [a refusal at the end of a span was not final](bugs/4028-a-refusal-at-the-end-of-a-span-was-not-final.md)
 - 4048: [a mediator finds no moved sequencer](bugs/4048-a-mediator-finds-no-moved-sequencer.md)
 - 4203: [a repeat that hung up let another call oust a coordination](bugs/4203-a-repeat-that-hung-up-let-a-rival-in.md)
+- 4220: [earlier states left a restore no room](bugs/4220-earlier-states-left-a-restore-no-room.md)
+- 4221: [a second move to one host stopped the first replica](bugs/4221-a-second-move-to-one-host-stopped-the-first.md)
+- 4222: [the old machine ran a moved sequencer again](bugs/4222-the-old-machine-ran-a-moved-sequencer-again.md)

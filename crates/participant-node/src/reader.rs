@@ -155,6 +155,12 @@ fn open_and_read(
     let store = Arc::new(store);
     let result = run_threads(config, keys, store.clone(), shared, stop.child_token());
     findings.is_partial = !store.is_whole();
+    if findings.is_partial
+        && matches!(result, Err(Stop::Store(StoreError::Full(_))))
+        && let Ok(reached) = backup::reach(&store.synced())
+    {
+        findings.store = Finding::TooLarge(Offset(reached.0 + 1));
+    }
     // A client's read may still be under way.
     while Arc::strong_count(&store) > 1 {
         std::thread::sleep(CLOSE_POLL);

@@ -52,7 +52,7 @@ pub struct Findings {
 impl Findings {
     /// The disk has no room beside a store that is to be replaced.
     fn is_crowded(&self) -> bool {
-        self.lacks_room && matches!(self.store, Finding::OlderThan(_))
+        self.lacks_room && matches!(self.store, Finding::OlderThan(_) | Finding::TooLarge(_))
     }
 
     fn limits(&self) -> Limits {
@@ -73,6 +73,8 @@ pub enum Finding {
     Damaged,
     /// The log no longer has this node's envelopes up to here.
     OlderThan(Offset),
+    /// It filled the disk while it was being restored. A twin's backup from here on may be smaller.
+    TooLarge(Offset),
     /// It has read beyond here, in a history that has been given up.
     Abandoned(Offset),
 }
@@ -107,7 +109,7 @@ pub fn open_store(
         }
     }
     let needed = match findings.store {
-        Finding::OlderThan(through) => Some(through),
+        Finding::OlderThan(through) | Finding::TooLarge(through) => Some(through),
         _ => (!directory.try_exists().map_err(StoreError::unavailable)?).then_some(Offset::ZERO),
     };
     if let Some(at_least) = needed {
@@ -222,8 +224,12 @@ async fn restore(
         };
         let backup_store =
             backup_store.with_vouchers(&kept(VOUCHERS_FILE)?).having_made(&kept(LAST_BACKUP_FILE)?);
-        let mut found =
-            backup::restore(&backup_store, at_least, limits, empty_disk).await.map_err(failed)?;
+        let found = backup::restore(&backup_store, at_least, limits, empty_disk).await;
+        // There is a backup, and they keep all the tables of the store that it replaces.
+        if matches!(found, Err(BackupError::Store(StoreError::Full(_)))) {
+            earlier_stores::states(&config.data_dir).retain(|_| false).map_err(bad_disk)?;
+        }
+        let mut found = found.map_err(failed)?;
         // As a last resort, it asks the log about the backups that it has passed over.
         let abandoned = &mut findings.abandoned;
         while found.backup.is_none() && has_last_resort {
@@ -261,6 +267,7 @@ async fn restore(
             tracing::info!(%offset, "restored a backup");
             Ok(())
         }
+        None if matches!(findings.store, Finding::TooLarge(_)) => Ok(()),
         None if at_least == Offset::ZERO => {
             tracing::info!("there is no backup to restore, so the whole log will be read");
             Ok(())

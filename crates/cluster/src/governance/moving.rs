@@ -15,8 +15,8 @@ use crate::governed::Governed;
 use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, FORMAT_FILE, NODE_FILE};
 use crate::processes::POLL_INTERVAL;
 use crate::{
-    Cluster, ClusterError, Consortium, Endpoint, Machine, Node, NodeFile, Role, ServerPlan, bundle,
-    files,
+    Address, Cluster, ClusterError, Consortium, Endpoint, Machine, Node, NodeFile, Role,
+    ServerPlan, bundle, files,
 };
 
 /// Where a replica is to go.
@@ -158,7 +158,7 @@ fn moved(
     Ok(ServerPlan { machine, address, health })
 }
 
-/// A replica takes its `own` machine along to another host only if no other node is on that.
+/// A replica takes its `own` machine along to another host only if no other node is on either.
 fn machine_at(
     now: &Consortium,
     node: &Node,
@@ -167,11 +167,16 @@ fn machine_at(
 ) -> Result<String, ClusterError> {
     let others = Vec::from_iter(now.nodes().into_iter().filter(|it| it.name != node.name));
     let is_free = |name: &String| others.iter().all(|it| it.machine.as_ref() != Some(name));
-    let mut there = now.machines.iter().filter(|it| it.address.eq_ignore_ascii_case(host));
-    if is_free(&own) || there.clone().any(|it| it.name == own) {
-        return Ok(own);
-    }
-    let found = there.next().map(|it| &it.name).or(Some(&node.name).filter(|it| is_free(it)));
+    let is_there = |it: &&Node| {
+        let address = it.address.as_ref().unwrap_or(&it.health);
+        address.parse::<Address>().is_ok_and(|it| it.host() == host)
+    };
+    // A machine's own address stays as it was when its sequencer takes it along, so its nodes' count first.
+    let listed = now.machines.iter().filter(|it| it.address.eq_ignore_ascii_case(host));
+    let found = (others.iter().find(is_there).and_then(|it| it.machine.as_ref()))
+        .or(Some(&own).filter(|it| is_free(it)))
+        .or(listed.map(|it| &it.name).find(|it| **it == own || is_free(it)))
+        .or(Some(&node.name).filter(|it| is_free(it)));
     found.cloned().ok_or_else(|| {
         ClusterError::config(format!("no machine is known at {host}. Name it with --machine."))
     })

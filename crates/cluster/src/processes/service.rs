@@ -45,6 +45,8 @@ fn former_neighbours(cluster: &Cluster) -> impl Iterator<Item = &Node> {
     let is_its_own = |it: &Node| Some(&it.name) == cluster.this_machine.as_ref();
     let was_split_off = cluster.nodes_with(Role::Sequencer).any(is_its_own);
     let others = cluster.nodes.iter().filter(|it| it.machine != cluster.this_machine);
+    // A sequencer may have been moved away, and must not run twice.
+    let others = others.filter(|it| it.role != Role::Sequencer);
     others.filter(move |it| was_split_off && cluster.node_file(&it.name).exists()).inspect(|it| {
         let advice = "give `govern move-sequencer` again, with --machine";
         tracing::warn!(node = it.name, advice, "it runs here, but the records have it elsewhere");
