@@ -18,6 +18,11 @@ const ISIN: Column = Column::Optional(&["isin"]);
 const AMOUNT: Column = Column::Optional(&["amount", "quantity"]);
 const UNITS: Column = Column::Optional(&["units"]);
 
+fn may_be_number(text: &str) -> bool {
+    text.contains(|it: char| it.is_ascii_digit())
+        && !text.contains(|it: char| it.is_alphabetic() || "%-/".contains(it))
+}
+
 fn shape(directory: &Directory) -> Shape {
     let (parties, instruments) = (directory.parties.clone(), directory.instruments.clone());
     let has_owner =
@@ -25,11 +30,12 @@ fn shape(directory: &Directory) -> Shape {
     Shape {
         could_be_taken: Box::new(has_owner.clone()),
         names_something: Box::new(move |text| {
+            let has_instrument =
+                text(INSTRUMENT).parse().is_ok_and(|it: Instrument| instruments.get(&it).is_some())
+                    || [INSTRUMENT, ISIN].into_iter().any(|it| text(it).parse::<Isin>().is_ok());
+            // A description may well name a currency or an ISIN.
             has_owner(text)
-                || text(INSTRUMENT)
-                    .parse()
-                    .is_ok_and(|it: Instrument| instruments.get(&it).is_some())
-                || [INSTRUMENT, ISIN].into_iter().any(|it| text(it).parse::<Isin>().is_ok())
+                || has_instrument && [AMOUNT, UNITS].into_iter().any(|it| may_be_number(&text(it)))
         }),
         least_headings: 2,
         may_be_row: |text| {
