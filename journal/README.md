@@ -1111,3 +1111,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4220: [earlier states left a restore no room](bugs/4220-earlier-states-left-a-restore-no-room.md)
 - 4221: [a second move to one host stopped the first replica](bugs/4221-a-second-move-to-one-host-stopped-the-first.md)
 - 4222: [the old machine ran a moved sequencer again](bugs/4222-the-old-machine-ran-a-moved-sequencer-again.md)
+- 4204: [a description that names a currency was refused](bugs/4204-a-description-that-names-a-currency-was-refused.md)

@@ -67,6 +67,8 @@ pub enum Feature {
     SharedTimeLimits,
     /// The log orders what users are about to enter.
     Announcements,
+    /// A node keeps when an account was first used, even if that was for lots alone.
+    FirstUses,
     /// Votes keep the whole order of priorities, and a coordinator passes a side's cancellation on.
     Standing,
     /// The netting agent hears of a trade only once all of its parties have opted in.
@@ -112,6 +114,7 @@ impl Feature {
             Self::SharedTimeLimits => Version(6),
             Self::NettingConsent => Version(6),
             Self::Announcements => Version(6),
+            Self::FirstUses => Version(6),
             Self::Standing => Version(6),
             Self::BulkIssuesInBatches => Version(6),
             Self::CurrentParts => Version(6),

@@ -150,6 +150,8 @@ pub const LOTS: Table<(Account, LotName), Lot> = Table::new(b'L');
 /// A holding as a commit found it, where [`CONTRACTS`] does not tell: the commit moved a lot, or
 /// added nothing to the queue.
 pub const UNDO: Table<(Account, Offset), Undo> = Table::new(b'b');
+/// The first commit of each account, if that added nothing to its queue. Its undo row does not last.
+pub const FIRST_USES: Table<Account, Offset> = Table::new(0xde);
 /// Every label ever issued, at the issuer's node.
 pub const LOT_LABELS: Table<(Instrument, LotLabel), ()> = Table::new(b'l');
 

@@ -19,9 +19,9 @@ use crate::core::trade::needs::{Movement, labels, movements};
 use crate::core::{Fault, Step, Topic};
 use crate::state::pool::Taken;
 use crate::state::schema::{
-    Account, HOLDERS, Holding, INSTRUCTION_RECORDS, LAST_BATCH, LOT_LABELS, LOTS, LegsDigest,
-    LocalTrade, LocalVerdict, Lot, Move, Number, PENDING_REQUESTS, PendingRequest, Proof, Resource,
-    StoredUpdate, TRADES, TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
+    Account, FIRST_USES, HOLDERS, Holding, INSTRUCTION_RECORDS, LAST_BATCH, LOT_LABELS, LOTS,
+    LegsDigest, LocalTrade, LocalVerdict, Lot, Move, Number, PENDING_REQUESTS, PendingRequest,
+    Proof, Resource, StoredUpdate, TRADES, TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
 };
 
 /// What became of the contracts that this node stores, each with the place of its leg in the request.
@@ -168,6 +168,12 @@ impl Step<'_> {
                 may_take_grants = true;
             }
             self.cache.holdings.set(&mut self.db, &account, Some(holding));
+            if before.changed_at == Offset::ZERO
+                && holding.end() == 0
+                && self.context.protocol().allows(Feature::FirstUses)
+            {
+                FIRST_USES.put(&mut self.db, &account, &at);
+            }
             let mut legs = movement.sends.iter().chain(&movement.receives);
             if holding.end() == before.end() || legs.any(|(_, leg)| leg.lot.is_some()) {
                 let undo = Undo { front: before.front, lots: before.lots, consumed_lots };

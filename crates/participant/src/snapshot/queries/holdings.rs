@@ -15,7 +15,7 @@ use store::StoreError;
 use crate::reconcile::peer_of;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::pool;
-use crate::state::schema::{Account, HOLDERS, HOLDINGS, Holding, LOTS};
+use crate::state::schema::{Account, FIRST_USES, HOLDERS, HOLDINGS, Holding, LOTS};
 
 /// Which accounts a party asks about.
 pub struct Holdings {
@@ -90,7 +90,10 @@ impl LedgerSnapshot<'_> {
 
     /// Whether an account that was empty at `at` had held anything by then. Lots leave only undo rows.
     fn was_used(&self, account: &Account, now: Holding, then: Holding, at: Offset) -> Answer<bool> {
-        if now.changed_at <= at || then.end() > 0 {
+        if now.changed_at <= at
+            || then.end() > 0
+            || FIRST_USES.get(self.db, account)?.is_some_and(|it| it <= at)
+        {
             return Ok(true);
         }
         let first = pool::undone_after(self.db, account, Offset::ZERO).next().transpose()?;
