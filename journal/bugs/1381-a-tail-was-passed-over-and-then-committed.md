@@ -25,8 +25,10 @@ The first attempt stranded a retired successor that had run on, since Raft held 
 
 **Which tests show it.** `a_real_disk_keeps_a_tail_that_was_committed_without_it` was an expected failure, and now also demands that no operator is needed. `so_it_does_if_it_is_put_back_after_the_old_disks_have_held_an_election` failed without the halt.
 `a_successor_that_ran_on_in_retirement_follows_a_log_that_has_kept_the_tail` failed with the first attempt. The storm `restarts_soon_after_an_election_lose_nothing_and_need_no_operator` looks for a false alarm.
+It found one in 1,350 further seeds: the tail's holder had run on through the others' start, and then restarted too. So a replica now remembers the tails that its cold start saw, and those halt nothing.
+`a_tail_that_a_cold_start_has_seen_does_not_halt_the_log_when_its_holder_restarts_last` has that seed.
 
-**What it cost.** Such a start takes a second longer. By reading, whole disks can halt if a replica that kept running through one such start restarts too, and so does the tail's holder, before any leader has reached it or ended an audit. No format changes.
+**What it cost.** Such a start takes a second longer. No format changes.
 
-**What is left.** A replica that has kept running drops nothing. So the tail still gives way if one with the first election's entry has run on, cut off, while most were put back, or if a replica answers with a write open.
+**What is left.** A replica drops nothing if it has kept running, or has rejoined before most had started. So the tail still gives way if one with the first election's entry has run on, cut off, while most were put back, or if a replica answers with a write open.
 The tail is copied aside first. `so_it_does_if_the_first_elections_winner_has_kept_running` is expected to fail.

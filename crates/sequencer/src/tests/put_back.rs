@@ -603,29 +603,36 @@ fn a_successor_that_ran_on_in_retirement_follows_a_log_that_has_kept_the_tail() 
 /// No disk is harmed. `TAILS=3000` makes it a sweep, which begins at `FIRST_TAIL`.
 #[test]
 fn restarts_soon_after_an_election_lose_nothing_and_need_no_operator() {
-    sweep("TAIL", 20, |seed| {
-        let count = replica_count(&[3, 5], seed);
-        let mut world = World::new(count, Retention::default(), seed);
-        let member = world.join_from_the_beginning(2, 0);
-        world.say(member, "ready");
-        world.run_ms(1500);
-        world.max_delay_ms = [1, 10, 30][world.rng.random_range(0..3)];
-        let deposed = cut_off_with_a_tail(&mut world, member);
-        let term = last_term(&world, deposed);
-        world.until("an election", |world| (0..count).any(|it| last_term(world, it) > term));
-        let mut order = Vec::from_iter(0..count);
-        order.shuffle(&mut world.rng);
-        order.extend((0..world.rng.random_range(0..5)).map(|_| world.rng.random_range(0..count)));
-        let longest_ms = [1, 20, 300][world.rng.random_range(0..3)];
-        for (turn, replica) in order.into_iter().enumerate() {
-            let span_ms = world.rng.random_range(0..if turn < count { longest_ms } else { 900 });
-            world.run_ms(span_ms);
-            world.machines[replica].is_cut_off = false;
-            world.restart(replica, |_, _| {});
-        }
-        world.all_ready();
-        assert!(world.whole_log().starts_with(&world.members[member].texts()));
-    });
+    sweep("TAIL", 20, restart_soon_after_an_election);
+}
+
+#[test]
+fn a_tail_that_a_cold_start_has_seen_does_not_halt_the_log_when_its_holder_restarts_last() {
+    restart_soon_after_an_election(1_202_031);
+}
+
+fn restart_soon_after_an_election(seed: u64) {
+    let count = replica_count(&[3, 5], seed);
+    let mut world = World::new(count, Retention::default(), seed);
+    let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "ready");
+    world.run_ms(1500);
+    world.max_delay_ms = [1, 10, 30][world.rng.random_range(0..3)];
+    let deposed = cut_off_with_a_tail(&mut world, member);
+    let term = last_term(&world, deposed);
+    world.until("an election", |world| (0..count).any(|it| last_term(world, it) > term));
+    let mut order = Vec::from_iter(0..count);
+    order.shuffle(&mut world.rng);
+    order.extend((0..world.rng.random_range(0..5)).map(|_| world.rng.random_range(0..count)));
+    let longest_ms = [1, 20, 300][world.rng.random_range(0..3)];
+    for (turn, replica) in order.into_iter().enumerate() {
+        let span_ms = world.rng.random_range(0..if turn < count { longest_ms } else { 900 });
+        world.run_ms(span_ms);
+        world.machines[replica].is_cut_off = false;
+        world.restart(replica, |_, _| {});
+    }
+    world.all_ready();
+    assert!(world.whole_log().starts_with(&world.members[member].texts()));
 }
 
 /// Of five, two have a deposed leader's last entry. The others have elected a successor, which has stamped nothing.

@@ -21,7 +21,8 @@ use crate::{Now, Write};
 
 const GOSSIP_EVERY: Duration = Duration::from_millis(100);
 
-/// The offset and the epoch at which the latest tail ended that a leader has replaced in one seat. It is kept in memory alone.
+/// The offset and the epoch at which the latest tail ended that a leader has replaced in one seat,
+/// or that a cold start has found passed over there. It is kept in memory alone.
 pub type PassedOver = Option<(Timestamp, [u8; 8])>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -344,6 +344,9 @@ impl Consensus {
         }
         if let Some(survey) = self.restart.survey().filter(|it| it.is_doubtful()) {
             self.marks.unproven = self.marks.unproven.max(survey.unproven());
+            for (replica, end) in survey.tails_passed_over() {
+                self.note_passed_over(replica, Some((end.offset, end.epoch)));
+            }
             self.doubt.raise();
         }
     }

@@ -109,6 +109,10 @@ pub struct Report {
 }
 
 impl Report {
+    fn has_passed_over(&self, tail: &Self) -> bool {
+        self.settled_term > 0 && tail.end.epoch == self.end.epoch && tail.stamped > self.stamped
+    }
+
     /// Whether an order to resume the log has held it, or would.
     fn is_held(&self) -> bool {
         self.loss.is_some_and(|loss| loss.through >= self.resumed.at)
@@ -244,10 +248,11 @@ impl Survey {
         };
         let willing = self.0.iter().filter(|it| !it.is_absent && is_willing(it));
         let is_outvoted = 2 * willing.count() <= self.0.len();
-        // A start of all goes on even with a tail that was passed over, so this disk has been put back since.
+        // A cold start has gone on without seeing this tail, so the disk has been put back since.
+        let knows_the_tail = |it: &Report| it.passed_over.is_some_and(|it| it.0 > floor.end.offset);
         let has_missed_a_start = !floor.is_restarting
             && floor.synced.term >= floor.stamped.term + LEAST_TERMS_SKIPPED
-            && self.0.iter().all(|it| !it.is_confirmed)
+            && !self.0.iter().any(|it| it.is_confirmed || knows_the_tail(it))
             && self.has_passed_over_a_tail(floor);
         let may_be_last_copy = || {
             (has_missed_a_start || !is_willing(&self.0[usize::from(asker)]))
@@ -260,8 +265,14 @@ impl Survey {
 
     /// Whether that log ends in an ordinary election which has passed over another's tail.
     fn has_passed_over_a_tail(&self, log: &Report) -> bool {
-        let best = &self.0[usize::from(self.best())];
-        log.settled_term > 0 && best.end.epoch == log.end.epoch && best.stamped > log.stamped
+        log.has_passed_over(&self.0[usize::from(self.best())])
+    }
+
+    /// Each replica that has such a tail, and where that ends.
+    pub fn tails_passed_over(&self) -> Vec<(u8, Position)> {
+        let is_passed_over = |tail| self.0.iter().any(|it| it.has_passed_over(tail));
+        let tails = (0..).zip(&self.0).filter(|(_, it)| is_passed_over(it));
+        tails.map(|(replica, it)| (replica, it.end)).collect()
     }
 
     /// One that runs may hold that election to be committed. The floor covers it only if it has nothing left to sync.
