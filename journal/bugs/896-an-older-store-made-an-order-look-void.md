@@ -15,3 +15,6 @@
 `a_void_order_gives_up_nothing_before_the_offset_of_the_next` demands it. It is true in both cases, as the command says only that later commits may be lost. Nothing more is given up, and a client that goes back there is told again of what stands. Steps 3 and 6 of [the way on](../../docs/operate/recovery.md#the-way-on) say so.
 
 **A second reader** found, by reading, no way for the log to record an order that the archive never had.
+
+**The simulator can meet this case,** and then fails wrongly. Seed 180000000044 did at `20181109`, and passes now only because it draws another run. After the first order, the replicas went through their old segments of 1 KiB a few at a time,
+and a second disaster came before the archive had reached that order. So its offset was named again. The command waits until the archive has the order, but the simulated operator does not. That has yet to be mended.
