@@ -6,7 +6,7 @@
 
 **The cause.** Every revision was read, one after another, before the first call went out.
 
-**The fix.** Calls that need no revision go first. A revision is read only when its call can be sent.
+**The fix.** Calls that need no revision go first. Reading each revision only when its call could be sent caused bugs 4200 and 4201.
 
 **Which test shows it.** `holdGoesOutBeforeAnyRevisionIsRead`, which has been run only with the fix, and the script, which failed without it.
 

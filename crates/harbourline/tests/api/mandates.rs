@@ -192,4 +192,7 @@ async fn the_command_line_refills_a_total_only_if_it_is_given_a_new_expiry() {
 
     assert_eq!(grant("EUR --total-limit 80 --for 1d")["amended"], serde_json::json!([]));
     assert_eq!(collect(&grantee, "renewed", &[80]).await, Outcome::Committed);
+
+    let long = grant("LU0001 --limit 5 --for 365d")["expires_at"].as_u64();
+    assert!(grant("LU0001 --total-limit 80")["expires_at"].as_u64() < long);
 }

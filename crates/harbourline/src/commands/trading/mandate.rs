@@ -64,7 +64,7 @@ struct Grant {
     /// The most of each instrument that all trades together may take from you, and the most that they may bring to you
     #[arg(long, value_parser = calls::amount, value_name = "AMOUNT")]
     total_limit: Option<Amount>,
-    /// How long it lasts. A new expiry starts the count of a total limit at zero [default: 1d, but it keeps the expiry of the mandate that it replaces if either has a total limit]
+    /// How long it lasts. A new expiry starts the count of a total limit at zero [default: 1d, but a mandate that had a total limit keeps its expiry, and one that gets one is not prolonged]
     #[arg(long = "for", value_parser = humantime::parse_duration, value_name = "SPAN")]
     lasts: Option<Duration>,
     /// The offset at which it expires. With that of the mandate that it replaces, what has been used stays used
@@ -126,7 +126,11 @@ fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
             let on_file = replaced
                 .filter(|it| it.total_limit.or(total_limit).is_some())
                 .map(|it| it.expires_at);
-            let expires_at = chosen.or(on_file).unwrap_or(now.plus(DEFAULT_SPAN));
+            // A new total does not take over the long life of a mandate that had none.
+            let (had_total, default) =
+                (replaced.is_some_and(|it| it.total_limit.is_some()), now.plus(DEFAULT_SPAN));
+            let expires_at =
+                chosen.or(on_file.filter(|it| had_total || *it < default)).unwrap_or(default);
             match on_file {
                 Some(kept) if kept == expires_at => amended.push(instrument.to_string()),
                 Some(_) => refilled.push(instrument.to_string()),

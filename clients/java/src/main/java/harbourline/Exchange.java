@@ -9,11 +9,14 @@ import harbourline.v1.LedgerOuterClass.Problem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -33,7 +36,8 @@ final class Exchange {
 
   private final Deque<Call> untied = new ArrayDeque<>();
   private final Deque<Call> unrevised = new ArrayDeque<>();
-  private final Deque<Call> unsent = new ArrayDeque<>();
+  private final Queue<Call> unsent =
+      new PriorityQueue<>(Comparator.comparingLong(it -> it.request().getNumber()));
   private final Map<Long, Call> unanswered = new LinkedHashMap<>();
   private final List<Call> toRetry = new ArrayList<>();
 
@@ -125,8 +129,7 @@ final class Exchange {
   }
 
   /** A call whose revision cannot be read fails, and the others go on. */
-  private void tieNext() {
-    Deque<Call> queue = untied.isEmpty() ? unrevised : untied;
+  private void tieNext(Deque<Call> queue) {
     Call call = queue.element();
     try {
       if (outage != null && queue == unrevised) {
@@ -177,13 +180,19 @@ final class Exchange {
     }
   }
 
+  /** Every revision is read at once, or a release could lift a hold that came after this call. */
   private void send(Try<ExchangeRequest, ?> stream, int most) {
     int limit = unanswered.size() + most;
-    while (unanswered.size() < limit && hasMoreToSend()) {
-      if (unsent.isEmpty()) {
-        tieNext();
-        continue;
-      }
+    while (!untied.isEmpty() || !unrevised.isEmpty()) {
+      sendUpTo(stream, limit);
+      boolean hasNoneToSend = untied.isEmpty() || unanswered.size() >= limit;
+      tieNext(hasNoneToSend && !unrevised.isEmpty() ? unrevised : untied);
+    }
+    sendUpTo(stream, limit);
+  }
+
+  private void sendUpTo(Try<ExchangeRequest, ?> stream, int limit) {
+    while (unanswered.size() < limit && !unsent.isEmpty()) {
       Call call = unsent.remove();
       unanswered.put(call.request().getNumber(), call);
       long now = TimeUnit.NANOSECONDS.toMicros(System.nanoTime());

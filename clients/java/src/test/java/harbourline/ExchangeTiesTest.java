@@ -19,6 +19,7 @@ import harbourline.v1.LedgerOuterClass.Problem;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -114,6 +115,28 @@ class ExchangeTiesTest {
       ExchangeRequest first = tap.sent(ExchangeRequest.class).get(0);
       assertEquals("urgent", first.getAmendInstruction().getTradeId());
       assertTrue(sent.indexOf(first) < sent.indexOf(tap.sent(GetInstructionRequest.class).get(0)));
+    }
+  }
+
+  /** Bugs 4200 and 4201. */
+  @Test
+  void changeThatNeedsItsRevisionDoesNotWaitForAllLaterCalls() {
+    Tap tap = new Tap(answer -> answer);
+    try (Client bank = client(BANK, tap)) {
+      var amendment = AmendInstructionRequest.newBuilder().setCoordinator(BANK);
+      bank.exchange(
+          IntStream.range(0, 600)
+              .mapToObj(
+                  it ->
+                      amendment
+                          .setTradeId(it == 0 ? "first" : "not valid " + it)
+                          .setHold(it == 0 ? Hold.HOLD_OFF : Hold.HOLD_ON)
+                          .build())
+              .map(it -> ExchangeRequest.newBuilder().setAmendInstruction(it).build())
+              .toList());
+
+      var numbers = tap.sent(ExchangeRequest.class).stream().map(ExchangeRequest::getNumber);
+      assertTrue(numbers.limit(257).anyMatch(it -> it == 0));
     }
   }
 
