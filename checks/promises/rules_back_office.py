@@ -68,7 +68,7 @@ def statements_add_up(books: Books) -> Iterator[tuple]:
     spans = {day["date"]: ends[number : number + 2] for number, day in enumerate(days)}
     differed = {entry["key"]: entry for entry in books.events["differed"]}
     ended_at = {
-        (batch["party"], change["key"]): change["offset"]
+        (batch["party"], change["key"], change["state"]): change["offset"]
         for batch in books.events["batch"]
         for change in batch["changes"]
         if change["state"] in ("CANCELLED", "EXPIRED")
@@ -90,7 +90,9 @@ def statements_add_up(books: Books) -> Iterator[tuple]:
         fails = _printed(it["fails"])
         for update in (update for update in updates if update["status"] == "ABORTED"):
             key, versions = update["key"], [update]
-            if ended_at.get((party, key), NEVER) < update["offset"]:
+            if ended_at.get((party, key, "CANCELLED"), NEVER) <= closing:
+                continue  # An instruction that was cancelled before the close is no fail, whenever its attempt aborted.
+            if ended_at.get((party, key, "EXPIRED"), NEVER) < update["offset"]:
                 continue  # The party's instruction had ended otherwise, so this abort is not its fail.
             if odd := differed.get(key):  # The statement may have the legs as this party instructed them.
                 versions.append(update | {"legs": odd["legs"] if odd["party"] == party else books.trades[key]["terms"][0]})

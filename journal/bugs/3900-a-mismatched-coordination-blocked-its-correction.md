@@ -15,3 +15,13 @@
 **What is left.** If the replica itself fails, its expiry stands, since its twin cannot tell that from a pause. The conflict names the time to give. Until format 6 it also stands again after 256 other read barriers.
 
 The simulator then found that a full outbox could fail such a call with `OVERLOADED` before its expiry was taken back. It now says `UNAVAILABLE`. The two tests were written with the fix, and only the script was seen to fail without it.
+
+## A full outbox
+
+**Who found it.** The simulator, once its rule on calls again counted a logged expiry, with seeds 180000000032 and 180000001029. It was not shown on real processes.
+
+**The cause.** If the outbox had no room for the notice that takes the expiry back, the call got `OVERLOADED`, which says that nothing was sent. The expiry stood until the node had tried again.
+
+**The fix.** Since `b6bab72b` a logged expiry counts as a send, so such a call gets `UNAVAILABLE`. Both seeds failed before that.
+
+**What is left.** A waiting call sends its note again at every poll until it has read it, which helps to fill that outbox.

@@ -97,3 +97,18 @@ It now gives the archive 6,000 trades, which are two minutes at the full pace, a
 **The surviving disk.** `two_empty_disks_halt_the_log…` killed a sequencer without knowing that its disk reached further than the archive. It now waits for that, and asserts what it did.
 
 **Too many clusters.** Each test with a cluster now takes at least two of the runner's slots, so that 32 cores have at most 16 clusters on their one disk.
+
+### A second reading of those changes
+
+This is a model's reading of `186e2006`, by a reader who wrote none of it and ran none of these tests.
+
+| test | verdict | smallest change that restores it |
+| --- | --- | --- |
+| `recovery/space.rs` | **Weaker in its pace.** The bound on bytes is the same. But trades may be any slower while a member is down, and a slow machine gets more of them than two minutes gave it | Compare the pace with that while the member is up |
+| `recovery/lost_majority.rs` | As strict. It makes sure of its premise, and asserts what it did | |
+| `replay.rs` | As strict. The list is still exact, and the third site has had a mediator since `5507f55f` | |
+| `api/exchange.rs` | **Weaker.** Any `NODE_SILENT` is tried again, with no evidence of a stall, even if the call had begun to wait | Try again only after a measured stall, with a fresh token |
+| `an_edited_file_…` in `api/importing.rs` | **Slightly weaker.** A first run that fails or sends nothing, for whatever reason, is tried on new clusters for two minutes. The later assertions are the same | Try again only if that run is still waiting |
+| `.config/nextest.toml` | As strict. No test's own load or limit changed. They put less load on each other | |
+
+`8fb4e507` then took the change to `exchange.rs` back, and made the import's test fail if the first run ends by itself. It also bounds the pace at six times the usual, so a smaller slowing still passes. The same reader read that commit.

@@ -28,4 +28,21 @@ This is a model's reading, by a reader who wrote none of the changes and ran non
 | `PROMISES.md` | As strict. All 263 promises keep their words | |
 | All others that lost lines | As strict. Helpers were moved, signatures changed, or expected failures renamed | |
 
-The wait in `reverted.rs` has since been lengthened as this reading asks. The other weaker checks stand.
+## What has been mended
+
+| check | now |
+| --- | --- |
+| The two survivors on snapshots | The form with no operator is back, as an expected failure of bug 3340. A second reader found it as strict as the old test. The cost itself stands |
+| The restarts into a larger count | Refused fillers are offered again, and each must be read by the end. A second reader found it to be what was asked. A refusal under a majority still passes if the filler is taken later |
+| The snapshot from the middle of the restart rule | The wait in `reverted.rs` has been lengthened |
+| Withdrawal of all consent | Only lost retractions excuse it, or a listed twin that was away for 20 s after the last disaster. It explains the cancellation only of trades that were open at that node then. See `witness/withdrawals.rs` |
+| Sends that may take effect | Only recalls, and the notice that takes an expiry back, are exempt. A note of an expiry counts until it can no longer be sequenced and the node has read its withdrawal. This showed [a remainder of bug 3900](../bugs/3900-a-mismatched-coordination-blocked-its-correction.md#a-full-outbox), which is fixed |
+| The hostile coordinator's added leg | It is drawn from all instruments again. Only the very request whose added leg concerns no honest node may commit, and the checker then accounts for that trade like any other. Seed 180000001029 no longer has such a commit. Three seeds that did are in `seeds.rs`, which does not demand that they still do |
+| Expiry in the log | An expiry of 0 passes only after a disaster |
+| An unmatched offer is alleged | It is waived only if allowances are shrunk and the receiver's node has recorded that it dropped an offer of that sender's with as late a settle-by time. That is the node's own row, which the census of an upgrade also sets |
+| `upgrade/saved.rs` | An allegement has its old offset or one from the upgrade on, the order is asserted before sorting, and the gained change must be the saved one but for its offset and the close |
+| `scripts/test`: the script of 941 | **Not mended** |
+
+The changes to the simulator and to `saved.rs` have had no second reader. Only the rule on sends has been seen to catch a fault.
+
+**A fourth such seed, 180000000979, fails, and is in no test.** With these changes it passed on `0cf556b4` and failed on `80fdbddf`, by an older rule: `party-1` still waits for `party-2` to instruct `t38`, which has expired there. The cause has not been traced.

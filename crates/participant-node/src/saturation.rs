@@ -23,6 +23,7 @@ pub struct Saturation {
     sampled_at: Instant,
     /// By worker, since one client's exchange is one task.
     busy: Vec<Duration>,
+    run_queue_wait: fn() -> Option<Duration>,
     waited: Duration,
     in_a_row: u32,
 }
@@ -32,6 +33,7 @@ impl Saturation {
         Self {
             sampled_at: Instant::now(),
             busy: busy_times(&api),
+            run_queue_wait,
             waited: run_queue_wait().unwrap_or_default(),
             in_a_row: 0,
             api,
@@ -53,7 +55,8 @@ impl Saturation {
         let before = std::mem::replace(&mut self.busy, busy.collect());
         let limit = elapsed.mul_f64(BUSY_SHARE);
         let is_busy = self.busy.iter().zip(before).any(|(busy, before)| *busy >= before + limit);
-        let waited = std::mem::replace(&mut self.waited, run_queue_wait().unwrap_or_default());
+        let waited =
+            std::mem::replace(&mut self.waited, (self.run_queue_wait)().unwrap_or_default());
         let is_starved = is_stuck() && self.waited >= waited + elapsed.mul_f64(STARVED_SHARE);
         self.in_a_row = if is_busy || is_starved { self.in_a_row.saturating_add(1) } else { 0 };
         self.sampled_at = now;
@@ -91,5 +94,22 @@ mod tests {
             }
         };
         timeout(Duration::from_secs(60), samples).await.unwrap();
+    }
+
+    /// Bug 941.
+    #[tokio::test]
+    async fn an_idle_thread_is_saturated_if_it_waits_for_a_processor_while_its_work_is_stuck() {
+        let starved: fn() -> _ = || Some(SAMPLE_EVERY / 4);
+        let paused: fn() -> _ = || Some(Duration::ZERO);
+        for (run_queue_wait, is_stuck, is_saturated) in
+            [(starved, true, true), (starved, false, false), (paused, true, false)]
+        {
+            let mut it = Saturation { run_queue_wait, ..Saturation::new(Handle::current()) };
+            let samples = [(); 2].map(|()| {
+                it.waited = Duration::ZERO;
+                it.sample_if_due(it.sampled_at + SAMPLE_EVERY, None, || is_stuck)
+            });
+            assert_eq!(samples, [Some(false), Some(is_saturated)]);
+        }
     }
 }

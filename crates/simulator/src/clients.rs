@@ -123,6 +123,7 @@ pub struct Clients {
     mandates: Mandates,
     back_offices: BackOffices,
     pub desks: Desks,
+    entrusted: intentions::Entrusted,
     timelines: Timelines,
     treasuries: Treasuries,
     sealing_key: Seed,
@@ -199,6 +200,7 @@ impl Clients {
             mandates: Mandates::new(env),
             back_offices: BackOffices::default(),
             desks: Desks::default(),
+            entrusted: Default::default(),
             timelines: Timelines::default(),
             treasuries: Treasuries::default(),
             sealing_key: Seed::random(&mut env.dice.0),
@@ -249,7 +251,8 @@ impl Clients {
                 }
             }
             Event::TrustTheHostile(number) => {
-                intentions::trust_the_hostile_coordinator(env, number)
+                let (key, trade) = intentions::trust_the_hostile_coordinator(env, number);
+                self.entrusted.meant.insert(key, trade);
             }
             Event::InstructOnce(side, instruction, term) => {
                 intentions::instruct_once(env, nodes, side, *instruction, term)?;
@@ -261,6 +264,7 @@ impl Clients {
                 self.advance_remainders(env, nodes)?;
                 self.mandates.advance(env, nodes)?;
                 if !self.is_written_off {
+                    self.adopt_what_may_commit(env);
                     self.read_something(env, nodes)?;
                     self.timelines.follow(env, nodes)?;
                 }
@@ -375,7 +379,9 @@ impl Clients {
 
     /// Judges all that the clients were told of trades and holdings, and where the trades' memos are.
     fn check_the_record(mut self, env: &mut Environment, nodes: &mut Nodes) -> Checked {
+        self.adopt_what_may_commit(env);
         let closing = self.read_everything(env, nodes)?;
+        self.note_adopted_commits(env);
         for deal in &self.deals {
             let id = &deal.terms[0].id;
             require!(!(deal.is_forbidden && deal.is_committed()), "{id} committed without consent");

@@ -75,7 +75,7 @@ impl Environment<'_> {
 
     /// Whether the party's node has had to take back all that it had consented to.
     pub fn has_withdrawn_all(&self, party: PartyId) -> bool {
-        self.witness.without_consent.contains(&member_of(self.consortium.host(party)))
+        self.witness.withdrawals.include(member_of(self.consortium.host(party)))
     }
 
     /// A process drops its connections and all that it had under way, as if it had just started.

@@ -677,3 +677,17 @@ impl Node {
             })
     }
 }
+
+/// The notices that a submission has for its `reader`.
+pub(crate) fn notices_in(
+    sender: MemberId,
+    submission: &Submission,
+    reader: &Keyring,
+    directory: &Directory,
+) -> Vec<participant::Notice> {
+    let delivery = submission.delivery_to(reader.me(), sender, Timestamp::ZERO);
+    let delivery = delivery.filter(|it| matches!(decode(&it.common), Ok(Message::Notice)));
+    delivery
+        .and_then(|it| participant::Notice::open(&it, reader, directory).ok())
+        .unwrap_or_default()
+}

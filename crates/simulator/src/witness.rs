@@ -15,6 +15,7 @@ mod reader;
 pub mod stores;
 mod suspensions;
 pub mod wake_ups;
+mod withdrawals;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,10 +36,9 @@ pub struct Witness {
     pub suspensions: suspensions::Suspensions,
     /// Each member's retractions, in place of the journal that its shell keeps.
     pub retractions: BTreeMap<MemberId, BTreeSet<Retraction>>,
-    /// The members that have had cause to take back all consent after a loss of the log.
-    pub without_consent: BTreeSet<MemberId>,
-    /// A member of which a replica stays away after a disaster, and when the disaster struck.
-    pub absent_twin: Option<(MemberId, std::time::Duration)>,
+    pub withdrawals: withdrawals::Withdrawals,
+    /// The hostile coordinator's requests that have a whole trade, and a leg that concerns no honest node.
+    pub harmless_requests: Vec<(ledger::TradeKey, stream::Submission)>,
     pub calendars: calendars::Calendars,
     /// How many changes are under way that no client waits for.
     pub late_copies: usize,

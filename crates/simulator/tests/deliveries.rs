@@ -7,7 +7,8 @@ use std::time::Duration;
 use commit::Message;
 use commit::codec::decode;
 use harbourline_simulator::stage::{Stage, member, party, trade};
-use ledger::{Controls, Instruction, InstructionState, Outcome, Priority, Term};
+use ledger::{BusinessDay, Controls, Instruction, InstructionState, Outcome, Priority, Term};
+use seal::Change;
 use stream::wire::Role;
 
 const LEGS: &str = "c pays b 5 BOND, b pays c 60 EUR";
@@ -199,5 +200,32 @@ fn a_funded_delivery_does_not_run_out_of_time_behind_an_overtaken_one() {
             pass(&mut stage, 20);
             assert_eq!(stage.balance("b", "BOND", "b"), 10 + amount, "{of_b:?} {of_c:?}");
         }
+    }
+}
+
+/// Bug 1452.
+#[test]
+fn a_funded_delivery_does_not_miss_the_cut_off_behind_an_overtaken_one() {
+    for amount in [20, 92] {
+        let mut stage = Stage::default();
+        stage.fund("b", "100 EUR");
+        let opens_at = stage.now();
+        let [cash_cut_off, closes_at] = [1, 60].map(|it| opens_at.plus(Duration::from_secs(it)));
+        let day = BusinessDay { date: "2031-03-10".into(), opens_at, cash_cut_off, closes_at };
+        stage.govern(&Change::SetCalendar(vec![day].try_into().unwrap())).unwrap();
+        deliver(&mut stage, "c/large", 100, Priority::Unspecified);
+        deliver(&mut stage, "c/small", 10, Priority::Unspecified);
+        stage.fund("c", "100 BOND");
+        for side in ["b", "c"] {
+            let it = trade("c/urgent", &format!("c pays b {amount} BOND, b pays c 1 EUR"));
+            let side = Instruction { party: party(side), key: it.key, legs: it.legs, sides: None };
+            let controls = Controls { settle_from: Some(opens_at), ..Controls::default() };
+            stage.instruct_with(side, Term::SettleBy(closes_at), controls).unwrap();
+        }
+        stage.coordinate_within(MINUTE, "c/urgent", &["b", "c"]).unwrap();
+        stage.fund("c", "2 BOND");
+        assert_eq!(stage.balance("b", "BOND", "b"), 10);
+        pass(&mut stage, 20);
+        assert_eq!(stage.balance("b", "BOND", "b"), 10 + amount);
     }
 }

@@ -562,3 +562,9 @@ fn a_survivor_of_four_sequencers_becomes_ready_without_a_witness() {
 fn nobody_goes_on_waiting_for_a_party_that_has_expired() {
     passing([3_000_000_182, 170_000_000_004], 2);
 }
+
+/// These have such a commit only until the dice shift.
+#[test]
+fn the_record_holds_if_a_hostile_coordinator_adds_a_leg_that_concerns_nobody_else() {
+    passing([893, 1_242, 1_437].map(|it| FIRST_EVEN_SEED + COMBINED_SEEDS.start + it), 4);
+}

@@ -35,7 +35,7 @@ pub struct Saved {
     /// This folder has everything that was saved beside the cluster.
     beside: TempDir,
     format: u32,
-    is_upgraded: Cell<bool>,
+    upgraded_at: Cell<Option<u64>>,
 }
 
 impl Saved {
@@ -63,7 +63,7 @@ impl Saved {
             };
             test.cluster().configure(&node.name, back_up_often).unwrap();
         }
-        Self { test, beside, format, is_upgraded: Cell::new(false) }
+        Self { test, beside, format, upgraded_at: Cell::new(None) }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -87,8 +87,9 @@ impl Saved {
     }
 
     pub fn upgrade(&self) -> Value {
-        self.is_upgraded.set(true);
-        success(&mut self.command("govern upgrade"))
+        let answer = success(&mut self.command("govern upgrade"));
+        self.upgraded_at.set(Some(answer["offset"].as_u64().unwrap()));
+        answer
     }
 
     /// Holdings, contracts, mandates, instructions and history all read as they did under the release.
@@ -113,8 +114,10 @@ impl Saved {
                 }
             }
             let mut now = joined(pages.map(Result::unwrap));
-            if self.format == 5 && self.is_upgraded.get() {
-                backdate_opt_in(&mut now);
+            if self.format == 5
+                && let Some(upgraded_at) = self.upgraded_at.get()
+            {
+                backdate_opt_in(&mut now, upgraded_at);
                 note_moved_dates(&mut before, &mut now, words.starts_with("updates"));
             }
             assert_includes(&now, &before, &words);
@@ -145,25 +148,45 @@ fn note_the_close(line: &mut Value) {
     let is_open = line["state"].as_str().unwrap().to_lowercase().ends_with("unmatched");
     if is_open && line["settle_from"].to_string().contains(DAY_OF_SAVING) {
         line["failing"] = true.into();
-        let kind = if line["reference"].is_null() { "closed" } else { "KIND_CLOSED" };
-        line["waiting_for"].as_array_mut().unwrap().push(json!({ "kind": kind }));
+        await_the_next_day(line);
     }
 }
 
+fn await_the_next_day(line: &mut Value) {
+    let kind = if line["reference"].is_null() { "closed" } else { "KIND_CLOSED" };
+    line["waiting_for"].as_array_mut().unwrap().push(json!({ "kind": kind }));
+}
+
 /// After the upgrade, a side that allows netting alleges again to tell its coordinator so. Only the offset differs.
-fn backdate_opt_in(answer: &mut Value) {
+fn backdate_opt_in(answer: &mut Value, upgraded_at: u64) {
     if let Some(instructions) = answer.get_mut("instructions").and_then(Value::as_array_mut) {
-        instructions.iter_mut().for_each(backdate_opt_in);
+        instructions.iter_mut().for_each(|it| backdate_opt_in(it, upgraded_at));
     }
     let Some(list) = answer.get_mut("allegements").and_then(Value::as_array_mut) else { return };
+    let offset = |it: &Value| it["offset"].as_u64().unwrap();
     for (id, at) in OPTED_IN {
-        if let Some(it) = list.iter_mut().find(|it| it["trade_id"] == id && it["from"] == "broker")
+        if let Some(place) =
+            list.iter().position(|it| it["trade_id"] == id && it["from"] == "broker")
         {
-            assert!(it["offset"].as_u64() >= Some(at), "{it}");
+            assert!(list.is_sorted_by_key(offset), "{list:?}");
+            let it = &mut list[place];
+            assert!(offset(it) == at || offset(it) >= upgraded_at, "{it}");
             it["offset"] = at.into();
-            list.sort_by_key(|it| it["offset"].as_u64());
+            list.sort_by_key(offset);
         }
     }
+}
+
+/// The `change` differs from the last that was `saved` of what was left open only by the close. No stream says `failing`.
+fn assert_tells_only_of_the_close(change: &Value, saved: &[Value]) {
+    let mut expected = saved.iter().rfind(|it| is_left_open(it)).unwrap().clone();
+    expected.as_object_mut().unwrap().remove("offset");
+    await_the_next_day(&mut expected);
+    assert_includes(change, &expected, "the close");
+}
+
+fn is_left_open(line: &Value) -> bool {
+    LEFT_OPEN.iter().any(|(field, name)| line[field] == *name)
 }
 
 /// The upgrade has each open date follow its day. A stream keeps its changes, and gains only those moves,
@@ -175,10 +198,11 @@ fn note_moved_dates(before: &mut Value, now: &mut Value, is_stream: bool) {
             let mut gained = now[name].as_array_mut().unwrap().split_off(kept);
             let close = gained.iter().position(|it| {
                 let last = it["waiting_for"].as_array().and_then(|it| it.last()?["kind"].as_str());
-                LEFT_OPEN.iter().any(|(field, name)| it[field] == *name)
-                    && matches!(last, Some("closed" | "KIND_CLOSED"))
+                is_left_open(it) && matches!(last, Some("closed" | "KIND_CLOSED"))
             });
-            close.map(|at| gained.remove(at));
+            if let Some(at) = close {
+                assert_tells_only_of_the_close(&gained.remove(at), list.as_array().unwrap());
+            }
             assert!(gained.len() <= MOVED_OPENINGS.len(), "{gained:?}");
             for gained in gained {
                 let kind = gained["waiting_for"][0]["kind"].as_str();

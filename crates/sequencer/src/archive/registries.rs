@@ -97,3 +97,51 @@ impl Archive<'_> {
         if_sound(piece.ok_or(Error::Damaged(path)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+    use object_store::memory::InMemory;
+    use stream::{Class, Position, Submission};
+
+    use super::*;
+    use crate::archive::{Guard, Key};
+
+    fn change(at: u64, bytes: usize) -> RegistryChange {
+        let submission = Submission {
+            class: Class::Registry,
+            expires_at: Timestamp::MAX,
+            once: None,
+            common: vec![0; bytes].into(),
+            parts: Default::default(),
+        };
+        RegistryChange {
+            position: Position { offset: Timestamp(at), ..Position::default() },
+            submission,
+        }
+    }
+
+    #[test]
+    fn a_replica_that_still_writes_format_4_spares_the_full_pieces_of_one_that_has_passed_the_upgrade()
+     {
+        let (store, guard) = (InMemory::new(), Guard::new("ledger", "", 0));
+        let needless_after = |protocol: Protocol, registry: &[RegistryChange]| {
+            let archive = Archive {
+                store: &store,
+                guard: &guard,
+                key: &Key::new([1; 32]).writing(protocol.version()),
+                serial: 0,
+                directories: &Default::default(),
+                patrol: &Default::default(),
+                failed_read: &Default::default(),
+                beginnings: &Default::default(),
+                local: &Default::default(),
+                lineage: &Default::default(),
+            };
+            block_on(archive.store_registry(registry, None, name_of(registry))).unwrap().1
+        };
+        let registry = [change(1, PIECE_BYTES), change(2, 1), change(3, 1)];
+        assert_eq!(needless_after(Protocol::default(), &registry[..2]), []);
+        assert_eq!(needless_after(Protocol::OLDEST, &registry), [Timestamp(2)]);
+    }
+}

@@ -64,6 +64,8 @@ struct Market {
     counterparty: Option<u16>,
     /// If it is given, trades that cannot wait have a settle-by time this long after they are due.
     settle_within: Option<Duration>,
+    /// Whether clients would rather wait than be refused.
+    is_patient: bool,
     trades: Vec<Trade>,
     /// By sender, what its outbox has not taken yet.
     unsent: BTreeMap<u16, VecDeque<Submission>>,
@@ -87,6 +89,7 @@ impl Market {
             speeds,
             counterparty: None,
             settle_within: None,
+            is_patient: true,
             trades,
             unsent,
             deferred,
@@ -148,7 +151,9 @@ impl Market {
             return self.send(node, notice);
         };
         let rng = &mut self.world.rng;
-        let held = shut.hold_patient_for(Duration::from_millis(self.now_ms - call.called_ms), rng);
+        let age = Duration::from_millis(self.now_ms - call.called_ms);
+        let held =
+            if self.is_patient { shut.hold_patient_for(age, rng) } else { shut.hold_for(age, rng) };
         let wait = held.unwrap_or_else(|| shut.retry_after(rng));
         let again_ms = self.now_ms + (wait.as_millis() as u64).max(1);
         if held.is_none() {
@@ -259,6 +264,30 @@ fn far_beyond_capacity_goodput_holds_shares_follow_the_offers_and_the_sides_agre
         assert!([busiest, least].iter().all(|it| (0.6..1.33).contains(it)));
         assert_eq!(market.world.leader(), leader);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue 2064")]
+fn beyond_capacity_the_busiest_bank_keeps_three_quarters_of_the_mean_share() {
+    for times in [2, 4] {
+        let mut market = Market::new(2000);
+        market.offer(times * 2000 * 20, 0..20_000, false);
+        market.run_until(21_000);
+        let busiest = market.prompt_share(|it| it.due_ms >= 5000 && it.members[0] == BANKS.start);
+        let share = busiest / market.prompt_share(|it| it.due_ms >= 5000);
+        assert!(share >= 0.75, "known issue 2064: {share:.2} at {times} times the capacity");
+    }
+}
+
+#[test]
+fn a_burst_that_is_not_patient_gets_in_by_its_retries_and_starves_nobody() {
+    let mut market = Market { is_patient: false, ..Market::new(4000) };
+    market.offer(1000 * 15, 0..15_000, false);
+    market.offer(30_000, 1000..1001, true);
+    market.run_until(16_000);
+    let (burst, others) = (market.worst(|it| it.can_wait), market.worst(|it| !it.can_wait));
+    println!("the burst {burst:?}, the others {others:?}");
+    assert!(matches!((burst, others), ((..12_500, 1..), (..1000, 0))));
 }
 
 #[test]

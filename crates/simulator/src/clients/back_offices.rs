@@ -105,7 +105,7 @@ impl Plan {
     }
 
     fn may_be_cancelled(&self, env: &Environment) -> bool {
-        self.may_be_cancelled || self.parties.iter().any(|it| env.has_withdrawn_all(*it))
+        self.may_be_cancelled || env.witness.withdrawals.may_have_cancelled(&self.key)
     }
 
     /// Whether a node has a documented reason to show it as it does. Otherwise a
@@ -404,8 +404,7 @@ impl Clients {
                     }
                 };
                 let call = Call::new(env, process, SubmitCommand::new(trade_command, false));
-                let is_at_once = matches!(chore.task, Task::Coordinate(_, Term::Once(_)));
-                Ok(Some(ChoreCall::SubmitCommand(call.needing_a_request_if(is_at_once))))
+                Ok(Some(ChoreCall::SubmitCommand(call)))
             };
             let mut call = if waiting.is_some() { Ok(waiting) } else { node.ask(begin)? };
             let asked = match &mut call {
@@ -584,20 +583,28 @@ impl Clients {
         key: &TradeKey,
         trade: TradeIndex,
     ) -> Checked {
-        let deal = &mut self.deals[trade.index()];
-        let party = deal.terms[0].submitter;
+        let party = self.deals[trade.index()].terms[0].submitter;
         let node =
             nodes.participants.iter().find(|it| it.node.participant == env.consortium.host(party));
         let status = |snapshot: &LedgerSnapshot| snapshot.status(&key.submitter, key, None);
         if let TradeState::Decided(update) = answer(node.expect("it has one"), status)?.state {
-            deal.outcome = Some((0, update.outcome));
-            deal.offsets = (update.requested_at, update.offset);
-            // No client handed it in, but the checker wants to see that somebody did.
-            let call = check::Call { node: None, began_us: 0, ended_us: 0, offset: None };
-            let (request, said) = (Request::Submit, Said::Lost);
-            self.answers.push((None, Answer { trade, party, request, until: None, call, said }));
+            self.note_outcome(trade, update.outcome, (update.requested_at, update.offset));
         }
         Ok(())
+    }
+
+    /// No client handed the trade in, but the checker wants to see that somebody did.
+    pub(super) fn note_outcome(
+        &mut self,
+        trade: TradeIndex,
+        outcome: ledger::Outcome,
+        offsets: (Offset, Offset),
+    ) {
+        let deal = &mut self.deals[trade.index()];
+        (deal.outcome, deal.offsets) = (Some((0, outcome)), offsets);
+        let call = check::Call { node: None, began_us: 0, ended_us: 0, offset: None };
+        let (party, request, said) = (deal.terms[0].submitter, Request::Submit, Said::Lost);
+        self.answers.push((None, Answer { trade, party, request, until: None, call, said }));
     }
 
     pub(super) fn judge_plans(&mut self, env: &mut Environment, nodes: &Nodes) -> Checked {

@@ -2,17 +2,17 @@
 //!
 //! Sides that share no leg name all of the sides, and others sometimes do. A side or the coordinator
 //! may slip, and the trade must then never commit. Some trades name the hostile member as their
-//! coordinator, which always tampers with them, so those must never commit either.
+//! coordinator, which always tampers with them, so those may commit only if that has harmed nobody.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{Amount, Instruction, Party, Sides, Term, TradeKey};
+use ledger::{Instruction, Offset, Outcome, Party, Sides, Term, TradeKey};
 use participant::SubmitCommand;
 use rand::seq::SliceRandom;
-use workload::trace::{InstrumentId, PartyId, Trade};
+use workload::trace::{InstrumentId, Leg, LegKind, PartyId, Trade, TradeIndex};
 
 use super::orders::to_ledger;
-use super::{Event, is_running, pick_node};
+use super::{Clients, Event, is_running, pick_node};
 use crate::dice::millis;
 use crate::environment::{Checked, Environment, narrate};
 use crate::nodes::calls::Call;
@@ -112,17 +112,20 @@ fn any_party(env: &mut Environment) -> PartyId {
 }
 
 /// Two payments that share no party name the hostile member as their coordinator.
-pub(super) fn trust_the_hostile_coordinator(env: &mut Environment, number: usize) {
+pub(super) fn trust_the_hostile_coordinator(
+    env: &mut Environment,
+    number: usize,
+) -> (TradeKey, Trade) {
     let (names, mut parties) =
         (&env.consortium.names, Vec::from_iter(env.consortium.world.party_ids()));
     parties.shuffle(&mut env.dice.0);
     parties.truncate(4);
-    let legs = Vec::from_iter(parties.chunks(2).map(|pair| {
-        let (sender, receiver) = (names.party(pair[0]), names.party(pair[pair.len() - 1]));
+    let payments = Box::<[Leg]>::from_iter(parties.chunks(2).map(|pair| {
+        let (kind, from, to) = (LegKind::Transfer, pair[0], pair[pair.len() - 1]);
         let instrument = InstrumentId(env.dice.below(env.scenario.instruments) as u32);
-        let amount = Amount::new(1).expect("it is in range");
-        ledger::Leg::transfer(sender, receiver, names.instrument(instrument), amount)
+        Leg { kind, from, to, instrument, amount: 1, lot: None, memo: Box::default() }
     }));
+    let legs = Vec::from_iter(payments.iter().map(|leg| to_ledger(env, leg)));
     let id = format!("{}{number}", HostileNode::COORDINATED).parse().expect("a valid id");
     let key = TradeKey { submitter: HostileNode::party(), id };
     let end = env.witness.log.head().offset.max(crate::nodes::EPOCH).plus(millis(3_000));
@@ -135,6 +138,48 @@ pub(super) fn trust_the_hostile_coordinator(env: &mut Environment, number: usize
         let instruction = Instruction { party, key: key.clone(), legs, sides };
         let delay = env.dice.up_to(millis(2));
         Event::InstructOnce(side, instruction.into(), term).after(env, delay);
+    }
+    let trade = Trade {
+        id: key.id.as_str().into(),
+        at_ms: 0.0,
+        submitter: parties[0],
+        blind: true,
+        settle_by_ms: None,
+        controls: Default::default(),
+        optimal: None,
+        legs: payments,
+    };
+    (key, trade)
+}
+
+/// The trades that were left to the hostile coordinator. The checker does not know that party, so a side stands in for it.
+#[derive(Default)]
+pub struct Entrusted {
+    pub(super) meant: BTreeMap<TradeKey, Trade>,
+    /// Those that may commit, and that the checker must then account for like any other.
+    pub(super) adopted: Vec<TradeIndex>,
+}
+
+impl Clients {
+    pub(super) fn adopt_what_may_commit(&mut self, env: &Environment) {
+        for (key, _) in &env.witness.harmless_requests {
+            if let Some(trade) = self.entrusted.meant.remove(key) {
+                let deal = self.add_deal(key, trade, false);
+                self.entrusted.adopted.push(deal);
+            }
+        }
+    }
+
+    /// No honest node hosts their coordinator, so only the sides' streams tell.
+    pub(super) fn note_adopted_commits(&mut self, env: &mut Environment) {
+        for trade in self.entrusted.adopted.clone() {
+            let batches = self.streams.iter().flat_map(|it| &it.batches);
+            let commit = batches.flat_map(|it| &it.updates).find(|it| it.trade == trade);
+            if let Some(offsets) = commit.map(|it| (Offset(it.requested_at), Offset(it.offset))) {
+                env.tally.count(Group::Attacks, "commits with a leg that concerns nobody else");
+                self.note_outcome(trade, Outcome::Committed, offsets);
+            }
+        }
     }
 }
 

@@ -215,10 +215,7 @@ impl Clients {
         match node.ask(begin)? {
             Ok(trade_command) => {
                 let command = SubmitCommand::new(trade_command, call.waits);
-                call.pending = Some(
-                    calls::Call::new(env, call.life.process, command)
-                        .needing_a_request_if(matches!(order.kind, Kind::Coordination(_))),
-                );
+                call.pending = Some(calls::Call::new(env, call.life.process, command));
                 self.advance(env, nodes, id)
             }
             Err(problem) => self.answer(env, id, Err(problem)),

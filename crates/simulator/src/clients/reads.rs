@@ -174,7 +174,9 @@ impl Clients {
             env.witness.log.explains(&update)?;
             let directory = &env.consortium.registry.directory;
             env.witness.suspensions.explain(&update, &env.witness.log, directory)?;
-            if update.submitter == HostileNode::party() {
+            if update.submitter == HostileNode::party()
+                && !HostileNode::has_done_no_harm(env, &update)
+            {
                 HostileNode::check(&update)?;
             } else {
                 updates.push(self.describe(env, update).map_err(stranger)?);
@@ -187,9 +189,13 @@ impl Clients {
     fn describe(&self, env: &Environment, update: ledger::Update) -> Result<Update, Stranger> {
         let ids = Ids(&env.consortium.world);
         let key = TradeKey { submitter: update.submitter, id: update.trade_id };
+        let trade = *self.by_key.get(&key).ok_or_else(|| format!("{key:?}"))?;
         Ok(Update {
-            trade: *self.by_key.get(&key).ok_or_else(|| format!("{key:?}"))?,
-            submitter: ids.party(&key.submitter)?,
+            trade,
+            submitter: match self.entrusted.adopted.contains(&trade) {
+                true => self.deals[trade.index()].terms[0].submitter,
+                false => ids.party(&key.submitter)?,
+            },
             outcome: outcome(update.outcome),
             requested_at: update.requested_at.0,
             offset: update.offset.0,
@@ -208,6 +214,9 @@ impl Clients {
     ) -> Checked {
         let Some(latest) = self.deals.len().checked_sub(1) else { return Ok(()) };
         let index = env.dice.between(latest.saturating_sub(5), latest);
+        if self.entrusted.adopted.contains(&TradeIndex(index as u32)) {
+            return Ok(());
+        }
         let (deal, names) = (&self.deals[index], &env.consortium.names);
         let (name, key) = (names.party(party), names.key(&deal.terms[0]));
         if let Some(status) =

@@ -3,8 +3,7 @@
 //! A coordinator has the sides' digest, from which every side tag follows. So it can do all that a
 //! side in league with it could, which knows the list and the secret.
 
-use commit::codec::decode;
-use commit::{Confirmers, Message};
+use commit::Confirmers;
 use ledger::{Coordination, Instruction, Leg};
 use participant::Notice;
 use seal::{Contribution, Salted, SideLeaves, Ties};
@@ -32,11 +31,7 @@ impl Cover {
 
 impl Hostile {
     pub fn notices_in(&self, sender: MemberId, submission: &Submission) -> Vec<Notice> {
-        let delivery = submission.delivery_to(self.keyring.me(), sender, Timestamp::ZERO);
-        let delivery = delivery.filter(|it| matches!(decode(&it.common), Ok(Message::Notice)));
-        delivery
-            .and_then(|it| Notice::open(&it, &self.keyring, &self.registry.directory).ok())
-            .unwrap_or_default()
+        crate::stage::notices_in(sender, submission, &self.keyring, &self.registry.directory)
     }
 
     /// What a submission in the log hands to it as a coordinator.

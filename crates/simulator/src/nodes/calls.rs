@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use ledger::{Code, Offset, Problem};
+use ledger::{Code, Offset, Problem, TradeKey};
 use participant::{
-    CallError, Command, LedgerSnapshot, Node, PendingCommand, Poll, SubmitCommand, SubmitResult,
+    CallError, Command, CoordinatorSignal, LedgerSnapshot, Node, Notice, PendingCommand, Poll,
+    SubmitCommand, SubmitResult,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -14,16 +15,14 @@ use super::ParticipantNode;
 use crate::environment::{Breach, Checked, Environment, require};
 use crate::schedule::ProcessId;
 use crate::tally::Group;
+use crate::witness::TrueLog;
 
 /// A command in progress at one process. It outlives a restore, but not a crash.
 pub struct Call<C> {
     pub process: ProcessId,
     started_at: Duration,
     command: PendingCommand<C>,
-    /// The expiry of its last send, until its node has been seen to read past that.
-    on_its_way_until: Option<Offset>,
-    /// It is a coordination without a settle-by time. Its recalls and its note of the expiry can settle nothing.
-    needs_a_request: bool,
+    sends: Sends,
     /// Whether its last poll found a member silent, even if the node then held the call.
     pub met_silence: bool,
 }
@@ -36,8 +35,7 @@ impl<C: Command> Call<C> {
             process,
             started_at: env.now() - uptime,
             command,
-            on_its_way_until: None,
-            needs_a_request: false,
+            sends: Sends::default(),
             met_silence: false,
         }
     }
@@ -55,20 +53,17 @@ impl<C: Command> Call<C> {
     ) -> Checked<Result<Option<C::Answer>, Problem>> {
         let (now, mut rng) =
             (env.schedule.uptime(self.process), ChaCha8Rng::from_rng(&mut env.dice.0));
-        let on_its_way_until = &mut self.on_its_way_until;
-        let needs_a_request = self.needs_a_request;
-        let mut host =
-            Host { env, node, now, needs_a_request, on_its_way_until, shut: None, failure: None };
+        let mut host = Host { env, node, now, sends: &mut self.sends, shut: None, failure: None };
         let polled = self.command.poll(&mut host, now, &mut rng);
         self.met_silence = matches!(host.shut, Some(AdmissionError::Silent(_)));
         host.failure.map_or(Ok(()), Err)?;
-        if let (Err(problem), Some(until)) = (&polled, self.on_its_way_until) {
+        if let (Err(problem), Some(until)) = (&polled, self.sends.count_until()) {
             require!(
                 !matches!(
                     problem.code,
                     Code::NotReady | Code::Overloaded | Code::QuotaExceeded | Code::NodeSilent
                 ),
-                "a {} whose send may be sequenced until {until} was told: {problem}",
+                "a {} whose send may take effect until {until} was told: {problem}",
                 std::any::type_name::<C>()
             );
             let is_unavailable = problem.code == Code::Unavailable;
@@ -79,10 +74,6 @@ impl<C: Command> Call<C> {
 }
 
 impl Call<SubmitCommand> {
-    pub fn needing_a_request_if(self, needs_a_request: bool) -> Self {
-        Self { needs_a_request, ..self }
-    }
-
     /// What the node goes on with after this answer, if anything.
     pub fn remainder(self, env: &Environment, answer: &SubmitResult) -> Option<Self> {
         let command = self.command.remainder(answer, env.schedule.uptime(self.process))?;
@@ -90,12 +81,45 @@ impl Call<SubmitCommand> {
     }
 }
 
+/// What a call has sent that may still take effect.
+#[derive(Default)]
+struct Sends {
+    /// The expiry of its last send, until its node has been seen to read past that.
+    on_its_way_until: Option<Offset>,
+    notes: Vec<NoteOfExpiry>,
+}
+
+/// A coordination without a settle-by time has told its twin of its expiry, which bars any other under that id.
+struct NoteOfExpiry {
+    key: TradeKey,
+    until: Offset,
+    tag: Option<DedupKey>,
+    send_by: Offset,
+}
+
+impl Sends {
+    fn count_until(&self) -> Option<Offset> {
+        self.notes.iter().map(|it| it.until).chain(self.on_its_way_until).max()
+    }
+
+    fn forget_what_is_void(&mut self, at: &LedgerSnapshot, log: &TrueLog) -> Result<(), CallError> {
+        self.on_its_way_until.take_if(|until| *until <= at.offset());
+        let Some(last) = self.notes.last() else { return Ok(()) };
+        let standing = at.held_coordination(&last.key)?.map(|it| it.at);
+        let (read, me) = (log.between(Offset::ZERO, at.offset()), at.context().me());
+        let is_read = |tag| read.iter().any(|it| (it.sender, it.submission.once) == (me, tag));
+        self.notes.retain(|it| {
+            standing == Some(it.until) || at.offset() < it.send_by && !is_read(it.tag)
+        });
+        Ok(())
+    }
+}
+
 struct Host<'a, 'e> {
     env: &'a mut Environment<'e>,
     node: &'a mut ParticipantNode,
     now: Duration,
-    on_its_way_until: &'a mut Option<Offset>,
-    needs_a_request: bool,
+    sends: &'a mut Sends,
     shut: Option<AdmissionError>,
     failure: Option<Breach>,
 }
@@ -106,7 +130,7 @@ impl Node for Host<'_, '_> {
         question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
     ) -> Result<T, Problem> {
         let asked = self.node.ask(|snapshot| {
-            self.on_its_way_until.take_if(|until| *until <= snapshot.offset());
+            self.sends.forget_what_is_void(snapshot, &self.env.witness.log)?;
             question(snapshot)
         });
         asked.unwrap_or_else(|breach| {
@@ -130,12 +154,18 @@ impl Node for Host<'_, '_> {
     }
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {
-        let takes_effect =
-            !self.needs_a_request || submission.parts.iter().any(|it| it.0 == MemberId::MEDIATOR);
-        let expires_at = submission.expires_at;
+        let notices = self.node.own_notices_in(&submission);
+        let (tag, send_by) = (submission.once, submission.expires_at);
         self.node.send(self.env, submission)?;
-        if takes_effect {
-            *self.on_its_way_until = Some(expires_at);
+        match notices[..] {
+            // It only asks the sides for what they have already given.
+            [Notice::ToSides { word: CoordinatorSignal::Recall, .. }] => {}
+            [Notice::CoordinationHeld { ref key, until }] => {
+                self.sends.notes.push(NoteOfExpiry { key: key.clone(), until, tag, send_by });
+            }
+            // The note that it takes back counts until the log shows that.
+            [Notice::CoordinationDropped { .. }] => {}
+            _ => self.sends.on_its_way_until = Some(send_by),
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 //! Its one party holds nothing, and has either no mandates or every right but the one that its trades
 //! need. So none of them may commit, or be told anything about funds, and the honest trades around
 //! them are judged as in any other run. Honest parties also make it their coordinator, and it then
-//! always leaves sides out or adds one.
+//! always leaves sides out or adds one. Such a trade may commit only if the added leg concerns no honest node.
 
 mod netting;
 
@@ -85,7 +85,16 @@ impl HostileNode {
         (env.scenario.has_hostile_member() && env.scenario.restricts_mandates).then_some(mandate)
     }
 
-    /// Judges what an honest party shows of one of its trades.
+    /// Whether this is the commit of a whole trade, to which it has added only a leg that concerns no honest node.
+    pub fn has_done_no_harm(env: &Environment, update: &Update) -> bool {
+        let mut requests =
+            env.witness.harmless_requests.iter().filter(|it| it.0.id == update.trade_id);
+        let sequenced = env.witness.log.between(Timestamp::ZERO, update.requested_at).last();
+        update.outcome == Outcome::Committed
+            && sequenced.is_some_and(|it| requests.any(|(_, own)| own.parts == it.submission.parts))
+    }
+
+    /// Judges anything else that an honest party shows of one of its trades.
     pub fn check(update: &Update) -> Checked {
         use Code::{InstructionMismatch, Malformed, NoMandate, Suspended, TimedOut};
         let (id, outcome) = (&update.trade_id, update.outcome);
@@ -179,13 +188,15 @@ fn tamper(
         env.tally.count(Group::Attacks, "a side added that nobody named");
         let (me, instruments) =
             (HostileNode::party(), &env.consortium.registry.directory.instruments);
-        // A leg to itself in its own instrument would concern no other node.
-        let first = env.dice.below(instruments.names().count());
-        let mut others = instruments.iter().skip(first).chain(instruments.iter());
-        let (instrument, _) =
-            others.find(|it| it.1.issuer != me).expect("an honest party issues one");
+        let (instrument, listed) = env.dice.pick(&Vec::from_iter(instruments.iter()));
+        let concerns_nobody_else = listed.issuer == me;
         let leg = Leg::transfer(me.clone(), me, instrument, Amount::MAX);
-        return hostile.coordinate_with_a_stranger(&sides, Leg { lot: "none".parse().ok(), ..leg });
+        let request =
+            hostile.coordinate_with_a_stranger(&sides, Leg { lot: "none".parse().ok(), ..leg });
+        if concerns_nobody_else {
+            env.witness.harmless_requests.push((sides[0].key.clone(), request.clone()));
+        }
+        return request;
     }
     sides.shuffle(&mut env.dice.0);
     let (senders, mut receivers): (Vec<_>, Vec<_>) =

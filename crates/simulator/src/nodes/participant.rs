@@ -10,14 +10,16 @@ use backup::{
 };
 use commit::Keyring;
 use envelope::SecretKeys;
-use ledger::{Code, Problem};
+use ledger::{Code, InstructionState, Problem, TradeKey};
+use participant::state::schema::{OFFER_ALLOWANCES, OfferAllowance};
 use participant::{
-    CallError, Context, Fault, LedgerSnapshot, Participant, Reconciler, Sweep, Topic,
+    CallError, Context, Fault, InstructionQuery, LedgerSnapshot, Notice, Participant, Reconciler,
+    Sweep, Topic,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use store::{LsmStore, MemoryDisk, Row, Store, StoreError};
-use stream::{Batch, Event, Position, Start, StreamError, Submission, Timestamp};
+use stream::{Batch, Event, MemberId, Position, Start, StreamError, Submission, Timestamp};
 use workload::check::Node;
 
 use super::link::Link;
@@ -29,15 +31,13 @@ use crate::environment::{Breach, Checked, Environment, narrate, require};
 use crate::objects::{Bucket, LEDGER, Stall, TradeCommands};
 use crate::scenario::Retractions;
 use crate::schedule::{Life, ProcessId, Step};
-use crate::stage::own_votes;
+use crate::stage::{notices_in, own_votes};
 use crate::tally::Group;
 use crate::witness::stores::{Reports, check_state, replay, rows};
 
 const RETRY_RESTORE: Duration = millis(300);
 /// Shorter than a node's, so that holds lapse within a run.
 const HOLD_LAPSES_AFTER: Duration = millis(4_000);
-/// After a loss of the log, as the manual has it.
-const WAIT_FOR_A_TWIN: Duration = millis(20_000);
 
 enum Phase {
     Down,
@@ -245,6 +245,13 @@ impl ParticipantNode {
         reading.link.send(env, submission).map_err(|_| Code::Overloaded.into())
     }
 
+    /// What the node would read in a submission of its own.
+    pub(super) fn own_notices_in(&self, submission: &Submission) -> Vec<Notice> {
+        let Phase::Reading(reading) = &self.phase else { return Vec::new() };
+        let Context { keyring, directory, .. } = reading.core.context();
+        notices_in(keyring.me(), submission, keyring, directory)
+    }
+
     pub(super) fn link(&mut self) -> Option<&mut Link> {
         let Phase::Reading(reading) = &mut self.phase else { return None };
         Some(&mut reading.link)
@@ -278,6 +285,12 @@ impl ParticipantNode {
             Phase::Reading(reading) if reading.store.is_whole() => rows(&*reading.store),
             _ => Vec::new(),
         }
+    }
+
+    pub fn offer_allowance_of(&self, sender: MemberId) -> Checked<OfferAllowance> {
+        let Phase::Reading(reading) = &self.phase else { return Err(self.halted("it is down")) };
+        let allowance = OFFER_ALLOWANCES.get(&*reading.core.state().snapshot(), &sender);
+        allowance.map(Option::unwrap_or_default).map_err(|error| self.halted(error))
     }
 
     /// What the node would be if it had never pruned anything.
@@ -647,7 +660,7 @@ impl ParticipantNode {
                     let is_last = self.node.participant.0 as usize + 1 == env.scenario.twins.len();
                     reading.core.account_for(ranges.clone(), self.node.replica);
                     if env.scenario.retractions == Retractions::LostByOne && is_last {
-                        env.witness.without_consent.insert(member);
+                        env.witness.withdrawals.note_lost_retractions(member);
                         reading.core.repeat(Default::default(), Timestamp::MAX);
                     } else {
                         let kept = env.witness.retractions.get(&member);
@@ -703,15 +716,8 @@ impl ParticipantNode {
             let _ = link.send(env, notice);
         }
         if effects.withdraws_all.is_some() {
-            let member = core.context().me();
-            let has_waited = env
-                .witness
-                .absent_twin
-                .is_some_and(|(of, since)| of == member && since + WAIT_FOR_A_TWIN <= env.now());
-            require!(
-                !env.witness.without_consent.insert(member) || has_waited,
-                "{member} takes back all consent, though it has its retractions and its twin"
-            );
+            let open = open_trades(env, core)?;
+            env.witness.withdrawals.judge(core.context().me(), open, env.now())?;
             env.tally.count(Group::Recovery, "withdrawals of all consent");
         }
         if effects.rewinds {
@@ -839,6 +845,31 @@ impl Process for ParticipantNode {
             Phase::Reading(it) => Ok(it.core.position().offset),
         }
     }
+}
+
+/// The trades for which the node's parties have open instructions. Its own store may not be whole yet.
+fn open_trades(env: &Environment, core: &Participant) -> Checked<Vec<TradeKey>> {
+    let (member, consortium) = (core.context().me(), env.consortium);
+    let afresh = replay(env, member, core.position())?;
+    let (db, mut open) = (afresh.state().snapshot(), Vec::new());
+    for party in consortium.world.party_ids().filter(|it| member_of(consortium.host(*it)) == member)
+    {
+        let query = InstructionQuery {
+            party: consortium.names.party(party),
+            include_finished: false,
+            include_ending: false,
+            first: None,
+            page_size: usize::MAX,
+        };
+        if afresh.context().hosts(&query.party) {
+            let (page, _) = LedgerSnapshot::new(&*db, afresh.context())
+                .and_then(|it| it.instructions(&query, &|_| false))
+                .map_err(|error| Breach(error.to_string()))?;
+            let own = page.into_iter().filter(|it| it.state != InstructionState::Alleged);
+            open.extend(own.map(|it| it.key));
+        }
+    }
+    Ok(open)
 }
 
 /// The offset of the furthest backup that `names` show to be under the keys of `key_epoch`, or to have their

@@ -158,6 +158,7 @@ impl Simulation<'_> {
             // Long enough, in most runs, for the archive to be pruned past the loss.
             self.trade_for(millis(3_000))?;
             self.nodes.start(&mut self.env, straggler)?;
+            self.env.witness.withdrawals.note_return_of_the_twin(self.env.now());
             self.recover(&mut wreck, None)?;
         }
         if self.env.scenario.rotations > 0 {
@@ -248,6 +249,7 @@ impl Simulation<'_> {
         narrate!(self.env, "disaster: {victims:?} get old disks, and only the {witness:?} knows");
         let wreck = self.wreck(&victims)?;
         self.env.witness.log.expect_loss(victims.clone(), true, wreck.head);
+        self.env.witness.withdrawals.note_disaster(None, self.env.now());
         self.clients.write_off();
         victims.iter().for_each(|it| self.nodes.crash(&mut self.env, *it, Loss::Recent));
         let outage = millis(500);
@@ -355,8 +357,10 @@ impl Simulation<'_> {
         let members = count..count + self.nodes.mediators.len() + self.nodes.participants.len();
         let straggler = self.env.dice.chance(40).then(|| members.end - 1);
         let absent = straggler.and_then(|it| self.nodes.participant(it));
-        self.env.witness.absent_twin =
-            absent.map(|it| (member_of(it.node.participant), self.env.now()));
+        let absent_twin = absent.map(|it| it.node.participant).filter(|it| {
+            self.env.scenario.lists_twins && self.env.consortium.world[*it].replicas > 1
+        });
+        self.env.witness.withdrawals.note_disaster(absent_twin.map(member_of), self.env.now());
         for process in survivors.into_iter().chain(members) {
             if Some(process) == straggler || self.env.dice.chance(40) {
                 let loss = match process < count {

@@ -614,8 +614,9 @@ impl TrueLog {
                 latest < timestamp && timestamp <= position.offset,
                 "the timestamp {timestamp} is out of order"
             );
-            let is_replayed =
-                submission.class == Class::Registry && *submission == submission.clone().replayed();
+            let is_replayed = self.has_had_a_disaster()
+                && submission.class == Class::Registry
+                && *submission == submission.clone().replayed();
             require!(
                 is_replayed || timestamp <= submission.expires_at,
                 "{sequenced:?} had expired"

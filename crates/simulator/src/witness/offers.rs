@@ -361,6 +361,7 @@ fn count(env: &mut Environment, life: &[OfferStatus]) {
 /// Describes an offer that the nodes could take further, and have not.
 pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<Option<String>> {
     let (mut open, mut book) = (Vec::new(), Book::default());
+    let dropped_until = dropped_for_want_of_room(env, nodes)?;
     for desk in Desk::all(env.scenario) {
         let query = OfferQuery {
             party: desk.party(),
@@ -411,7 +412,9 @@ pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<O
                     it.terms.cash_amount().abs_diff(terms.cash_amount()) <= it.tolerance
                 };
                 // Beyond its allowance a node shows no more of them, and they must still match.
-                (env.scenario.scale.allowances.is_some() || in_state(State::Alleged).any(is_mirror))
+                let sides = (terms.party.clone(), terms.counterparty.clone());
+                (dropped_until.get(&sides) >= Some(&offer.settle_by)
+                    || in_state(State::Alleged).any(is_mirror))
                     && !(terms.delivers() && in_state(State::Unmatched).any(matches))
             }
             _ if !terms.delivers() => in_state(State::Pending).next().is_some(),
@@ -428,6 +431,23 @@ pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<O
         )
     });
     Ok(stuck.or_else(|| agreement::of_offers(&open)))
+}
+
+/// By sender and receiver, the latest settle-by time of the offers that found the sender's allowance used up.
+/// No run can use up one of the usual size.
+fn dropped_for_want_of_room(
+    env: &Environment,
+    nodes: &Nodes,
+) -> Checked<BTreeMap<(Party, Party), Offset>> {
+    let (desks, mut dropped) = (Desk::all(env.scenario), BTreeMap::new());
+    for receiver in desks.iter().filter(|_| env.scenario.scale.allowances.is_some()) {
+        let node = replicas(env, nodes, *receiver)[0];
+        for sender in &desks {
+            let allowance = node.offer_allowance_of(member_of(sender.host(env.scenario)))?;
+            dropped.insert((sender.party(), receiver.party()), allowance.dropped_until);
+        }
+    }
+    Ok(dropped)
 }
 
 /// Nothing shows which of several equal offers have paired, so a reason for any such pair will do.

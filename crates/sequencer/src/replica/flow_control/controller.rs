@@ -105,3 +105,34 @@ impl Controller {
         self.excused_until = self.excused_until.max(drained_at).min(self.idle_at + LONGEST_EXCUSE);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP_MS: u64 = 50;
+
+    /// The level once each delay has lasted for so many milliseconds, at a steady speed.
+    fn level_after(delays: &[(Duration, u64)]) -> Option<u8> {
+        let (mut controller, mut now, mut level) = (Controller::default(), Duration::ZERO, None);
+        for &(delay, for_ms) in [(Duration::ZERO, 3000)].iter().chain(delays) {
+            for _ in 0..for_ms / STEP_MS {
+                now += Duration::from_millis(STEP_MS);
+                level = controller.steer(now, delay, 1000.0);
+            }
+        }
+        level
+    }
+
+    #[test]
+    fn half_a_second_of_the_longest_delay_leaves_a_third_of_first_tries_admitted() {
+        let level = level_after(&[(LONGEST_DELAY, 500), (AIM, 500)]);
+        assert!(matches!(level, Some(1..=170)), "{level:?}");
+    }
+
+    #[test]
+    fn the_highest_level_ends_within_two_seconds_once_its_queue_has_gone() {
+        assert!(level_after(&[(LONGEST_DELAY, 5000)]) > Some(240));
+        assert_eq!(level_after(&[(LONGEST_DELAY, 5000), (Duration::ZERO, 2000)]), None);
+    }
+}
