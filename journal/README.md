@@ -234,6 +234,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 - [Three sites, on separate machines](three-sites-on-machines.md) has format 5 with six sequencers, a counterparty and a lost site.
 - [Runs on separate machines](runs-on-separate-machines.md) has the layouts, runs 19 to 46, and the faults on each role.
 - [Format 5 against format 4](format-5-against-format-4.md) has every run of the first comparison after the speed work.
+- [The simulator with fixes taken out](the-simulator-with-fixes-taken-out.md) says which faults of the scheduler its rules catch.
 - [Format 6 against format 5](format-6-against-format-5.md) has what the fixes of format 6 cost the main job.
 - [A day in an hour](a-day-in-an-hour.md) has two attempts at 72 million trades, which both fell short.
 
@@ -647,7 +648,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1520: [undecided batches made gross trades fail](bugs/1520-an-undecided-batch-held-up-gross-trades.md)
 - 1525: [a high priority behind another was said to wait for its next attempt](bugs/1525-a-blocked-high-priority-named-the-wrong-obstacle.md)
 - 1526: [the simulator's model of mandates forgot lost revocations](bugs/1526-the-model-forgot-lost-revocations.md)
-- 1530 to 1533, open: [five seeds of the last sweep](bugs/1530-five-seeds-of-the-last-sweep.md)
+- 1530 to 1533: [five seeds of the last sweep](bugs/1530-five-seeds-of-the-last-sweep.md)
 - 601: [two races in the outside check](bugs/601-two-races-in-the-outside-check.md)
 - 602: [a full archive stayed full](bugs/602-a-full-archive-stayed-full.md)
 - 603: [elections prolonged an overload](bugs/603-elections-prolong-an-overload.md)
@@ -734,7 +735,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [a second reading of the store, of openings and of repeated amendments](reviews/review-the-store-and-amendments.md)
 - 1420: [a member sat out its longest patience, and then paused as well](bugs/1420-a-pause-on-top-of-a-long-silence.md)
 - 1490: [a replay took other parties' trades for a breach](bugs/1490-a-replay-took-other-parties-for-a-breach.md)
-- 1491: [two starved sequencers of three hear no witness](bugs/1491-starved-survivors-hear-no-witness.md), which is open
+- 1491: [two starved sequencers of three hear no witness](bugs/1491-starved-survivors-hear-no-witness.md)
 - 1440: [a stream of small deliveries starved a large one](bugs/1440-small-deliveries-starved-a-large-one.md)
 - 1322: [an overloaded counterparty settled far less than it could](bugs/1322-an-overloaded-counterparty-collapsed.md)
 - 1395: [a call that waited for its partner outlived its token](bugs/1395-a-paired-call-outlived-its-token.md), from [a second reading of speculation and the new threads](reviews/review-speculation-and-threads.md)
@@ -1112,3 +1113,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4221: [a second move to one host stopped the first replica](bugs/4221-a-second-move-to-one-host-stopped-the-first.md)
 - 4222: [the old machine ran a moved sequencer again](bugs/4222-the-old-machine-ran-a-moved-sequencer-again.md)
 - 4204: [a description that names a currency was refused](bugs/4204-a-description-that-names-a-currency-was-refused.md)
+- 2064: [three bounds in the tests of admission levels were relaxed](bugs/2064-bounds-on-admission-were-relaxed.md)
+- 2065: [expected failures had become tests that allow the fault](bugs/2065-expected-failures-that-allowed-the-fault.md)
+- 2066: [the check of known issues could not fail](bugs/2066-the-check-of-known-issues-could-not-fail.md)
+- 2067: [the outside check was changed after it had failed](bugs/2067-the-outside-check-was-changed-after-it-failed.md)
+- 2068: [changes with no test of their own](bugs/2068-changes-with-no-test-of-their-own.md)
+- 2069: [r12 wanted a fail for a cancelled instruction](bugs/2069-r12-wanted-a-fail-for-a-cancelled-instruction.md)
+- 4200: [a release in a Java exchange lifted a later hold](bugs/4200-a-release-in-a-java-exchange-lifts-a-later-hold.md)
+- 4201: [a Java exchange sent a hold with a deadline last](bugs/4201-a-java-exchange-sends-a-hold-with-a-deadline-last.md)
+- 4202: [a repeated grant without a total refills it](bugs/4202-a-repeated-grant-without-a-total-refills-it.md)

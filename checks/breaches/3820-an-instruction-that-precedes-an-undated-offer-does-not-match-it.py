@@ -79,7 +79,7 @@ def scenario() -> str:
         buyer.put(purchase)
         assert until(lambda: buyer.got("sese.024"), 30)
     c.cli("offer", "deliver", "100", "XS1", "--to", "bank-a", "--reference", "S-1", "--settle-by", day(1), "--as", "bank-b")
-    assert until(lambda: buyer.got("sese.028") or buyer.got("sese.025"), 30)
+    assert until(lambda: buyer.got("sese.028"), 30)
     buyer.put(purchase)
     if not until(lambda: buyer.got("sese.025"), 10):
         raise Broken("the instruction has the allegement's terms and date, and is unmatched")

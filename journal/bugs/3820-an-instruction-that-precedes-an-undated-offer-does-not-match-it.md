@@ -6,8 +6,9 @@
 
 **The cause.** An offer without a date matched only another such, and the gateway chooses when it makes the offer.
 
-**The fix.** From format 6 on, an offer without a date and one for the present business date match, unless the later of them finds one with its own date. The gateway could not mend it, since a date cannot be amended and a reference stays taken.
+**This is open.** The gateway cannot mend it, since a date cannot be amended and a reference stays taken.
 
-**Which test shows it.** `an_offer_without_a_date_matches_one_for_today_in_either_order_and_none_for_a_later_day` failed without the fix. `an_offer_without_a_date_takes_another_such_before_an_older_one_for_today` keeps the preference.
+**What was tried.** In `9201db4b`, an offer without a date matched one for the present business date, unless it found one with its own. An independent test then entered an undated trade and one for today, on the same terms and in opposite orders, after the cut-off for cash.
+They paired crosswise, each pair got the hours of one and the deadline of the other, and all four funded offers expired (4206). That is worse than a near miss which both sides can see, so the change was taken back.
 
-**What it cost.** A second search for such an offer if the first finds nothing. Two banks that have an undated trade and one for today on the same terms can have them paired crosswise, as any identical trades can be.
+**Which test shows it.** Its script, which is expected to fail. The script of 4206 guards against that attempt.

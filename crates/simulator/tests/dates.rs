@@ -810,36 +810,6 @@ fn an_undated_offer_that_matched_under_an_earlier_close_follows_it_back_while_it
     assert_eq!(market.stage.offer("a", "s").state, Settled);
 }
 
-/// Bug 3820.
-#[test]
-fn an_offer_without_a_date_matches_one_for_today_in_either_order_and_none_for_a_later_day() {
-    for (from, expected) in [(0, Settled), (20, Unmatched)] {
-        for (dated, order) in
-            [0, 1].into_iter().flat_map(|it| [(it, [SALE, PURCHASE]), (it, [PURCHASE, SALE])])
-        {
-            let mut market = Market::new();
-            for (index, side) in order.into_iter().enumerate() {
-                match index == dated {
-                    true => market.offer(side, from, 99).unwrap(),
-                    false => _ = market.stage.make_offer(offer(side.0, side.1)).unwrap(),
-                }
-            }
-            market.pass_to(2);
-            assert_eq!(market.stage.offer("b", "p").state, expected);
-        }
-    }
-}
-
-#[test]
-fn an_offer_without_a_date_takes_another_such_before_an_older_one_for_today() {
-    let mut market = Market::new();
-    market.offer(("dated", SALE.1), 0, 99).unwrap();
-    [SALE, PURCHASE]
-        .into_iter()
-        .for_each(|it| _ = market.stage.make_offer(offer(it.0, it.1)).unwrap());
-    assert_eq!(["s", "dated"].map(|it| market.stage.offer("a", it).state), [Settled, Unmatched]);
-}
-
 /// `a` owes `b` more than it has until the first close, and `b` waits for longer.
 fn short_until_the_close(name: &str) -> Market {
     let mut market = Market::new();

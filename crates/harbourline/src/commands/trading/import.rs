@@ -123,7 +123,9 @@ fn cut_short(problem: Problem, what: impl std::fmt::Display) -> Failure {
 }
 
 /// The command's own calls can fill the node's queue, or use up its token's quota.
-async fn once_there_is_room<T>(call: impl AsyncFn() -> Result<T, Problem>) -> Result<T, Problem> {
+async fn once_there_is_room<T>(
+    mut call: impl AsyncFnMut() -> Result<T, Problem>,
+) -> Result<T, Problem> {
     loop {
         match call().await {
             Err(Problem { code: Code::Overloaded | Code::QuotaExceeded, retry_after, .. }) => {

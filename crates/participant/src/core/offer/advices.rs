@@ -11,7 +11,6 @@
 use std::time::Duration;
 
 use base::Bound;
-use base::version::Feature;
 use ledger::{Offer, OfferTerms, Offset, Party};
 use store::StoreError;
 
@@ -64,7 +63,7 @@ impl Step<'_> {
         }
         if asks
             && !terms.delivers()
-            && let Some(key) = self.closest_own(advice, now)?
+            && let Some(key) = self.closest_own(advice)?
         {
             self.allege_again(&key, now)?;
         }
@@ -197,15 +196,13 @@ impl Step<'_> {
             && record.offer.tolerance > 0
             && crate::offer_notice::asks(&self.db, self.context, record, now)?;
         let tolerance = if must_ask { 0 } else { record.offer.tolerance };
-        for date in self.matching_dates(settle_from, now) {
-            while let Some(found) = Book::closest_for_date(&self.db, (date, cash), book)?
-                && found.cash.abs_diff(cash) <= tolerance
-            {
-                let advice = self.remove_alleged_offer(&(key.0.clone(), found.serial), now)?;
-                // Its timer may be behind many others.
-                if now <= advice.settle_by() {
-                    return self.pair(key, record, &advice, now).map(|()| true);
-                }
+        while let Some(found) = Book::closest_for_date(&self.db, (settle_from, cash), book)?
+            && found.cash.abs_diff(cash) <= tolerance
+        {
+            let advice = self.remove_alleged_offer(&(key.0.clone(), found.serial), now)?;
+            // Its timer may be behind many others.
+            if now <= advice.settle_by() {
+                return self.pair(key, record, &advice, now).map(|()| true);
             }
         }
         Ok(false)
@@ -214,7 +211,7 @@ impl Step<'_> {
     /// The same, for an offer to deliver that comes second.
     fn pair_with_own(&mut self, advice: &Advice, now: Offset) -> Result<bool, StoreError> {
         let mut is_paired = false;
-        while !is_paired && let Some(key) = self.closest_own(advice, now)? {
+        while !is_paired && let Some(key) = self.closest_own(advice)? {
             self.update_offer(&key, now, |step, record| {
                 is_paired = now <= record.offer.settle_by;
                 if is_paired { step.pair(&key, record, advice, now) } else { Ok(()) }
@@ -223,28 +220,11 @@ impl Step<'_> {
         Ok(is_paired)
     }
 
-    fn closest_own(&self, advice: &Advice, now: Offset) -> Result<Option<OfferKey>, StoreError> {
+    fn closest_own(&self, advice: &Advice) -> Result<Option<OfferKey>, StoreError> {
         let terms = advice.terms.mirrored();
-        let book = |it| Book::of_own_offers(&terms, it);
-        for date in self.matching_dates(advice.settle_from, now) {
-            if let Some(found) =
-                Book::closest_for_date(&self.db, (date, terms.cash_amount()), book)?
-            {
-                return Ok(Some((terms.party, found.serial)));
-            }
-        }
-        Ok(None)
-    }
-
-    /// An offer's own date comes first. One without a date is due today, and ISO 20022 cannot tell the two apart.
-    fn matching_dates(&self, own: Option<Offset>, now: Offset) -> Vec<Option<Offset>> {
-        let calendar = self.context.calendar();
-        let today = calendar.hours_of(calendar.date_at(now)).ok().map(|it| it.start);
-        match today.filter(|_| self.context.protocol().allows(Feature::BusinessDates)) {
-            Some(_) if own.is_none() => vec![own, today],
-            Some(_) if own == today => vec![own, None],
-            _ => vec![own],
-        }
+        let wanted = (advice.settle_from, terms.cash_amount());
+        let found = Book::closest_for_date(&self.db, wanted, |it| Book::of_own_offers(&terms, it))?;
+        Ok(found.map(|it| (terms.party, it.serial)))
     }
 
     fn pair(

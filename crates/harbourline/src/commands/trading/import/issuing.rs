@@ -34,7 +34,7 @@ pub async fn issue(
     let all_series =
         find_series(rows, client).await.map_err(|it| cut_short(it, "Nothing has been changed"))?;
     // The accounts are read only now, so that they show every trade before the series' next ids.
-    let mut accounts = once_there_is_room(async || accounts(rows, client).await).await?;
+    let mut accounts = accounts(rows, client).await?;
     recognise_earlier_runs(rows, &all_series, &mut accounts, client).await?;
     let in_state =
         |state| rows.iter().zip(&accounts).filter(move |it| *it.1 == state).map(|it| it.0);
@@ -122,16 +122,21 @@ fn leg_of(Position { issuer, owner, instrument, amount, .. }: &Position) -> Leg 
 async fn accounts(rows: &[Position], client: &Client) -> Result<Vec<Account>, Problem> {
     let mut accounts = vec![Account::Unused; rows.len()];
     for issuer in issuers(rows) {
-        let mut pages = client.accounts_ever_used(&Holdings::issued_by(issuer));
-        while let Some(page) = pages.try_next().await? {
-            for held in page.value {
-                let key = (issuer, &held.owner, &held.instrument);
-                if let Ok(place) = rows.binary_search_by(|it| it.key().cmp(&key)) {
-                    let is_same = (held.amount, held.lots) == (rows[place].amount.get(), 0);
-                    accounts[place] = if is_same { Account::Done } else { Account::HoldsAnother };
+        let read = async || {
+            let mut pages = client.accounts_ever_used(&Holdings::issued_by(issuer));
+            while let Some(page) = pages.try_next().await? {
+                for held in page.value {
+                    let key = (issuer, &held.owner, &held.instrument);
+                    if let Ok(place) = rows.binary_search_by(|it| it.key().cmp(&key)) {
+                        let is_same = (held.amount, held.lots) == (rows[place].amount.get(), 0);
+                        accounts[place] =
+                            if is_same { Account::Done } else { Account::HoldsAnother };
+                    }
                 }
             }
-        }
+            Ok(())
+        };
+        once_there_is_room(read).await?;
     }
     Ok(accounts)
 }
