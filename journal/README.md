@@ -1122,3 +1122,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4200: [a release in a Java exchange lifted a later hold](bugs/4200-a-release-in-a-java-exchange-lifts-a-later-hold.md)
 - 4201: [a Java exchange sent a hold with a deadline last](bugs/4201-a-java-exchange-sends-a-hold-with-a-deadline-last.md)
 - 4202: [a repeated grant without a total refills it](bugs/4202-a-repeated-grant-without-a-total-refills-it.md)
+- 4205: [low payments win when hundreds fall due at once](bugs/4205-at-a-busy-opening-low-payments-take-half-of-the-cash.md)
+- 4206: [undated offers and offers for today paired crosswise](bugs/4206-an-undated-trade-and-one-for-today-pair-crosswise-and-both-expire.md)
+- 4207: [an import of many issuers never ended under a quota](bugs/4207-an-import-for-many-issuers-hangs-under-a-tokens-quota.md)
+- 4223: [a repeat of a lost and cancelled instruction settles](bugs/4223-a-lost-instruction-forgets-its-cancellation.md)
+- 4224: [ordering stays halted although the object store is back](bugs/4224-a-store-that-comes-back-does-not-end-a-bare-quorums-halt.md)
