@@ -144,18 +144,7 @@ fn three_replicas_go_on_when_one_is_cut_off_and_the_others_are_starved() {
     survivors.world.run_ms(3000);
     let commits = Vec::from_iter((0..30).map(|turn| {
         survivors.suffer(seats[turn % 2], Mishap::Pause { ms: 1100 });
-        let ok = commits_within(&mut survivors.world, Duration::from_secs(2));
-        println!(
-            "{ok} {:?}",
-            Vec::from_iter(seats.iter().map(|it| {
-                survivors
-                    .world
-                    .health(*it)
-                    .waiting_for
-                    .map(|s| s[s.len().saturating_sub(40)..].to_owned())
-            }))
-        );
-        ok
+        commits_within(&mut survivors.world, Duration::from_secs(2))
     }));
     assert!(commits.windows(4).all(|it| it.contains(&true)), "{commits:?}");
 }
