@@ -30,3 +30,15 @@ A trade waits about a third longer. The second sync of bug 3340 is the likely ca
 A netting wave of 3,000 trades settled 89 and 92% of the best value at `2ef4e15d`, against 98% twice at `85bf3a9d`. That machine was very
 busy, and the older build differed from itself by up to nine points on smaller waves, so it must be repeated on an idle one:
 `bench --participants 6 --contracts 5000 --rate 20 --seconds 40 --wave 15000:3000:22000 --netting --seed 7`.
+Repeated once, on a machine that was busy too, it settled 98.5% with format 6 and 98.9% with format 5.
+
+## At `bc1ffb3a`
+
+It was timed in the same way. Every guarantee held.
+
+| | `85bf3a9d` | `bc1ffb3a` |
+| --- | --- | --- |
+| p50, ms | 11.0, 10.4, 10.1 | 14.7, 13.5, 13.3 |
+| p99, ms | 27.8, 22.3, 22.1 | 39.0, 27.3, 26.8 |
+| goodput, of 4,000/s | 3,905, 3,919, 3,937 | 3,907, 3,914, 3,910 |
+| CPU for a trade, ms | 3.03, 3.08, 3.00 | 3.11, 3.05, 2.98 |

@@ -189,7 +189,8 @@ impl Step<'_> {
         if !has_room {
             return self.reconsider(case, now);
         }
-        let (at, legs, is_shown) = (now, Vec::new(), earlier.is_some());
+        let (at, legs) = (now, Vec::new());
+        let is_shown = earlier.is_some_and(|it| it.is_shown || !it.is_withdrawn);
         let (names_sides, asks, is_withdrawn) = (is_passed_on, false, true);
         let alleged = Alleged {
             at,
