@@ -562,6 +562,7 @@ fn a_cancellation_that_was_passed_on_outlasts_the_deadline_which_its_coordinator
     pass(&mut stage, 7 * SECOND);
     let status = stage.instruction("a", "c/t").unwrap();
     assert!(status.waiting_for.contains(&Obstacle::SideCancelled), "{:?}", status.state);
+    assert!(status.allegements.iter().all(|it| it.from != party("c")));
     pass(&mut stage, 5 * SECOND);
     assert_eq!(states(&stage), [Expired; 3]);
 }
