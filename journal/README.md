@@ -1128,3 +1128,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4223: [a repeat of a lost and cancelled instruction settles](bugs/4223-a-lost-instruction-forgets-its-cancellation.md)
 - 4224: [ordering stays halted although the object store is back](bugs/4224-a-store-that-comes-back-does-not-end-a-bare-quorums-halt.md)
 - 4240: [a cancellation that was passed on twice showed as an allegement](bugs/4240-a-cancellation-that-was-passed-on-twice-showed-as-an-allegement.md)
+- 4540: [the default quota lets a member fill others' disks](bugs/4540-the-default-quota-lets-a-member-fill-others-disks.md)

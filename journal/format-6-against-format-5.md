@@ -42,3 +42,19 @@ It was timed in the same way. Every guarantee held.
 | p99, ms | 27.8, 22.3, 22.1 | 39.0, 27.3, 26.8 |
 | goodput, of 4,000/s | 3,905, 3,919, 3,937 | 3,907, 3,914, 3,910 |
 | CPU for a trade, ms | 3.03, 3.08, 3.00 | 3.11, 3.05, 2.98 |
+
+## A netting wave, at `d7d9b03d`
+
+`bench --netting --contracts 1000000 --rate 1000 --seconds 75 --wave 35000:100000 --seed 7` was timed in the same way. Every guarantee held.
+
+| | `85bf3a9d` | `d7d9b03d` |
+| --- | --- | --- |
+| share of the best value that settled within 60 s, % | 98.48, 98.44, 98.36 | 98.45, 98.46, 98.49 |
+| the wave's last trade, s | 56.8, 58.5, 53.7 | 45.2, 45.3, 45.2 |
+| p50 of fundable trades, ms | 8.3, 8.3, 9.2 | 10.8, 10.5, 11.9 |
+| their p99, ms | 88.8, 77.7, 83.2 | 85.1, 90.9, 91.2 |
+| CPU for a trade, ms | 4.11, 4.03, 4.31 | 4.45, 4.39, 4.74 |
+| written to disk for a trade, KB | 27.8, 28.0, 27.9 | 33.2, 33.2, 32.9 |
+| left on disk for a trade, KB | 9.5, 10.2, 10.1 | 13.1, 12.7, 13.3 |
+
+As much value settles. It costs 9% more CPU and 19% more writing, and leaves about 30% more on disk. No fix was timed alone.

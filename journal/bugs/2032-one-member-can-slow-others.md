@@ -9,4 +9,4 @@
 | A coordinator uses a release after an earlier deadline (3737) | [Fixed since](3737-an-issuer-reserved-funds-after-an-earlier-deadline.md) |
 | A token lies in `sent_us` | `a_caller_whose_stamps_stand_still_shows_no_queue` is expected to fail. It shows the false wait, and not the shedding. A real queue in a client gives the same stamps, and they count only while the API is saturated |
 | A stranger claims to be a replica in a handshake | `it_also_overtakes_strangers_that_claim_to_be_replicas` is expected to fail. Checking the claim first costs as much as the answer, and outside the queue a stranger could have that done on every thread |
-| The default quota is large | It is a setting, which SECURITY.md and the page on quotas state |
+| The default quota is large | It is [bug 4540](4540-the-default-quota-lets-a-member-fill-others-disks.md) |

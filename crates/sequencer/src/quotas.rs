@@ -149,15 +149,20 @@ mod tests {
 
     use super::*;
 
-    /// Sends to itself all that is allowed, in each second of a day. Returns the bytes of each class.
     fn flood(quota: Quota) -> [u64; 2] {
+        flood_in_pieces_of(1000, quota)
+    }
+
+    /// Sends to itself all that is allowed, in each second of a day. Returns the bytes of each class.
+    fn flood_in_pieces_of(work_bytes: usize, quota: Quota) -> [u64; 2] {
         let member = MemberId::FIRST_PARTICIPANT;
         let terms = [(member, MemberPolicy { quota, ..MemberPolicy::default() })].into();
         let (policy, mut quotas) = (Policy { terms, ..Policy::default() }, Quotas::default());
         let (bytes, mut sent) = (vec![0; 1 << 20], [0; 2]);
         for second in 1..=DAY_S {
             let mut timestamp = Timestamp::ZERO.plus(Duration::from_secs(second));
-            let kinds = [(Class::NewWork, 1000), (Class::Urgent, 1 << 20), (Class::Urgent, 1000)];
+            let kinds =
+                [(Class::NewWork, work_bytes), (Class::Urgent, 1 << 20), (Class::Urgent, 1000)];
             for (class, length) in kinds {
                 let parts = &[(member, &bytes[..length])];
                 while let charge = (Charge { timestamp, sender: member, class, common: &[], parts })
@@ -193,6 +198,15 @@ mod tests {
     }
 
     /// Bug 743.
+    #[test]
+    #[should_panic(expected = "known issue 4540")]
+    fn by_default_one_member_writes_no_more_in_a_day_than_the_whole_market_is_sized_for() {
+        // What docs/operate/sizing.md gives for all participants together.
+        const MARKETS_DAY_BYTES: u64 = 210_000_000_000;
+        let sent: u64 = flood_in_pieces_of(1 << 20, Quota::default()).iter().sum();
+        assert!(sent <= MARKETS_DAY_BYTES, "known issue 4540: {sent}");
+    }
+
     #[test]
     fn a_smaller_quota_is_exceeded_by_one_overdraft_however_long_the_flood() {
         let [ordinary, urgent] = flood(Quota::new(10, 10_000));
