@@ -11,3 +11,6 @@
 **Which tests show it.** The script 3866 failed without the fix. It reads the setting, and runs no bucket.
 
 **What it cost.** Replicas that were added earlier keep their copies until `credentials` is changed by hand.
+
+**A lead beside it,** which was only read. Credentials inside a node's folder, such as an object server's, are copied from the records. On separate machines those are what `init` made, and the command cannot know of a change at a node.
+The manual's steps had the operator copy a replaced archive key, but left these out. They now name both.

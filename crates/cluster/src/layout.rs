@@ -206,6 +206,17 @@ impl Cluster {
         self.nodes.iter().filter(|node| node.machine == self.this_machine)
     }
 
+    /// A sequencer that gets a new host is given a machine of its own. If only the address of a shared one
+    /// has changed, the others' files are still here, and they must not stop.
+    pub(crate) fn former_neighbours(&self) -> impl Iterator<Item = &Node> {
+        let is_its_own = |it: &Node| Some(&it.name) == self.this_machine.as_ref();
+        let was_split_off = self.nodes_with(Role::Sequencer).any(is_its_own);
+        let others = self.nodes.iter().filter(|it| it.machine != self.this_machine);
+        // A sequencer may have been moved away, and must not run twice.
+        let others = others.filter(|it| it.role != Role::Sequencer);
+        others.filter(move |it| was_split_off && self.node_file(&it.name).exists())
+    }
+
     pub fn bundle_dir(&self, machine: &str) -> PathBuf {
         self.dir.join("machines").join(machine)
     }

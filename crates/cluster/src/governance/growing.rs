@@ -140,7 +140,8 @@ impl Bundle {
         }
         let (grown, new_pins) = (with_sequencers(bundle, &update)?, update.dir().join(PINS));
         let old_count = bundle.nodes_with(Role::Sequencer).count();
-        let nodes = Vec::from_iter(grown.nodes_here().filter(|it| it.role != Role::Objects));
+        let running = grown.nodes_here().chain(grown.former_neighbours());
+        let nodes = Vec::from_iter(running.filter(|it| it.role != Role::Objects));
         let pins_of = |node: &Node| grown.node_dir(&node.name).join("keys").join(PINS);
         for node in &nodes {
             if !grown.node_file(&node.name).exists() {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use shell::DataDir;
 
 use crate::node::stop_signal;
-use crate::{Cluster, ClusterError, FinalEnding, Node, Role, Supervisor};
+use crate::{Cluster, ClusterError, FinalEnding, Supervisor};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
 const FIRST_DELAY: Duration = Duration::from_millis(100);
@@ -25,10 +25,12 @@ pub async fn run_machine(
     let mut supervisor = Supervisor::new(binary, cluster);
     supervisor.set_environment(environment.iter().copied());
     let cluster = supervisor.cluster();
-    let nodes = cluster
-        .nodes_here()
-        .chain(former_neighbours(cluster))
-        .map(|node| keep_running(&supervisor, &node.name));
+    let neighbours = cluster.former_neighbours().inspect(|it| {
+        let advice = "give `govern move-sequencer` again, with --machine";
+        tracing::warn!(node = it.name, advice, "it runs here, but the records have it elsewhere");
+    });
+    let nodes =
+        cluster.nodes_here().chain(neighbours).map(|node| keep_running(&supervisor, &node.name));
     tokio::select! {
         () = told_to_stop => {}
         // A machine that has no nodes has nothing to keep, and still waits to be stopped.
@@ -37,20 +39,6 @@ pub async fn run_machine(
     tracing::info!("stopping");
     supervisor.stop_all().await;
     Ok(())
-}
-
-/// A sequencer that gets a new host is given a machine of its own. If only the address of a shared one
-/// has changed, the others' data is still here, and they must not stop.
-fn former_neighbours(cluster: &Cluster) -> impl Iterator<Item = &Node> {
-    let is_its_own = |it: &Node| Some(&it.name) == cluster.this_machine.as_ref();
-    let was_split_off = cluster.nodes_with(Role::Sequencer).any(is_its_own);
-    let others = cluster.nodes.iter().filter(|it| it.machine != cluster.this_machine);
-    // A sequencer may have been moved away, and must not run twice.
-    let others = others.filter(|it| it.role != Role::Sequencer);
-    others.filter(move |it| was_split_off && cluster.node_file(&it.name).exists()).inspect(|it| {
-        let advice = "give `govern move-sequencer` again, with --machine";
-        tracing::warn!(node = it.name, advice, "it runs here, but the records have it elsewhere");
-    })
 }
 
 async fn keep_running(supervisor: &Supervisor, node: &str) {

@@ -361,6 +361,33 @@ async fn a_sequencer_that_leaves_a_shared_machine_leaves_its_neighbours_there() 
     }
 }
 
+/// Bug 4440.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_still_runs_beside_a_moved_sequencer_is_told_of_new_ones() {
+    let mut machines = Machines::start().await;
+    machines.cut_power(3);
+    let moving = format!("govern move-sequencer sequencer-2 {}", machines.network);
+    let onto_another = format!("{moving}.7:9200 --health-port 9201 --machine m7");
+    machines.move_once_there_is_a_leader(&onto_another).await;
+    let away = format!("{moving}.9:9100 --health-port 9101");
+    let update = updates(&machines.move_once_there_is_a_leader(&away).await).remove("m7").unwrap();
+    machines.cut_power(7);
+    eventually("it has gone", async || machines.health(7).await.is_none().then_some(())).await;
+    machines.copy(&machines.path("estate/machines/sequencer-2"), 7);
+    machines.copy(&update, 7);
+    machines.boot(7);
+    machines.until(9, |it| it.ready).await;
+
+    fs::write(machines.path("more.toml"), machines.server(10, "sequencer")).unwrap();
+    machines.run("govern add-sequencers more.toml");
+    machines.run("update-bundle m7 --from estate/updates/4-sequencers");
+    let file = fs::read_to_string(machines.path("m7/nodes/bank/node.toml")).unwrap();
+    assert!(file.contains(&format!("{}.10:9100", machines.network)), "{file}");
+    let [pins, latest] = ["m7/nodes/bank/keys", "estate/governance"]
+        .map(|it| fs::read(machines.path(it).join("authority.pem")).unwrap());
+    assert_eq!(pins, latest);
+}
+
 /// Bug 4040.
 #[tokio::test(flavor = "multi_thread")]
 async fn status_on_another_machine_finds_a_sequencer_that_has_moved() {
