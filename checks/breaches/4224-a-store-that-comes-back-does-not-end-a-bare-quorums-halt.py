@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-"""recovery.md, The sequencer: after half of four were away at once, "if its disk is whole and no survivor lags, the object store's word is
-enough". The entry for 1330: "If the store and a participant's node are away too, ordering halts until one of the three is back."
+"""Ordering goes on once a majority of the sequencers is back with whole disks, and the object store answers.
 
 One twin is down, and the object store is away for 8 s. Meanwhile two of four sequencers die, and one returns on its own disk. The store is
-back too, but ordering stays halted, and the replica still names the store as a witness that would do. Nothing is lost.
+back too, but ordering stays halted. Nothing is lost.
 
 Cause: `corroborate` in crates/sequencer/src/replica/disaster/corroboration.rs asks `store_vouches`, which needs a note within 3 s of the
-log's end. Nobody writes one without a leader. recovery.md names that limit only for a restart of most replicas.
+log's end. Nobody writes one without a leader.
 
 With CONTROL=1 the store stays up."""
 from harness import *

@@ -76,11 +76,14 @@ A successor joins with no witness only after the log has left the other vouchers
 **Which tests show it.** The former expected failure is now a case of `a_replaced_process_misleads_no_disk_even_if_the_store_has_missed_its_successor`. `a_snapshot_that_no_clock_shows_misleads_no_recent_copy_while_the_store_is_away` has the snapshot.
 The first failed when the store could vouch despite a voucher that lags, and the second when a whole disk needed no witness.
 
-**What it cost.** A replica that went down together with a site takes about 2 s longer to rejoin. If the store and a participant's node are away too, ordering halts until one of the three is back.
-A test had demanded that it go on there, with the very inputs that lose a commit. `a_replica_that_was_down_when_the_site_was_lost_rejoins_on_its_own_disk_once_a_witness_vouches` takes its place. The model was not extended.
+**What it cost.** A replica that went down together with a site takes about 2 s longer to rejoin. If the store and a participant's node are away too, ordering halts until the site or that node is back. The store's return is enough only if it had a note of the log's last 3 s ([4224](4224-a-store-that-comes-back-does-not-end-a-bare-quorums-halt.md)).
+A test had demanded that it go on there, with the very inputs that lose a commit. `a_replica_that_was_down_when_the_site_was_lost_rejoins_on_its_own_disk_once_a_witness_vouches` takes its place, and the old test stays as an expected failure. The model was not extended.
 
 **What is left, and why.** An unseen snapshot and a copy of the same age still lose a commit if the store answers, but has missed it. Every input is then that of 984: one replica has just died, another restarts on a whole disk,
 the store is sound, and a small member is down. That restart must need no operator. `a_snapshot_that_no_clock_shows_misleads_no_recent_copy_if_the_store_has_missed_the_commit` is expected to fail.
 
 By reading, three more cases are left. A snapshot from an earlier absence of the same site gives the inputs of 983, which must go on with no witness. So does a replaced process, if the absent replicas were cut off from the vouchers alone.
 And a store that has missed a successor still vouches if that started on a whole copy of the disk, or if the old process led for long enough to fill the others up.
+
+**A second reading of what is left,** by a model that had not written it. **It stands.** In the expected failure, the commit is only at the dead replicas and at the member that is away. The snapshot and the copy put back all else, and the store was away for just that time.
+So a rule must treat it as it does 984. It could differ only by confirming nothing without the store, or by waiting for every participant in that restart, and the ledger promises otherwise. The three further cases were not staged.

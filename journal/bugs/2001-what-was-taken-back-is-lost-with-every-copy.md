@@ -24,6 +24,7 @@ A cancelled id is used up, so that destroys confirmed instructions after two dis
 
 **Why no narrower rule exists,** by a model that had written none of the above. Take two runs in which the node's last write reaches the store at the same moment. In one the node then dies. In the other it is cut off from the store, confirms a revocation, and dies. The same disks are lost.
 All that is left is equal, so a restored node must act alike in both. A heartbeat in the store would stop at the same moment in each. So any rule either withholds the confirmation or withdraws consent without cause, and those are the two remedies.
+Another model checked that by reading, and **it stands.** A copy at the other members would only add their disks to those that must be lost.
 
 **Which tests show it.** Expected failures in `crates/sequencer/src/tests/deposed.rs`, for governance, and in `crates/participant-node/src/mirror/tests.rs`, for a retraction.
 

@@ -43,3 +43,7 @@ A node with a twin waits for format 6 with that, since a number could hit anothe
 `a_cancellation_that_missed_its_offer_when_the_log_was_read_again_is_named_and_made_again` shows it.
 One is missed if other changes have since brought the offer's revision up to the number of its retractions. The feed's view `offers` tells
 offers apart by number, so it keeps the last row under a renumbered offer's old one.
+
+**A second reading of what is not repaired,** by a model that had written none of the above, from the code alone.
+Under format 5 a change names its offer only by number, and each replica must apply it as format 5 does. If twins give one offer two numbers, either number may be another offer's at one of them. So no notice is safe before the upgrade, and **that stands.**
+A cancellation that hit the wrong offer has shown that offer as ended, so its party may have made it again. Reopening it could settle one deal twice, and the node cannot know. **That stands too.**

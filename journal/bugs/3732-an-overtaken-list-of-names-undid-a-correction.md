@@ -10,6 +10,6 @@
 
 **What was rejected.** One topic for all reference data would have unrelated files void each other. A topic for each name would tell the sequencer which changes share names, and have every member keep millions.
 
-**Which test shows it.** `an_overtaken_correction_that_lists_several_names_undoes_nothing`. It replaces an expected failure that asked the log to refuse the entry, and checks the directory at a node and at a governor instead.
+**Which test shows it.** `an_overtaken_correction_that_lists_several_names_undoes_nothing`. It checks the directory at a node and at a governor. `nor_does_an_overtaken_correction_that_lists_several_names` asks the log to refuse the whole entry, and is still expected to fail, so that part is open.
 
 **What it cost.** A correction is up to twice as long. The entry's other names do take effect, as the quorum signed them. So does one that was changed and then changed back.

@@ -13,3 +13,6 @@
 **Which tests show it.** `a_released_member_that_cannot_write_loses_nothing_until_half_of_the_spare_room_is_taken`, and the script 4043. The test of a hostile member that is released now has little spare room, so that it still loses an envelope.
 
 **What it cost.** A released member can keep up to half of that room on each sequencer. No format changed.
+
+**A second reading of the bound,** by a model that had not written it. **It stands.** A member can stay away for any time, and is still sent the changes to the registry and others' retractions, which must not be refused.
+So with finite disks, the log must in the end either stop or drop those. Without a release it stops, and a release is governance's order to drop them instead. Only the size of the bound is a choice.

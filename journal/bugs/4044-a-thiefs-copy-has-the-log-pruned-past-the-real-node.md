@@ -11,3 +11,6 @@
 **What to do.** Keep the real node running until the rotation. Otherwise vouch for the thief's backup, and reconcile.
 
 **Which test shows it.** The script 4044.
+
+**A second reading,** by a model that had not written the argument. **It stands, with one step added.** In the script both processes run for a moment, and the copy has an empty disk, so a rule might go by either.
+So it was also run with the real node stopped first, and its disk copied with its keys. It ended in the same way. There the sequencers see an ordinary restart, and the copy has every secret and byte that the node has.

@@ -88,3 +88,5 @@ Its entries are copied first. `a_real_disk_is_turned_away_although_no_other_has_
 But a replica ended with `LOG_ABANDONED` in seed 5 of `nothing_is_lost_while_replicas_that_still_run_are_retired_and_reinstated`, and in a history with no harmed disk: both followers restart, their leader answers before it has synced its last submission, and it is then cut off and restarts.
 `a_deposed_leader_is_refilled_although_its_successor_has_begun_a_run` now builds that. Its disks differ from the expected failure's in nothing that a rule reads, since a copy of a running disk answers just as that leader did.
 The attempt was taken back. It would have saved no entry: both ways keep the last copy on the disk, and raise an alarm.
+
+**A second reading,** by a model that had not written that. **It stands.** The old disks have served a fork before the real one is back, so no rule for that disk can keep the commit in the log. The choice is only between a refill with a copy and a refusal.

@@ -341,25 +341,37 @@ fn a_proposal_does_not_count_after_a_change_that_conflicts_with_it() {
     }
 }
 
+fn correction_of_bics(rows: &[(&str, &str)]) -> Change {
+    let row = |&(name, bic): &(&str, &str)| seal::NewParty {
+        name: party(name),
+        host: name.into(),
+        bic: bic.parse().ok(),
+    };
+    let parties = rows.iter().map(row).collect();
+    Change::Add(seal::Additions { corrects: true, parties, instruments: vec![] })
+}
+
+/// Hands in a correction of two names, after a later one of the second.
+fn overtaken_correction_counts(stage: &mut Stage) -> bool {
+    let [abandoned, later] = [&[("a", "BNPAFRPP"), ("b", "DEUTDEFF")][..], &[("b", "COBADEFF")]]
+        .map(|it| signed(stage, &correction_of_bics(it), &["x", "y"]));
+    assert!(counts_now(stage, &later));
+    counts_now(stage, &abandoned)
+}
+
+#[test]
+#[should_panic(expected = "known issue 3732")]
+fn nor_does_an_overtaken_correction_that_lists_several_names() {
+    assert!(!overtaken_correction_counts(&mut with_founder_seated()), "known issue 3732");
+}
+
 /// Bug 3732.
 #[test]
 fn an_overtaken_correction_that_lists_several_names_undoes_nothing() {
     let mut stage = with_founder_seated();
-    let correction = |rows: &[(&str, &str)]| {
-        let row = |&(name, bic): &(&str, &str)| seal::NewParty {
-            name: party(name),
-            host: name.into(),
-            bic: bic.parse().ok(),
-        };
-        let parties = rows.iter().map(row).collect();
-        Change::Add(seal::Additions { corrects: true, parties, instruments: vec![] })
-    };
-    let [abandoned, later] = [&[("a", "BNPAFRPP"), ("b", "DEUTDEFF")][..], &[("b", "COBADEFF")]]
-        .map(|it| signed(&stage, &correction(it), &["x", "y"]));
-    assert!(counts_now(&mut stage, &later));
-    counts_now(&mut stage, &abandoned);
+    overtaken_correction_counts(&mut stage);
     let at_node = stage.ask(&party("b"), |snapshot| snapshot.registry()).unwrap();
-    let wanted = correction(&[("a", "BNPAFRPP"), ("b", "COBADEFF")]);
+    let wanted = correction_of_bics(&[("a", "BNPAFRPP"), ("b", "COBADEFF")]);
     for registry in [at_node, stage.governor().registry_for(&wanted)] {
         assert_eq!(wanted.applied_to(&registry).unwrap(), registry);
     }

@@ -130,6 +130,27 @@ fn a_segment_that_vanishes_from_the_middle_of_the_archive_raises_an_alarm() {
 
 /// Bug 2003.
 #[test]
+fn replicas_that_have_just_started_refuse_an_older_store_and_name_its_gap_once_it_is_labelled() {
+    let mut world = World::new(3, SMALL, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "held");
+    trade(&mut world, member, 3);
+    let older = world.store.fork();
+    world.say(member, "lost");
+    trade(&mut world, member, 24);
+    (0..3).for_each(|replica| world.lose_power(replica));
+    world.store = older;
+    (0..3).for_each(|replica| world.start(replica));
+    world.all_ready();
+    trade(&mut world, member, 3);
+    assert!(alarm(&mut world, "ARCHIVE_FAILING").unwrap().contains("older copy"));
+    world.label_store(1);
+    trade(&mut world, member, 12);
+    assert!(alarm(&mut world, "ARCHIVE_GAP").unwrap().ends_with("of member-3"));
+}
+
+/// Bug 2003.
+#[test]
 fn a_segment_that_vanishes_while_the_leader_still_has_it_is_stored_again() {
     let mut world = World::new(3, Retention { local_bytes: 8 << 20, ..SMALL }, 0);
     let member = world.join_from_the_beginning(2, 0);

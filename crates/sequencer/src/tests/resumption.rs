@@ -121,25 +121,65 @@ fn an_upload_that_arrives_after_the_order_harms_nothing_of_the_resumed_log() {
         world.run_ms(1500);
         world.members[member].is_frozen = true;
         let whole = std::mem::replace(&mut world.store, earlier);
-        let segments = |store: &InMemory| {
-            let listing = store.list(Some(&"segments".into()));
-            block_on(listing.map(|it| it.unwrap().location).collect::<Vec<_>>())
-        };
-        let late = segments(&whole).split_off(segments(&world.store).len());
+        let late = segments_in(&whole).split_off(segments_in(&world.store).len());
         assert!(!late.is_empty());
         (0..4).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
         assert!(world.resume_log() < paid);
-        let payer = world.join_from_the_beginning(3, 0);
-        world.send(payer, submission(Class::NewWork, "repaid", &[2]));
-        world.run_ms(late_ms);
-        for path in late {
-            let bytes = block_on(async { whole.get(&path).await?.bytes().await }).unwrap();
-            block_on(world.store.put(&path, bytes.into())).unwrap();
-        }
-        world.run_ms(20_000);
-        let log = world.whole_log();
+        let log = log_after_late_uploads(&mut world, late_ms, &whole, late);
         assert!(log.contains(&"repaid".to_owned()) && !log.contains(&"paid".to_owned()));
     }
+}
+
+/// Bug 2002. The replica whose disk is left had stopped, so the uploads hold commits that it lacks.
+#[test]
+fn nor_does_such_an_upload_harm_a_log_that_was_resumed_from_a_disk() {
+    for late_ms in [0, 20_000] {
+        let (mut world, member) = running(4, SMALL);
+        fill_segments(&mut world, member);
+        world.say(member, "kept");
+        world.run_ms(200);
+        let spared = (world.leader() + 1) % 4;
+        world.lose_power(spared);
+        let earlier = world.store.fork();
+        let paid = world.paid_at(member);
+        world.say(member, &"y".repeat(SMALL.segment_bytes));
+        world.run_ms(1500);
+        world.members[member].is_frozen = true;
+        let whole = std::mem::replace(&mut world.store, earlier);
+        let late = segments_in(&whole).split_off(segments_in(&world.store).len());
+        assert!(!late.is_empty());
+        for replica in (0..4).filter(|it| *it != spared) {
+            world.restart(replica, |disk, _| *disk = FakeDisk::default());
+        }
+        world.start(spared);
+        assert!(world.resume_log() < paid);
+        let log = log_after_late_uploads(&mut world, late_ms, &whole, late);
+        let has = |text: &str| log.contains(&text.to_owned());
+        assert_eq!(["kept", "paid", "repaid"].map(has), [true, false, true], "{late_ms}");
+    }
+}
+
+fn segments_in(store: &InMemory) -> Vec<object_store::path::Path> {
+    let listing = store.list(Some(&"segments".into()));
+    block_on(listing.map(|it| it.unwrap().location).collect())
+}
+
+/// "repaid" is sent first.
+fn log_after_late_uploads(
+    world: &mut World,
+    late_ms: u64,
+    whole: &InMemory,
+    late: Vec<object_store::path::Path>,
+) -> Vec<String> {
+    let payer = world.join_from_the_beginning(3, 0);
+    world.send(payer, submission(Class::NewWork, "repaid", &[2]));
+    world.run_ms(late_ms);
+    for path in late {
+        let bytes = block_on(async { whole.get(&path).await?.bytes().await }).unwrap();
+        block_on(world.store.put(&path, bytes.into())).unwrap();
+    }
+    world.run_ms(20_000);
+    world.whole_log()
 }
 
 /// Bug 128. It was copied just after the order, and the resumed log then ran for long.

@@ -199,6 +199,49 @@ fn a_replica_that_was_down_when_the_site_was_lost_rejoins_on_its_own_disk_once_a
     }
 }
 
+/// It cannot pass beside `a_snapshot_that_no_clock_shows_misleads_no_recent_copy_while_the_store_is_away`.
+#[test]
+#[should_panic(expected = "known issue 4224")]
+fn a_replica_that_was_down_when_the_site_was_lost_rejoins_on_its_own_disk_despite_a_partition() {
+    for count in [4, 6] {
+        let mut world = with_half_lost_at_once(count);
+        world.start(0);
+        assert!(commits_within(&mut world, Duration::from_secs(3)), "known issue 4224");
+    }
+}
+
+/// Bug 4224.
+#[test]
+fn a_replica_says_why_a_store_that_is_back_may_not_vouch_and_each_other_way_on_works() {
+    for (count, way) in [4, 6].into_iter().flat_map(|it| [0, 1, 2].map(|way| (it, way))) {
+        let (mut world, member) = running(count, Retention::default());
+        admit(&mut world, member, Policy::default());
+        world.store_is_away = true;
+        world.run_ms(6000);
+        world.say(member, "paid");
+        (0..count / 2).for_each(|replica| world.lose_power(replica));
+        world.run_ms(2000);
+        world.store_is_away = false;
+        world.start(0);
+        assert!(!commits_within(&mut world, Duration::from_secs(5)));
+        let reason = world.health(0).waiting_for.unwrap();
+        assert!(reason.contains("the store cannot if it was away"), "{reason}");
+        let absent = 1..count / 2;
+        match way {
+            0 => absent.for_each(|it| world.start(it)),
+            1 => absent.for_each(|it| world.restart(it, |disk, _| *disk = FakeDisk::default())),
+            _ => {
+                let other = world.join_from_the_beginning(3, count - 1);
+                world.members[other].position = world.members[member].position;
+            }
+        }
+        assert!(commits_within(&mut world, Duration::from_secs(15)), "{count}, {way}");
+        let reader = world.join_from_the_beginning(2, count - 1);
+        world.say(reader, "later");
+        assert!(world.members[reader].has_read("paid"));
+    }
+}
+
 /// For all that the survivors know, that half has replaced one of them, and gone on.
 #[test]
 fn on_an_empty_disk_it_waits_until_the_site_is_back_or_replaced() {

@@ -37,7 +37,17 @@ fn is_paid_kept_despite(
     store: Store,
     mishap: impl Fn(&mut World, usize, FakeDisk),
 ) -> bool {
-    let (mut world, mut earlier, member) = with_snapshots(count);
+    is_paid_kept_in(with_snapshots(count), span_ms, wakes, store, mishap)
+}
+
+fn is_paid_kept_in(
+    (mut world, mut earlier, member): (World, World, usize),
+    span_ms: u64,
+    wakes: Wakes,
+    store: Store,
+    mishap: impl Fn(&mut World, usize, FakeDisk),
+) -> bool {
+    let count = world.machines.len();
     let (leader, taken_at, minority) = (world.leader(), world.now, (count - 1) / 2);
     let seats = Vec::from_iter((0..count).map(|turn| (leader + turn) % count));
     let (dead, victim, behind) = (&seats[..minority], seats[minority], &seats[count - minority..]);
@@ -185,6 +195,30 @@ fn is_paid_kept_with_a_recent_copy(store: Store) -> [bool; 2] {
 #[test]
 fn a_snapshot_that_no_clock_shows_misleads_no_recent_copy_while_the_store_is_away() {
     assert_eq!(is_paid_kept_with_a_recent_copy(Store::GoesAway), [true; 2]);
+}
+
+/// Every input is that of a restart on a whole disk as the store comes back, which is why that waits: bug 4224.
+#[test]
+fn a_snapshot_that_no_clock_shows_misleads_no_recent_copy_if_the_store_had_long_been_away() {
+    let start_and_wait = |world: &mut World, holder, copy| {
+        start_with_a_slow_clock(world, holder, copy);
+        world.run_ms(10_000);
+        assert!(world.is_waiting_for(holder, "sequencer-"), "it has gone on without the commit");
+        // Only the participants can vouch for the log once the others have started too.
+        let other = world.join_from_the_beginning(3, 0);
+        world.members[other].position = world.members[0].position;
+        world.members[0].is_frozen = false;
+    };
+    let kept = [4, 6].map(|count| {
+        let (mut world, mut earlier, member) = with_snapshots(count);
+        for world in [&mut world, &mut earlier] {
+            world.store_is_away = true;
+            world.run_ms(6000);
+        }
+        let (wakes, store) = (Wakes::WithClocksBehind, Store::MissesTheCommit);
+        is_paid_kept_in((world, earlier, member), 5000, wakes, store, start_and_wait)
+    });
+    assert_eq!(kept, [true; 2]);
 }
 
 /// Every input is that of a restart on a whole disk, with a sound store, just as another replica dies.

@@ -121,17 +121,21 @@ impl Survey {
         // that from their own logs' ends, which may have been an entry or two ahead.
         let end = vouchers().map(|it| it.end.offset).max()?;
         let was_left_behind = |it: &Report| end.since(it.end.offset) > LEFT_BEHIND_AFTER / 2;
-        let (needed, whom) =
+        let (needed, demand) =
             match self.0[usize::from(asker)].is_suspect || vouchers().any(was_left_behind) {
-                true => (Witness::Participants, "every participant's nodes"),
-                false => (Witness::Store, "the object store or every participant's nodes"),
+                true => (Witness::Participants, "every participant's nodes must vouch"),
+                false => (
+                    Witness::Store,
+                    "the object store or every participant's nodes must vouch, and the store \
+                     cannot if it was away for the log's last 3 s",
+                ),
             };
         if vouchers().any(|it| it.corroboration.witnessed > self.end()) {
             return Some("a witness knows of a commit that no replica within reach has".to_owned());
         }
-        vouchers().all(|it| it.corroboration.by < needed).then(|| {
-            format!("there was no commit without sequencer-{missed}, so {whom} must vouch")
-        })
+        vouchers()
+            .all(|it| it.corroboration.by < needed)
+            .then(|| format!("there was no commit without sequencer-{missed}, so {demand}"))
     }
 }
 
