@@ -1127,6 +1127,16 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4206: [undated offers and offers for today paired crosswise](bugs/4206-an-undated-trade-and-one-for-today-pair-crosswise-and-both-expire.md)
 - 4207: [an import of many issuers never ended under a quota](bugs/4207-an-import-for-many-issuers-hangs-under-a-tokens-quota.md)
 - 4223: [a repeat of a lost and cancelled instruction settles](bugs/4223-a-lost-instruction-forgets-its-cancellation.md)
+- 4480: [twins that have drifted miss a cancellation before the upgrade](bugs/4480-twins-that-have-drifted-miss-a-cancellation-before-the-upgrade.md)
+- 4483: [a bare release that is delayed lifts a later hold](bugs/4483-a-bare-release-that-is-delayed-lifts-a-later-hold.md)
+- 4485: [a hold without an id takes no revision before the upgrade](bugs/4485-a-hold-without-an-id-takes-no-revision-before-the-upgrade.md)
+- 4487: [a twin repeats a withdrawn request to cancel](bugs/4487-a-twin-repeats-a-withdrawn-request-to-cancel.md)
+- 4481: [a cancellation that hit the wrong offer is kept](bugs/4481-a-cancellation-that-hit-the-wrong-offer-is-kept.md)
+- 4489: [a payment gets a date that governance passes over](bugs/4489-a-payment-gets-a-date-that-governance-passes-over.md)
+- 4488: [a failed replica's coordination blocks its twin](bugs/4488-a-failed-replicas-coordination-blocks-its-twin.md)
+- 4486: [a restart gives a grant a false conflict before the upgrade](bugs/4486-a-restart-gives-a-grant-a-false-conflict-before-the-upgrade.md)
+- 4492: [an issuer reserves funds until it is told of an expiry](bugs/4492-an-issuer-reserves-funds-until-it-is-told-of-an-expiry.md)
+- 4491: [a sealed trade is dropped after a rotation](bugs/4491-a-sealed-trade-is-dropped-after-a-rotation.md)
 - 4224: [ordering stays halted although the object store is back](bugs/4224-a-store-that-comes-back-does-not-end-a-bare-quorums-halt.md)
 - 4240: [a cancellation that was passed on twice showed as an allegement](bugs/4240-a-cancellation-that-was-passed-on-twice-showed-as-an-allegement.md)
 - 4540: [the default quota lets a member fill others' disks](bugs/4540-the-default-quota-lets-a-member-fill-others-disks.md)

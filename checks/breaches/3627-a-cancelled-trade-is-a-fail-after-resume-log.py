@@ -9,56 +9,13 @@ Cause: the cancellations are made again at the resumed log's offset, and `fails`
 crates/harbourline/src/commands/reading/statement/fails.rs goes by that. CONTROL=1 cancels before the time that is lost."""
 import json
 import os
-import re
-import shutil
-import signal
 import time
-from pathlib import Path
 
+from days import day, set_calendar, sleep_until
+from disaster import copy_disks, go_on_from_the_copies
 from harness import Broken, Cluster, run, until
 
-SEQUENCERS = [f"sequencer-{n}" for n in range(4)]
 CONTROL = bool(os.environ.get("CONTROL"))
-
-
-def copy_disks(c):
-    c.send_signal(signal.SIGSTOP, *SEQUENCERS)
-    time.sleep(0.2)
-    for node in SEQUENCERS:
-        shutil.copytree(f"{c.dir}/nodes/{node}/data", f"{c.root}/{node}-old")
-    c.send_signal(signal.SIGCONT, *SEQUENCERS)
-    time.sleep(3)
-
-
-def go_on_from_the_copies(c):
-    def all_ready():
-        c.start(*[node for node in c.nodes if c.processes[node].poll() is not None])  # As `harbourline run` does.
-        return all(c.health(node)["ready"] for node in c.nodes)
-
-    c.kill(*SEQUENCERS)
-    c.wipe(*SEQUENCERS)
-    for node in SEQUENCERS:
-        os.rename(f"{c.root}/{node}-old", f"{c.dir}/nodes/{node}/data")
-    c.start(*SEQUENCERS)
-    assert until(lambda: all("LOG_LOST" in c.health(node).get("alarms", ()) for node in SEQUENCERS), 30), "the old disks were not noticed"
-    after = re.search(r"after offset (\d+)", c.cli("govern", "resume-log", check=False)).group(1)
-    c.cli("govern", "resume-log", "--lost-after", after)
-    assert until(all_ready, 60), "the ledger did not go on"
-
-
-def day(ahead=0):
-    return time.strftime("%Y-%m-%d", time.gmtime(time.time() + 86400 * ahead))
-
-
-def set_calendar(c, *days):
-    """Each day is a date, and the times of its opening and its close."""
-    listed = [{"date": date, "opens_at": opens * 10**6, "cash_cut_off": closes * 10**6, "closes_at": closes * 10**6} for date, opens, closes in days]
-    Path(c.root + "/calendar.json").write_text(json.dumps({"days": listed}))
-    c.cli("govern", "set-calendar", c.root + "/calendar.json")
-
-
-def sleep_until(moment):
-    time.sleep(max(0, moment - time.time()))
 
 
 def scenario():

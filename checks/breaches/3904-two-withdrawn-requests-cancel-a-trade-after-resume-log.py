@@ -10,40 +10,12 @@ participant/src/snapshot/submissions/offers.rs). A hold would be as safe, and co
 CONTROL=1 leaves out the buyer's request.
 """
 import os
-import re
-import shutil
-import signal
 import time
 
+from disaster import copy_disks, go_on_from_the_copies
 from harness import FAR, Broken, Cluster, run, until
 
 CONTROL = bool(os.environ.get("CONTROL"))
-SEQUENCERS = [f"sequencer-{n}" for n in range(4)]
-
-
-def copy_disks(c):
-    c.send_signal(signal.SIGSTOP, *SEQUENCERS)
-    time.sleep(0.2)
-    for node in SEQUENCERS:
-        shutil.copytree(f"{c.dir}/nodes/{node}/data", f"{c.root}/{node}-old")
-    c.send_signal(signal.SIGCONT, *SEQUENCERS)
-    time.sleep(3)
-
-
-def go_on_from_the_copies(c):
-    def all_ready():
-        c.start(*[node for node in c.nodes if c.processes[node].poll() is not None])  # As `harbourline run` does.
-        return all(c.health(node)["ready"] for node in c.nodes)
-
-    c.kill(*SEQUENCERS)
-    c.wipe(*SEQUENCERS)
-    for node in SEQUENCERS:
-        os.rename(f"{c.root}/{node}-old", f"{c.dir}/nodes/{node}/data")
-    c.start(*SEQUENCERS)
-    assert until(lambda: all("LOG_LOST" in c.health(node).get("alarms", ()) for node in SEQUENCERS), 30), "the old disks were not noticed"
-    after = re.search(r"after offset (\d+)", c.cli("govern", "resume-log", check=False)).group(1)
-    c.cli("govern", "resume-log", "--lost-after", after)
-    assert until(all_ready, 60), "the ledger did not go on"
 
 
 def scenario():

@@ -11,3 +11,5 @@
 **Which test shows it.** `a_plain_trade_whose_first_send_was_lost_is_sealed_again_after_a_rotation`, and `a_sealed_trade_whose_first_send_was_lost_goes_out_again_while_the_old_keys_count`. We have not seen the second fail without the fix.
 
 **What it cost.** A copy of the legs for each such call.
+
+**Known issues that it leaves:** [4491](4491-a-sealed-trade-is-dropped-after-a-rotation.md).

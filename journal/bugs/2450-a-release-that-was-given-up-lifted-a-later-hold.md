@@ -15,3 +15,5 @@ taking that after a barrier would keep the bug (both argued). So the core stores
 **Which tests show it.** `a_hold_on_what_is_held_ends_a_release_that_was_given_up` and the two tests of a bare release, in `simulator/tests/late_changes.rs`.
 
 **What it cost.** A repeat with neither an id nor a revision now raises the revision. A bare release that follows a hold more closely than its replica's delay gets `ID_CONFLICT`. Bare releases are guarded only from format 6.
+
+**Known issues that it leaves:** [4483](4483-a-bare-release-that-is-delayed-lifts-a-later-hold.md).

@@ -47,3 +47,5 @@ offers apart by number, so it keeps the last row under a renumbered offer's old 
 **A second reading of what is not repaired,** by a model that had written none of the above, from the code alone.
 Under format 5 a change names its offer only by number, and each replica must apply it as format 5 does. If twins give one offer two numbers, either number may be another offer's at one of them. So no notice is safe before the upgrade, and **that stands.**
 A cancellation that hit the wrong offer has shown that offer as ended, so its party may have made it again. Reopening it could settle one deal twice, and the node cannot know. **That stands too.**
+
+**Known issues that it leaves:** [4480](4480-twins-that-have-drifted-miss-a-cancellation-before-the-upgrade.md), [4481](4481-a-cancellation-that-hit-the-wrong-offer-is-kept.md).

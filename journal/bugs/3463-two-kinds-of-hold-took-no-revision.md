@@ -15,3 +15,5 @@
 [3600](3600-a-confirmed-hold-went-with-a-request-to-cancel.md) has since closed that case.
 
 **A failed attempt for format 5.** Such a hold was taken for a retry only if the same request was among the remembered read barriers. That passed a test of its own. But a retry that had been forgotten took a second revision, which failed a client's next change in seed 180000000008. The store of format 5 has nothing else that tells the two apart, so the attempt was taken out.
+
+**Known issues that it leaves:** [4485](4485-a-hold-without-an-id-takes-no-revision-before-the-upgrade.md).

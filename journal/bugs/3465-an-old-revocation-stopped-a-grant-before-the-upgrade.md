@@ -13,3 +13,5 @@
 **What it cost.** An entry in memory for each revoked mandate that had a total. If the grantor changes another mandate after `as_of` and the node then restarts, it cannot tell, and still answers `ID_CONFLICT`.
 
 **Why that stays.** The journal of retractions could give those times after a restart. But it has no revocation of a mandate that had expired, and a build of format 5 would add none. A grant could then pass over such a revocation, which is worse than a conflict that a new listing cures. This was read in the code, and not built.
+
+**Known issues that it leaves:** [4486](4486-a-restart-gives-a-grant-a-false-conflict-before-the-upgrade.md).

@@ -13,3 +13,5 @@
 **What it cost.** Nothing.
 
 **What is left.** If governance then passes over that date, the payment is in the next listed day's statement. No message can know that date before it has been chosen.
+
+**Known issues that it leaves:** [4489](4489-a-payment-gets-a-date-that-governance-passes-over.md).

@@ -11,3 +11,5 @@
 **Which test shows it.** `nor_does_the_issuer_reserve_funds_for_it` was an expected failure until the fix.
 
 **What it cost.** A notice to each such issuer, which so learns the id. An attempt that comes before that notice is rejected by the side alone, as before.
+
+**Known issues that it leaves:** [4492](4492-an-issuer-reserves-funds-until-it-is-told-of-an-expiry.md).

@@ -25,3 +25,5 @@ The simulator then found that a full outbox could fail such a call with `OVERLOA
 **The fix.** Since `b6bab72b` a logged expiry counts as a send, so such a call gets `UNAVAILABLE`. Both seeds failed before that.
 
 **What is left.** A waiting call sends its note again at every poll until it has read it, which helps to fill that outbox.
+
+**Known issues that it leaves:** [4488](4488-a-failed-replicas-coordination-blocks-its-twin.md).

@@ -13,3 +13,5 @@
 **What it cost.** A party whose request would have met a withdrawn one must ask again.
 
 **What is left.** A twin that read a request, and was down from before its withdrawal until the log was lost, still makes it again (argued).
+
+**Known issues that it leaves:** [4487](4487-a-twin-repeats-a-withdrawn-request-to-cancel.md).

@@ -217,21 +217,31 @@ fn the_advices_for_a_silent_member_trickle_out_and_hold_up_no_other() {
 fn a_sealed_trade_whose_first_send_was_lost_goes_out_again_while_the_old_keys_count() {
     for (rotated, later, goes_out) in [("a", SECOND, true), ("b", SECOND, true), ("b", HOUR, false)]
     {
-        let mut stage = Stage::default();
-        stage.fund("a", "10 EUR");
-        stage.trust("b", "a", Amount::MAX);
-        let (payment, rng) = (trade("a/t", "a pays b 10 EUR"), &mut stage.rng.clone());
-        let (key, channels) = (seal::SealingKey::random(rng), Default::default());
-        let sealed =
-            seal::seal(&payment, Offset::MAX, &stage.registry, &key, &channels, rng).unwrap();
-        let mut call = stage.ask(&party("a"), |it| it.submit_sealed(&party("a"), sealed)).unwrap();
-        let mut next_send =
-            |stage: &Stage| stage.ask(&party("a"), |it| it.advance(&mut call, rng)).ok()?.send;
-        let lost = next_send(&stage).unwrap();
-        stage.rotate_keys(rotated);
-        stage.pass_to(lost.expires_at.plus(later));
-        let sent = next_send(&stage).and_then(|again| stage.send(member("a"), again));
-        assert_eq!(sent.is_some(), goes_out);
-        assert_eq!(stage.balance("b", "EUR", "mint"), if goes_out { 10 } else { 0 });
+        assert_eq!(is_sent_again_after_a_rotation(rotated, later), goes_out);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue 4491")]
+fn a_sealed_trade_whose_first_send_was_lost_goes_out_again_until_its_expiry() {
+    assert!(is_sent_again_after_a_rotation("b", HOUR), "known issue 4491");
+}
+
+/// For a trade that its client has sealed, whose first send lapsed so long ago.
+fn is_sent_again_after_a_rotation(rotated: &str, later: Duration) -> bool {
+    let mut stage = Stage::default();
+    stage.fund("a", "10 EUR");
+    stage.trust("b", "a", Amount::MAX);
+    let (payment, rng) = (trade("a/t", "a pays b 10 EUR"), &mut stage.rng.clone());
+    let (key, channels) = (seal::SealingKey::random(rng), Default::default());
+    let sealed = seal::seal(&payment, Offset::MAX, &stage.registry, &key, &channels, rng).unwrap();
+    let mut call = stage.ask(&party("a"), |it| it.submit_sealed(&party("a"), sealed)).unwrap();
+    let mut next_send =
+        |stage: &Stage| stage.ask(&party("a"), |it| it.advance(&mut call, rng)).ok()?.send;
+    let lost = next_send(&stage).unwrap();
+    stage.rotate_keys(rotated);
+    stage.pass_to(lost.expires_at.plus(later));
+    let sent = next_send(&stage).and_then(|again| stage.send(member("a"), again));
+    assert_eq!(stage.balance("b", "EUR", "mint"), if sent.is_some() { 10 } else { 0 });
+    sent.is_some()
 }

@@ -70,7 +70,7 @@ fn a_hold_stops_an_attempt_whose_release_is_already_out() {
     }
 }
 
-fn attempt_after_an_earlier_deadline() -> (Scene, Offset) {
+fn with_an_earlier_deadline() -> Scene {
     let mut scene = Scene::new();
     for side in ["a", "b"] {
         instruct(&mut scene, side, "mallory/t", PAYMENT, Controls::default());
@@ -82,6 +82,11 @@ fn attempt_after_an_earlier_deadline() -> (Scene, Offset) {
             .amend("a", "mallory/t", Amendment { settle_by, ..Amendment::default() })
             .unwrap()
     );
+    scene
+}
+
+fn attempt_after_an_earlier_deadline() -> (Scene, Offset) {
+    let mut scene = with_an_earlier_deadline();
     wait(&mut scene);
     let at = attempt(&mut scene, "mallory/t");
     (scene, at)
@@ -98,6 +103,16 @@ fn a_release_with_the_old_expiry_is_of_no_use_after_an_earlier_deadline() {
 fn nor_does_the_issuer_reserve_funds_for_it() {
     let (scene, at) = attempt_after_an_earlier_deadline();
     assert!(matches!(scene.ballot("mint", at), Ballot::Reject(_)));
+}
+
+#[test]
+#[should_panic(expected = "known issue 4492")]
+fn nor_does_it_while_the_sides_node_is_away() {
+    let mut scene = with_an_earlier_deadline();
+    scene.stage.pause("a");
+    wait(&mut scene);
+    let at = attempt(&mut scene, "mallory/t");
+    assert!(!matches!(scene.ballot("mint", at), Ballot::Approve { .. }), "known issue 4492");
 }
 
 /// The margin call leaves 15 EUR. One payment fits, and the second does not while the first is undecided.

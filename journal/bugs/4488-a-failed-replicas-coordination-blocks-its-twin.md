@@ -1,0 +1,11 @@
+# 4488: a failed replica's coordination blocks its twin
+
+**Who found it.** It was left by the fix of [3900](3900-a-mismatched-coordination-blocked-its-correction.md), and a model-run test of such remainders showed it.
+
+**How it shows.** A replica was killed while a coordination waited. A call with a fresh expiry got `ID_CONFLICT` at the twin, which named the time to give, and nothing settled.
+
+**The cause.** Only the replica that logged an expiry takes it back, since its twin cannot tell a failure from a pause.
+
+**This bug is open.** No further fix has been tried.
+
+**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
