@@ -13,3 +13,5 @@
 **What it cost.** A link for each table, at most once in a backup interval. Tables that were merged or pruned stay until the archive has moved on twice. While the object store is away, that can come to two more copies of the store. A full disk gives them up. No format changed.
 
 **What was left** is dealt with under [3922](3922-members-were-stranded-by-a-sequencer-that-had-been-down.md): a heavy load, a damaged disk, and a file system without hard links.
+
+The rest is open, and that entry ends with a second reading of it.

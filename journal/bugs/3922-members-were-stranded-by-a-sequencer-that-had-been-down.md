@@ -27,3 +27,12 @@ No real file system without hard links was tried, and nor was a heavy load.
 **What it cost.** One request and one reply in format 6, so the fix waits for `govern upgrade`. One more manifest is synced in each backup interval. While a sequencer is away, a participant's disk can hold two more copies of its store.
 
 **What is left.** A node has no such state if its disk has filled, or was replaced, since that sequencer stopped. Keeping it would stop a node for one ordinary fault, to guard against three. Nor has it one for an old copy of a sequencer's disk, or for a sequencer that stopped again halfway through catching up.
+
+**A second reading of that,** by a model that had not written it.
+
+| case | verdict |
+| --- | --- |
+| The disk has filled | An attempt failed. With the states kept, the node of script 324 never served again after one full disk, where it otherwise does. It was taken back |
+| An old copy of a sequencer's disk | It stands. The copy may end anywhere, so a member would need every state that it ever had |
+| The disk was replaced after the object store was lost | It stands, unless a twin has a state. No copy is left |
+| It was replaced before that, or the sequencer stopped while catching up | Nothing shows that no fix exists, and none was tried. A backup would have to be kept for each absent sequencer, and fetched with every restore |

@@ -112,3 +112,12 @@ This is a model's reading of `186e2006`, by a reader who wrote none of it and ra
 | `.config/nextest.toml` | As strict. No test's own load or limit changed. They put less load on each other | |
 
 `8fb4e507` then took the change to `exchange.rs` back, and made the import's test fail if the first run ends by itself. It also bounds the pace at six times the usual, so a smaller slowing still passes. The same reader read that commit.
+
+The limit of two minutes is now back beside those bounds. The test runs with no other cluster beside it, which adds about a minute to the whole suite.
+
+## A flood overtook a trade by 2,121 requests
+
+The flood of votes failed once on a very busy machine, where 2,048 are allowed. Eight runs on four busy cores did not repeat that, and their worst trade had 1,424.
+
+**The likely cause** is in the test. It allows four windows of 512, but a sender's window is 512 plus what is on its way to the reader and what others have there (`Reader::allowance`).
+A trace of two runs showed up to 759 unread requests at one reader, and up to 522 as the least of the five readers' windows. Four windows of 531 would account for the failure. That is not proved, so the test is unchanged, and can still fail on such a machine.

@@ -11,7 +11,7 @@ use crate::disks::{bytes_in, limit_files};
 use crate::support::trading::{leg, party, trade};
 use crate::support::{PATIENCE, TestCluster, eventually};
 
-/// Two minutes of business at its full pace. A slow machine takes longer over them.
+/// Two minutes of business at its full pace.
 const TRADES_TO_OUTGROW_THE_DISKS: usize = 6_000;
 
 fn sequencers(business: &Business) -> Vec<String> {
@@ -69,7 +69,7 @@ async fn a_sequencers_disk_stays_bounded_while_a_member_is_down_and_the_archive_
             break;
         }
         assert!(
-            business.commits().len() < TRADES_TO_OUTGROW_THE_DISKS,
+            business.commits().len() < TRADES_TO_OUTGROW_THE_DISKS && began.elapsed() < PATIENCE,
             "a disk has held {largest_disk} bytes, and the archive holds only {archive}"
         );
         business.more_commits(1).await;
