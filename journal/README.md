@@ -1137,6 +1137,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4486: [a restart gives a grant a false conflict before the upgrade](bugs/4486-a-restart-gives-a-grant-a-false-conflict-before-the-upgrade.md)
 - 4492: [an issuer reserves funds until it is told of an expiry](bugs/4492-an-issuer-reserves-funds-until-it-is-told-of-an-expiry.md)
 - 4491: [a sealed trade is dropped after a rotation](bugs/4491-a-sealed-trade-is-dropped-after-a-rotation.md)
+- 4495: [a released member that outgrows the spare room is lost](bugs/4495-a-released-member-that-outgrows-the-spare-room-is-lost.md)
+- 4496: [resume-log on a new store strands a member on a new disk](bugs/4496-resume-log-on-a-new-store-strands-a-member-on-a-new-disk.md)
+- 4497: [resume-log on a new store and an old disk strands all members](bugs/4497-resume-log-on-a-new-store-and-an-old-disk-strands-all-members.md)
+- 4484: [a node of format 5 passes over a library's as_of](bugs/4484-a-node-of-format-5-passes-over-a-librarys-as-of.md)
+- 4493: [a node of format 5 tells no gateway of a lost hold](bugs/4493-a-node-of-format-5-tells-no-gateway-of-a-lost-hold.md)
+- 4498: [a rival ousts a coordination before its call has answered](bugs/4498-a-rival-ousts-a-coordination-before-its-call-has-answered.md)
 - 4224: [ordering stays halted although the object store is back](bugs/4224-a-store-that-comes-back-does-not-end-a-bare-quorums-halt.md)
 - 4240: [a cancellation that was passed on twice showed as an allegement](bugs/4240-a-cancellation-that-was-passed-on-twice-showed-as-an-allegement.md)
 - 4540: [the default quota lets a member fill others' disks](bugs/4540-the-default-quota-lets-a-member-fill-others-disks.md)

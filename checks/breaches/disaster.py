@@ -20,11 +20,12 @@ def copy_disks(c):
     time.sleep(3)
 
 
-def go_on_from_the_copies(c):
-    def all_ready():
-        c.start(*[node for node in c.nodes if c.processes[node].poll() is not None])  # As `harbourline run` does.
-        return all(c.health(node)["ready"] for node in c.nodes)
+def all_ready(c):
+    c.start(*[node for node in c.nodes if c.processes[node].poll() is not None])  # As `harbourline run` does.
+    return all(c.health(node)["ready"] for node in c.nodes)
 
+
+def go_on_from_the_copies(c):
     c.kill(*SEQUENCERS)
     c.wipe(*SEQUENCERS)
     for node in SEQUENCERS:
@@ -33,4 +34,4 @@ def go_on_from_the_copies(c):
     assert until(lambda: all("LOG_LOST" in c.health(node).get("alarms", ()) for node in SEQUENCERS), 30), "the old disks were not noticed"
     after = re.search(r"after offset (\d+)", c.cli("govern", "resume-log", check=False)).group(1)
     c.cli("govern", "resume-log", "--lost-after", after)
-    assert until(all_ready, 60), "the ledger did not go on"
+    assert until(lambda: all_ready(c), 60), "the ledger did not go on"

@@ -12,3 +12,5 @@ takes the start of the call, as for [2450](2450-a-release-that-was-given-up-lift
 **Which tests show it.** `a_grant_fails_if_its_own_mandate_has_been_revoked_since_its_listing` and `a_bare_grant_gives_way_to_a_later_revocation_that_found_nothing_on_file`, in `simulator/tests/late_changes.rs`.
 
 **What it cost.** Of two grants of one mandate that cross, one now gets `ID_CONFLICT`, so the simulator's grantors and one API test decide again. A read barrier before a library's grant, and a row for each mandate from format 6. Until then only a revoked mandate that had a total is guarded, by the budget that it leaves.
+
+**Known issues that it leaves:** [4484](4484-a-node-of-format-5-passes-over-a-librarys-as-of.md).

@@ -13,3 +13,5 @@
 **What it cost.** On a ledger that has ever lost history, one more read for each instruction.
 
 **What is left.** A node of format 5 does not say, and nor can a replica that has neither its own record of the hold nor a copy from the object store.
+
+**Known issues that it leaves:** [4493](4493-a-node-of-format-5-tells-no-gateway-of-a-lost-hold.md).

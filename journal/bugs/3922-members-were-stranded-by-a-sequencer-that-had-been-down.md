@@ -36,3 +36,5 @@ No real file system without hard links was tried, and nor was a heavy load.
 | An old copy of a sequencer's disk | It stands. The copy may end anywhere, so a member would need every state that it ever had |
 | The disk was replaced after the object store was lost | It stands, unless a twin has a state. No copy is left |
 | It was replaced before that, or the sequencer stopped while catching up | Nothing shows that no fix exists, and none was tried. A backup would have to be kept for each absent sequencer, and fetched with every restore |
+
+**Known issues that it leaves:** [4496](4496-resume-log-on-a-new-store-strands-a-member-on-a-new-disk.md), [4497](4497-resume-log-on-a-new-store-and-an-old-disk-strands-all-members.md).

@@ -16,3 +16,5 @@
 
 **A second reading of the bound,** by a model that had not written it. **It stands.** A member can stay away for any time, and is still sent the changes to the registry and others' retractions, which must not be refused.
 So with finite disks, the log must in the end either stop or drop those. Without a release it stops, and a release is governance's order to drop them instead. Only the size of the bound is a choice.
+
+**Known issues that it leaves:** [4495](4495-a-released-member-that-outgrows-the-spare-room-is-lost.md).

@@ -11,3 +11,5 @@
 **Which test shows it.** `a_repeat_that_hangs_up_leaves_the_expiry_of_a_call_that_still_waits` failed without the fix.
 
 **What it cost.** One more barrier. For that one trip through the log, the twin can still take a rival.
+
+**Known issues that it leaves:** [4498](4498-a-rival-ousts-a-coordination-before-its-call-has-answered.md).

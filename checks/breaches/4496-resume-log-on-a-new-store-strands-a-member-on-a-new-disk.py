@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+"""docs/operate/recovery.md, The way on: afterwards every member serves again. This is what the fixes of 3643 and 3922 leave.
+
+A sequencer stops. A member's disk is then replaced, and restored from its backup. The other sequencers lose their disks, and the object store is lost.
+After `resume-log` that member waits for good, although its disk is whole.
+
+Cause: all its earlier states (participant-node/src/earlier_stores.rs) lie beyond the surviving log's end. With CONTROL=1 the member only restarts."""
+import os
+
+from harness import run
+from lost_store import pruned_ledger, resume_on_a_new_store
+
+
+def scenario():
+    c = pruned_ledger()
+    c.kill("sequencer-3")
+    c.traffic(7, legs=1, pause=0.3)
+    c.kill("bank-a")
+    if not os.environ.get("CONTROL"):
+        c.wipe("bank-a")
+    c.up("bank-a")
+    return resume_on_a_new_store(c)
+
+
+run(scenario)

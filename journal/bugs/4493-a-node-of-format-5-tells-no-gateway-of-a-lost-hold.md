@@ -1,0 +1,11 @@
+# 4493: a node of format 5 tells no gateway of a lost hold
+
+**Who found it.** It was left by the fix of [3632](3632-a-lost-instruction-forgot-a-hold-that-the-gateway-had-not-read.md), and a model-run test of such remainders showed it.
+
+**How it shows.** A desk held a sale at a node of format 5 while its gateway was stopped, and the ledger gave up both. The same sese.023 then settled. A replica of this build that lacks the record was not tried.
+
+**The cause.** Only this build says with `UNKNOWN_OFFER` that it has a copy of a lost hold.
+
+**This bug is open.** No further fix has been tried.
+
+**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
