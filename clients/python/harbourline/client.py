@@ -81,8 +81,6 @@ ABOUT_EVERY_TRY = {
     "CANCELLED",
     "TOO_LATE",
     "INSTRUCTION_MISMATCH",
-    "UNKNOWN_INSTRUCTION",
-    "UNKNOWN_OFFER",
     "EXPIRED",
 }
 Batch = TypeVar("Batch", UpdateBatch, AllUpdatesBatch)

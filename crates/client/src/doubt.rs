@@ -56,22 +56,24 @@ fn leaves_it_open(code: Code) -> bool {
     matches!(code, Code::Unavailable | Code::Internal)
 }
 
-/// These say what the log holds under the id, and not what became of one try.
+/// These say what the log holds under the id, and not what became of one try. That it holds nothing
+/// is not among them, since a try that is still on its way may find what is made later.
 fn is_about_every_try(code: Code) -> bool {
-    matches!(
-        code,
-        Code::IdConflict
-            | Code::Cancelled
-            | Code::TooLate
-            | Code::InstructionMismatch
-            | Code::UnknownInstruction
-            | Code::UnknownOffer
-    )
+    matches!(code, Code::IdConflict | Code::Cancelled | Code::TooLate | Code::InstructionMismatch)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_unknown_subject_says_nothing_of_a_try_that_is_still_on_its_way() {
+        let doubt = Doubt::default();
+        doubt.raise();
+        for code in [Code::UnknownOffer, Code::UnknownInstruction] {
+            assert_eq!(doubt.explain(code.into(), "It is t1.").code, Code::Unavailable);
+        }
+    }
 
     #[test]
     fn after_a_try_that_may_have_gone_out_no_error_says_that_nothing_changed() {

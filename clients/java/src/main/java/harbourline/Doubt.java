@@ -16,14 +16,7 @@ final class Doubt {
 
   /** These say what the log holds under an id, and not what became of one try. */
   private static final Set<String> ABOUT_EVERY_TRY =
-      Set.of(
-          "ID_CONFLICT",
-          "CANCELLED",
-          "TOO_LATE",
-          "INSTRUCTION_MISMATCH",
-          "UNKNOWN_INSTRUCTION",
-          "UNKNOWN_OFFER",
-          "EXPIRED");
+      Set.of("ID_CONFLICT", "CANCELLED", "TOO_LATE", "INSTRUCTION_MISMATCH", "EXPIRED");
 
   private boolean isRaised;
 
