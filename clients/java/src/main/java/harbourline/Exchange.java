@@ -27,7 +27,16 @@ final class Exchange {
   /** While answers keep coming, no call is sent as long as this many are unanswered. */
   private static final int WINDOW = 256;
 
-  private record Call(ExchangeRequest request, Message change, Doubt doubt) {}
+  private record Call(ExchangeRequest request, Message change, Doubt doubt) {
+    /** A revision that was read only now could be that of a hold which the caller has not seen. */
+    Call inPlaceOf(Call refused) {
+      if (!Ties.needsRevision(change) || Ties.isHold(change)) {
+        return this;
+      }
+      Object revision = Fields.get(refused.change(), "if_revision");
+      return new Call(request, Fields.with(change, "if_revision", revision), doubt);
+    }
+  }
 
   private final Calls calls;
 
@@ -187,6 +196,10 @@ final class Exchange {
       sendUpTo(stream, limit);
       boolean hasNoneToSend = untied.isEmpty() || unanswered.size() >= limit;
       tieNext(hasNoneToSend && !unrevised.isEmpty() ? unrevised : untied);
+      // An answer makes room for the next call, which may be a hold. The reads go on after it.
+      if (hasNoneToSend && !unrevised.isEmpty() && !unanswered.isEmpty() && stream.hasNews()) {
+        break;
+      }
     }
     sendUpTo(stream, limit);
   }
@@ -204,6 +217,9 @@ final class Exchange {
     Call call = unanswered.remove(response.getNumber());
     // The log refuses the retry of such a call once it is overtaken, so it need keep back no hold.
     if (Fields.isSet(call.change(), "if_revision")) {
+      if (response.hasProblem()) {
+        successors.computeIfPresent(response.getNumber(), (number, it) -> it.inPlaceOf(call));
+      }
       admitSuccessorOf(call);
     }
     if (response.hasProblem()) {

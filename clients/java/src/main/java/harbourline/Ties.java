@@ -35,8 +35,11 @@ final class Ties {
   static boolean needsRevision(Message request) {
     return Fields.has(request, "if_revision")
         && !Fields.isSet(request, "if_revision")
-        && (Fields.isSet(request, "settle_by")
-            || !Fields.get(request, "hold").equals(Hold.HOLD_ON.getValueDescriptor()));
+        && (Fields.isSet(request, "settle_by") || !isHold(request));
+  }
+
+  static boolean isHold(Message amendment) {
+    return Fields.get(amendment, "hold").equals(Hold.HOLD_ON.getValueDescriptor());
   }
 
   /** Names the instruction or offer of which a change takes a revision. It is empty for others. */

@@ -18,6 +18,7 @@ import harbourline.v1.LedgerOuterClass.Priority;
 import harbourline.v1.LedgerOuterClass.Problem;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -137,6 +138,95 @@ class ExchangeTiesTest {
 
       var numbers = tap.sent(ExchangeRequest.class).stream().map(ExchangeRequest::getNumber);
       assertTrue(numbers.limit(257).anyMatch(it -> it == 0));
+    }
+  }
+
+  /** Bug 4300. */
+  @Test
+  void releaseBehindRefusedChangeLiftsNoHold() {
+    try (Client bank = client(BANK, new Tap(answer -> answer))) {
+      String id = "behind-refused";
+      bank.instruct(
+          InstructRequest.newBuilder()
+              .setCoordinator(BANK)
+              .setTradeId(id)
+              .addLegs(leg(BANK, "registrar", "EUR", 1))
+              .build(),
+          HOUR);
+      var blank = AmendInstructionRequest.newBuilder().setCoordinator(BANK).setTradeId(id).build();
+      bank.amendInstruction(blank.toBuilder().setHold(Hold.HOLD_ON).build());
+      List<ExchangeRequest> calls =
+          Stream.of(
+                  blank.toBuilder().setPriority(Priority.PRIORITY_HIGH).setIfRevision(0),
+                  blank.toBuilder().setHold(Hold.HOLD_OFF))
+              .map(it -> ExchangeRequest.newBuilder().setAmendInstruction(it).build())
+              .toList();
+      var codes = bank.exchange(calls).stream().map(it -> it.getProblem().getCode()).toList();
+      bank.cancelInstruction(
+          CancelInstructionRequest.newBuilder().setCoordinator(BANK).setTradeId(id).build());
+
+      assertEquals(List.of("ID_CONFLICT", "ID_CONFLICT"), codes);
+    }
+  }
+
+  /** Bug 4301. No read is sent until the stream has an answer. */
+  @Test
+  void holdWithDeadlineDoesNotWaitForEveryRevision() {
+    var flowing = new CompletableFuture<Void>();
+    Tap tap =
+        new Tap(
+            request -> {
+              if (request instanceof GetInstructionRequest) {
+                flowing.join();
+              }
+            },
+            answer -> {
+              if (answer instanceof ExchangeResponse) {
+                flowing.complete(null);
+              }
+              return answer;
+            });
+    try (Client bank = client(BANK, tap)) {
+      String id = "at-the-head";
+      bank.instruct(
+          InstructRequest.newBuilder()
+              .setCoordinator(BANK)
+              .setTradeId(id)
+              .addLegs(leg(BANK, "registrar", "EUR", 1))
+              .build(),
+          HOUR);
+      var blank = AmendInstructionRequest.newBuilder().setCoordinator(BANK).build();
+      var hold = blank.toBuilder().setHold(Hold.HOLD_ON).build();
+      var low = blank.toBuilder().setPriority(Priority.PRIORITY_LOW).build();
+      bank.exchange(
+          Stream.concat(
+                  Stream.of(hold.toBuilder().setTradeId(id).setSettleBy(Long.MAX_VALUE)),
+                  IntStream.range(0, 303)
+                      .mapToObj(it -> (it < 300 ? hold : low).toBuilder().setTradeId("no " + it)))
+              .map(it -> ExchangeRequest.newBuilder().setAmendInstruction(it).build())
+              .toList());
+      bank.cancelInstruction(
+          CancelInstructionRequest.newBuilder().setCoordinator(BANK).setTradeId(id).build());
+
+      var first = tap.sent(ExchangeRequest.class).stream().filter(it -> it.getNumber() == 0);
+      List<Object> sent = tap.sent(Object.class);
+      List<GetInstructionRequest> reads = tap.sent(GetInstructionRequest.class);
+      int lastRead = sent.indexOf(reads.get(reads.size() - 1));
+      assertTrue(sent.indexOf(first.findFirst().orElseThrow()) < lastRead);
+    }
+  }
+
+  /** Bug 4461. */
+  @Test
+  void unknownInstructionSaysNothingOfAnEarlierTry() {
+    try (Client bank = client(BANK, Tap.losing(1, ExchangeResponse.class::isInstance))) {
+      var release =
+          AmendInstructionRequest.newBuilder()
+              .setCoordinator(BANK)
+              .setTradeId("not-yet-given")
+              .setHold(Hold.HOLD_OFF);
+      var call = ExchangeRequest.newBuilder().setAmendInstruction(release).build();
+      assertEquals("UNAVAILABLE", bank.exchange(List.of(call)).get(0).getProblem().getCode());
     }
   }
 

@@ -13,6 +13,7 @@ import io.grpc.Status;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -23,8 +24,14 @@ import java.util.function.UnaryOperator;
 final class Tap implements ClientInterceptor {
   private final List<Object> sent = new CopyOnWriteArrayList<>();
   private final UnaryOperator<Object> alter;
+  private final Consumer<Object> beforeSending;
 
   Tap(UnaryOperator<Object> alter) {
+    this(request -> {}, alter);
+  }
+
+  Tap(Consumer<Object> beforeSending, UnaryOperator<Object> alter) {
+    this.beforeSending = beforeSending;
     this.alter = alter;
   }
 
@@ -44,6 +51,7 @@ final class Tap implements ClientInterceptor {
     return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
       @Override
       public void sendMessage(Q request) {
+        beforeSending.accept(request);
         sent.add(request);
         super.sendMessage(request);
       }
