@@ -13,12 +13,12 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKe
 use base::{Fingerprint, NodeError};
 use parking_lot::Mutex;
 
-use crate::hardware::Pkcs11Token;
+use crate::hardware::{Pkcs11Token, WRONG_PIN};
 
 pub const HARDWARE_FILE: &str = "hardware.toml";
 const HEADING: &str = "harbourline wrapped secret 1";
 
-/// By their wrapped form. A failure is kept too, so that no process tries a wrong PIN twice.
+/// By their wrapped form. The refusal of a PIN is kept too, so that no process tries a wrong one twice.
 static OPENED: Mutex<BTreeMap<Vec<u8>, Result<DataKey, NodeError>>> = Mutex::new(BTreeMap::new());
 
 #[derive(Clone)]
@@ -50,7 +50,11 @@ impl Secret {
             let plain = token_of(&path.with_file_name(""))?.unwrap(&wrapped)?;
             Ok(DataKey { plain, wrapped: wrapped.clone() })
         };
-        let key = OPENED.lock().entry(wrapped.clone()).or_insert_with(open).clone();
+        let mut opened = OPENED.lock();
+        let key = opened.entry(wrapped.clone()).or_insert_with(open).clone();
+        if key.as_ref().is_err_and(|error| error.code != WRONG_PIN) {
+            opened.remove(&wrapped);
+        }
         let key = key.map_err(|error: NodeError| NodeError {
             message: format!("cannot open {}: {}", path.display(), error.message),
             ..error
@@ -132,4 +136,22 @@ fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
     aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
     bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_that_spent_no_try_of_the_pin_is_not_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("secret");
+        fs::write(&path, format!("{HEADING}\n{}\n00\n", hex::encode(random::<32>()))).unwrap();
+        for module in ["first.so", "second.so"].map(|it| folder.path().join(it)) {
+            let token = format!("module = {module:?}\ntoken = 't'\nkey_label = 'k'\n");
+            fs::write(folder.path().join(HARDWARE_FILE), token).unwrap();
+            let said = Secret::read(&path).err().unwrap().message;
+            assert!(said.contains(module.to_str().unwrap()), "{said}");
+        }
+    }
 }
