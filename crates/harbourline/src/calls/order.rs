@@ -85,7 +85,11 @@ impl Instructing {
         if matches!(taken.state, TradeState::Refused | TradeState::Overloaded) {
             return show(key, Some(settle_by), &taken, client, output).await;
         }
-        let status = client.instruction(connection.party()?, key).await.map_err(|problem| {
+        let status = client.instruction(connection.party()?, key).await;
+        if status.as_ref().is_err_and(|it| it.code == Code::PermissionDenied) {
+            return show(key, Some(settle_by), &taken, client, output).await;
+        }
+        let status = status.map_err(|problem| {
             let message = format!("It has been taken, but its status cannot be read: {problem}");
             advise(Problem { message, ..Code::Unavailable.into() })
         })?;

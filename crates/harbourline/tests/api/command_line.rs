@@ -319,3 +319,22 @@ async fn a_refusal_at_the_end_of_a_span_closes_the_id() {
         assert!(["EXPIRED", "OVERLOADED_UNTIL_DEADLINE"].contains(&code.as_str()), "{code}");
     }
 }
+
+#[tokio::test]
+async fn a_token_that_may_only_act_is_told_that_its_instruction_was_taken() {
+    use api::token::{Claims, Parties};
+
+    let test = TestCluster::start().await;
+    let hour = std::time::Duration::from_secs(3600);
+    let claims = Claims::new(Parties::Only([].into()), Parties::All, hour);
+    let token = cluster::issue_token(&test.cluster().node_file("bank-a"), &claims).unwrap();
+    let profile = client::Profile { token, ..test.profile("bank-a") };
+    std::fs::write(test.dir().join("clients/bank-a.toml"), profile.to_toml().unwrap()).unwrap();
+    for (words, rest) in [
+        ("instruct --coordinator bank-a", &["50 EUR from bank-a to bank-b"][..]),
+        ("coordinate", &["bank-a", "bank-b"]),
+    ] {
+        let words = format!("{words} --id t1 --settle-within 1h --as bank-a");
+        assert_eq!(success(&mut command(&test, &words, rest))["status"], "pending");
+    }
+}

@@ -260,14 +260,16 @@ async fn consent_replaces_no_mandate_that_is_granted_while_it_runs() {
     let (client, holder) = (test.client("bank-a").await, party("bank-a"));
     let granted_to = async |name| client.mandates(&holder, Some(&party(name))).await.unwrap().value;
 
-    let mut import = command(&test, "import p.csv --consent --as bank-a").spawn().unwrap();
+    let mut import = command(&test, "import p.csv --consent --as bank-a");
+    let import = import.stderr(std::process::Stdio::piped()).spawn().unwrap();
     eventually("it has begun to grant", async || granted_to("central-bank").await.pop()).await;
     let last = format!("B{}", POSITIONS - 1);
     let mut grant =
         command(&test, &format!("mandate grant registrar {last} --limit 9 --as bank-a"));
     eventually("the clerk has granted", async || grant.status().unwrap().success().then_some(()))
         .await;
-    import.wait().unwrap();
+    let said = String::from_utf8(import.wait_with_output().unwrap().stderr).unwrap();
+    assert!(!said.contains("nothing was changed"), "{said}");
 
     let mut mandates = granted_to("registrar").await.into_iter().map(|it| it.mandate);
     let standing = mandates.find(|it| it.instruments.iter().any(|it| it.as_str() == last));

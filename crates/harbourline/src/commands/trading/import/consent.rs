@@ -6,7 +6,7 @@ use std::time::Duration;
 use client::{AsOf, Client};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{
-    Code, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, Offset, Problem, Right,
+    Code, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, Offset, Party, Problem, Right,
 };
 
 use super::positions::{Position, Positions};
@@ -59,7 +59,7 @@ pub async fn give(
         .await
         .map(drop);
         bar.inc(rows.len() as u64);
-        granted.map_err(|it| cut_short(it, format!("{owner} could not consent")))
+        granted.map_err(|it| not_given(it, owner))
     };
     // Each change of a grantor's mandates names the one before, so its calls take turns.
     let grant_all = async |rows: &[Uncovered]| {
@@ -69,6 +69,17 @@ pub async fn give(
     let owners = stream::iter(due.chunk_by(|a, b| a.position.owner == b.position.owner));
     owners.map(Ok).try_for_each_concurrent(4 * CALLS_AT_ONCE, &grant_all).await?;
     Ok(due.len())
+}
+
+/// A conflict's own message speaks of one call, and the command may have made many.
+fn not_given(mut problem: Problem, owner: &Party) -> Failure {
+    if problem.code == Code::IdConflict {
+        problem.message =
+            "One of its mandates may have been changed or revoked meanwhile. What this \
+            command has granted so far stands. Check that you still mean to give the others."
+                .into();
+    }
+    cut_short(problem, format!("{owner} could not consent"))
 }
 
 /// As their issuers. It fails with the first line to which the holder has not consented.
