@@ -1067,6 +1067,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4042: [a twin with a full disk never came back](bugs/4042-a-twin-with-a-full-disk-never-came-back.md)
 - 4020: [a Java exchange made a retried change after its successor](bugs/4020-a-java-exchange-makes-a-retried-change-after-its-successor.md)
 - 4021: [lowering a mandate on the command line prolonged it](bugs/4021-lowering-a-mandate-on-the-command-line-prolongs-it.md)
+- 4300: [a release behind a refused change in a Java exchange lifted a later hold](bugs/4300-a-release-behind-a-refused-change-in-a-java-exchange-lifted-a-later-hold.md)
+- 4301: [a hold at the head of a Java exchange waited for every revision](bugs/4301-a-hold-at-the-head-of-a-java-exchange-waited-for-every-revision.md)
+- 4320: [a release that preceded its offer lifts the offer's hold](bugs/4320-a-release-that-preceded-its-offer-lifts-the-offers-hold.md)
+- 4322: [an instruction that had been taken was reported as unavailable](bugs/4322-an-instruction-that-had-been-taken-was-reported-as-unavailable.md)
+- 4460: [an import that had granted mandates said that nothing was changed](bugs/4460-an-import-that-had-granted-mandates-said-that-nothing-was-changed.md)
+- 4461: [a change failed as unknown while one of its tries was still out](bugs/4461-a-change-failed-as-unknown-while-one-of-its-tries-was-still-out.md)
+- 4462: [a passing failure of a hardware token was kept until a restart](bugs/4462-a-passing-failure-of-a-hardware-token-was-kept-until-a-restart.md)
 - 4022: [an import's consent replaced a mandate](bugs/4022-an-imports-consent-replaces-a-mandate.md)
 - 4024: [an import never got on under a token's quota](bugs/4024-an-import-never-gets-on-under-a-tokens-quota.md)
 - 4027: [a Java exchange sent nothing until it had read every revision](bugs/4027-a-java-exchange-sends-nothing-until-it-has-read-every-revision.md)
