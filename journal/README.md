@@ -1074,6 +1074,15 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4460: [an import that had granted mandates said that nothing was changed](bugs/4460-an-import-that-had-granted-mandates-said-that-nothing-was-changed.md)
 - 4461: [a change failed as unknown while one of its tries was still out](bugs/4461-a-change-failed-as-unknown-while-one-of-its-tries-was-still-out.md)
 - 4462: [a passing failure of a hardware token was kept until a restart](bugs/4462-a-passing-failure-of-a-hardware-token-was-kept-until-a-restart.md)
+- 4463: [a release behind a hold in a Java exchange lifts another's hold](bugs/4463-a-release-behind-a-hold-in-a-java-exchange-lifts-anothers-hold.md)
+- 4473: [with a new state, a void release under a new id lifts a hold](bugs/4473-with-a-new-state-a-void-release-under-a-new-id-lifts-a-hold.md)
+- 4464: [a new state confirms an open repo as a trade](bugs/4464-a-new-state-confirms-an-open-repo-as-a-trade.md)
+- 4467: [a close at an offset in doubt has no statement](bugs/4467-a-close-at-an-offset-in-doubt-has-no-statement.md)
+- 4468: [a command that is killed names no id](bugs/4468-a-command-that-is-killed-names-no-id.md)
+- 4469: [a new state repeats what format 5 sent after a void under new ids](bugs/4469-a-new-state-repeats-what-format-5-sent-after-a-void-under-new-ids.md)
+- 4470: [a new state takes another date for a repeat](bugs/4470-a-new-state-takes-another-date-for-a-repeat.md)
+- 4472: [a new state takes a Saturday for a repeat of Monday](bugs/4472-a-new-state-takes-a-saturday-for-a-repeat-of-monday.md)
+- 4471: [an outbox of another user stays open to all](bugs/4471-an-outbox-of-another-user-stays-open-to-all.md)
 - 4022: [an import's consent replaced a mandate](bugs/4022-an-imports-consent-replaces-a-mandate.md)
 - 4024: [an import never got on under a token's quota](bugs/4024-an-import-never-gets-on-under-a-tokens-quota.md)
 - 4027: [a Java exchange sent nothing until it had read every revision](bugs/4027-a-java-exchange-sends-nothing-until-it-has-read-every-revision.md)

@@ -17,3 +17,5 @@ lost time are sent afresh under other ids.
 **What it cost.** A few more calls for each statement.
 
 **Why that stays.** The node refuses an exact read at such an offset, since a caller may mean either history. The admi.007 reports the gap. Adding the stream's movements to the balances at the last shared offset should give that close (argued). It has not been built.
+
+What is left is now bug 4467.

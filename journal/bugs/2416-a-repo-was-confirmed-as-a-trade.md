@@ -15,3 +15,5 @@
 **What it cost.** Nothing.
 
 **Why that stays.** A sese.025 must have a type. Only the lost state and the bank knew it, and the node takes no such field, so nothing else can supply it. Holding the confirmation back until the bank repeats its instruction would leave a settlement untold (argued).
+
+What is left is now bug 4464.

@@ -15,3 +15,5 @@ passes. The tester's script holds.
 **Cost.** None. A command that is ended by another signal still names nothing, so a script should give `--id`.
 
 **Why that stays.** SIGKILL cannot be caught. SIGHUP means that the terminal has gone, and a handler for it would end a command that runs under `nohup` (argued).
+
+What is left is now bug 4468.

@@ -15,3 +15,5 @@
 **What it cost.** Nothing.
 
 **Why that stays.** Those ids hash a count that only the lost state had, so nothing can give them again. 3427 is of the same kind.
+
+What is left is now bug 4469.

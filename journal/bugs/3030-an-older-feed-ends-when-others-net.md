@@ -9,3 +9,5 @@
 **The fix.** None. That program cannot be changed, and the node could keep it going only by leaving out trades or by giving false offsets (argued). It stops before it writes anything wrong. The upgrade steps replace it before netting is used.
 
 **Which test shows it.** Its script, which is expected to fail.
+
+**Why no fix exists.** The old table holds one row for a party, an offset and a `requested_at`, and the ledger has two. Any stream that it can store therefore lacks a trade or has a false value.

@@ -15,3 +15,5 @@ the date.
 **What is left.** The ledger does not keep that date, so a new state takes the first repeat with any date that has come.
 
 **Why that stays.** Only the lost state had that date, and it has no effect on the offer. The repeat changes nothing on the ledger, and gets the true status.
+
+What is left is now bug 4470.

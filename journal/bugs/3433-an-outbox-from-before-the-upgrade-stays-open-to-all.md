@@ -14,3 +14,5 @@ messages must.
 **What is left.** The gateway cannot shut an outbox that another user owns, and warns of it.
 
 **Why that stays.** Only its owner can change its mode. If the gateway kept its files from other users, that owner could no longer read them (argued).
+
+What is left is now bug 4471.

@@ -15,3 +15,5 @@
 **With a new state.** A holiday no longer claims the next business day's opening if that comes after it. `a_holiday_never_had_an_opening_that_comes_after_it` failed without that.
 
 **What is left.** If Monday opens on Friday evening, a new state still takes the Saturday for a repeat, and answers with the true status. The offer is then the same as one for a Saturday whose opening Monday has taken over (argued).
+
+What is left is now bug 4472.

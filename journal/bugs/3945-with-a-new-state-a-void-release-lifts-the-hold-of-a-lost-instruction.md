@@ -13,3 +13,5 @@
 **What it cost.** It waits for `govern upgrade`. A release that crosses another change is now denied, where it was rejected with `REFE`.
 
 **What is left.** With the state lost, a void release under a new id is the same message as one that is meant, and is carried out (argued). So a bank must then keep its ids.
+
+What is left is now bug 4473.
