@@ -1083,6 +1083,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4470: [a new state takes another date for a repeat](bugs/4470-a-new-state-takes-another-date-for-a-repeat.md)
 - 4472: [a new state takes a Saturday for a repeat of Monday](bugs/4472-a-new-state-takes-a-saturday-for-a-repeat-of-monday.md)
 - 4471: [an outbox of another user stays open to all](bugs/4471-an-outbox-of-another-user-stays-open-to-all.md)
+- 4465: [an exact read omits an emptied account of lots](bugs/4465-an-exact-read-omits-an-emptied-account-of-lots.md)
+- 4466: [the feed records no gap for a pruned offer that never settled](bugs/4466-the-feed-records-no-gap-for-a-pruned-offer-that-never-settled.md)
 - 4022: [an import's consent replaced a mandate](bugs/4022-an-imports-consent-replaces-a-mandate.md)
 - 4024: [an import never got on under a token's quota](bugs/4024-an-import-never-gets-on-under-a-tokens-quota.md)
 - 4027: [a Java exchange sent nothing until it had read every revision](bugs/4027-a-java-exchange-sends-nothing-until-it-has-read-every-revision.md)

@@ -16,3 +16,5 @@ before, and passes. The tester's script holds.
 
 **Cost.** One row for each account that begins with lots. One that began before `govern upgrade` has none, and nothing else has that offset. It
 is left out if it lost its last lot before the history begins, and was used again after the offset.
+
+What is left is now bug 4465.

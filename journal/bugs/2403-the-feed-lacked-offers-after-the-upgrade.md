@@ -16,3 +16,5 @@ records a gap where the node's listing or its own `trades` show an offer that it
 **What it cost.** A new table, and one reading of the node's history at the first start.
 
 **Why that stays.** The tables and the node are then the same as if that offer had never been made. A gap for all pruned time would be recorded for every party that had no offers too (argued). No balance depends on it.
+
+What is left is now bug 4466.
