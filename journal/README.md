@@ -1161,6 +1161,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4484: [a node of format 5 passes over a library's as_of](bugs/4484-a-node-of-format-5-passes-over-a-librarys-as-of.md)
 - 4493: [a node of format 5 tells no gateway of a lost hold](bugs/4493-a-node-of-format-5-tells-no-gateway-of-a-lost-hold.md)
 - 4498: [a rival ousts a coordination before its call has answered](bugs/4498-a-rival-ousts-a-coordination-before-its-call-has-answered.md)
+- 4501: [a token that may not read refills a total](bugs/4501-a-token-that-may-not-read-refills-a-total.md)
+- 4482: [a build that is put back ignores a deferred hold](bugs/4482-a-build-that-is-put-back-ignores-a-deferred-hold.md)
+- 4494: [a cancelled trade is a fail at a replica without its record](bugs/4494-a-cancelled-trade-is-a-fail-at-a-replica-without-its-record.md)
+- 4502: [a description with a currency and a year is refused](bugs/4502-a-description-with-a-currency-and-a-year-is-refused.md)
+- 4500: [altered bytes in the archive raise no alarm](bugs/4500-altered-bytes-in-the-archive-raise-no-alarm.md)
+- 4499: [an import for one large issuer hangs under a token's quota](bugs/4499-an-import-for-one-large-issuer-hangs-under-a-tokens-quota.md)
 - 4224: [ordering stays halted although the object store is back](bugs/4224-a-store-that-comes-back-does-not-end-a-bare-quorums-halt.md)
 - 4240: [a cancellation that was passed on twice showed as an allegement](bugs/4240-a-cancellation-that-was-passed-on-twice-showed-as-an-allegement.md)
 - 4540: [the default quota lets a member fill others' disks](bugs/4540-the-default-quota-lets-a-member-fill-others-disks.md)

@@ -7,20 +7,9 @@ changes nothing and answers with all that `GetInstruction` would: the legs and m
 
 The cause: `amend_instruction` and `amend_offer` (participant-node/src/service/instructions.rs and offers.rs) check only `acting_for`, and return the whole status.
 With CONTROL=1 the token acts for nobody."""
-import base64
-import hashlib
-import hmac
 
 from harness import *
-
-
-def token(c, **rights):
-    with open(c.dir + "/nodes/bank-a/keys/token.key") as file:
-        key = bytes.fromhex(file.read().strip())
-    text = lambda data: base64.urlsafe_b64encode(data).rstrip(b"=").decode()
-    claims = dict(iss="harbourline", aud="harbourline.v1.Ledger", exp=FAR // 10**6, jti="job", **rights)
-    signed = ".".join(text(json.dumps(part).encode()) for part in ({"alg": "HS256", "typ": "JWT"}, claims))
-    return signed + "." + text(hmac.digest(key, signed.encode(), hashlib.sha256))
+from tokens import token
 
 
 def scenario():

@@ -16,3 +16,5 @@ The first replaces an expected failure that deleted a segment which a backup cov
 **What it cost.** One listing a second, and two reads for each new segment. No format changed.
 
 **What it does not find.** Altered bytes within a segment, and the loss of an object in `kept/`, show only when they are read. A loss beside a pruning that a full store cut short looks like that pruning.
+
+**Known issues that it leaves:** [4500](4500-altered-bytes-in-the-archive-raise-no-alarm.md).

@@ -15,3 +15,5 @@
 **The alarm.** No new build can make an earlier one keep to the row, so `HOLDS_DEFERRED` stands until the upgrade is repeated, and the log names each instruction. The same test checks which those are.
 
 A second, model-run reading found no other way. Format 5 stops a trade only for a row that it knows, and under format 4 that leaves the cancellation. A store that it refused to open would break the rule that builds of one format replace each other.
+
+**Known issues that it leaves:** [4482](4482-a-build-that-is-put-back-ignores-a-deferred-hold.md).

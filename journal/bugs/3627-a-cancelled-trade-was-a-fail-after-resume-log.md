@@ -13,3 +13,5 @@
 **What it cost.** Nothing.
 
 **What is left.** Until `govern upgrade`, a replica that has no record of the cancellation goes by the repetition. From then on the log has the offset ([4103](4103-a-closed-statement-depended-on-the-journal-of-retractions.md)).
+
+**Known issues that it leaves:** [4494](4494-a-cancelled-trade-is-a-fail-at-a-replica-without-its-record.md). That shows under format 6.

@@ -11,3 +11,5 @@
 **Which test shows it.** `the_command_line_refills_a_total_only_if_it_is_given_a_new_expiry`, whose new lines failed without the fix.
 
 **The cost.** One more listing for a grant without a total. A token that may act but not read cannot see the old terms, so its grant without a total still lasts a day.
+
+**Known issues that it leaves:** [4501](4501-a-token-that-may-not-read-refills-a-total.md).

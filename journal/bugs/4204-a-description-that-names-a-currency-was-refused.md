@@ -11,3 +11,5 @@
 **Test.** The script, which `scripts/test` runs. It was broken before the fix.
 
 **Cost.** `Bund, EUR, 2031` is still refused, since it reads as a row. A torn row without an amount passes if the next one's owner is unknown too.
+
+**Known issues that it leaves:** [4502](4502-a-description-with-a-currency-and-a-year-is-refused.md).

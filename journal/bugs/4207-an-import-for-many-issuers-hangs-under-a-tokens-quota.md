@@ -11,3 +11,5 @@
 **Which test shows it.** Its script alone.
 
 **The cost.** None. One issuer with more pages than the burst has calls would still not get on.
+
+**Known issues that it leaves:** [4499](4499-an-import-for-one-large-issuer-hangs-under-a-tokens-quota.md).

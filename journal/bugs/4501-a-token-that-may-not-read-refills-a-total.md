@@ -1,0 +1,11 @@
+# 4501: a token that may not read refills a total
+
+**Who found it.** It was left by the fix of [4021](4021-lowering-a-mandate-on-the-command-line-prolongs-it.md), and a model-run test of such remainders showed it.
+
+**How it shows.** A total of 100 was used up. A token that may only act granted without a total, and the total was then put back. The grantee took another 100.
+
+**The cause.** That token cannot see the expiry on file, so the command gives a new one.
+
+**This bug is open.** No further fix has been tried.
+
+**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
