@@ -1131,6 +1131,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4221: [a second move to one host stopped the first replica](bugs/4221-a-second-move-to-one-host-stopped-the-first.md)
 - 4222: [the old machine ran a moved sequencer again](bugs/4222-the-old-machine-ran-a-moved-sequencer-again.md)
 - 4440: [`update-bundle` skipped a moved sequencer's former neighbours](bugs/4440-update-bundle-skipped-former-neighbours.md)
+- 4441: [a real disk that is back just before old ones elect is outvoted](bugs/4441-a-real-disk-is-back-just-before-an-election.md)
 - 4204: [a description that names a currency was refused](bugs/4204-a-description-that-names-a-currency-was-refused.md)
 - 2064: [three bounds in the tests of admission levels were relaxed](bugs/2064-bounds-on-admission-were-relaxed.md)
 - 2065: [expected failures had become tests that allow the fault](bugs/2065-expected-failures-that-allowed-the-fault.md)

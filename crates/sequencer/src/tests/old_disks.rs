@@ -616,27 +616,39 @@ fn a_note_that_turns_up_under_a_running_leader_halts_the_log() {
 }
 
 /// The commit is newer than that disk's mark and the store's note, and no member remembers it.
+fn is_paid_kept_by_a_real_disk(count: usize, turn: usize, after_ms: u64) -> bool {
+    let (mut world, member) = running(count, Retention::default());
+    admit(&mut world, member, Policy::default());
+    let put_back = (world.leader() + turn) % count;
+    world.run_ms(1500);
+    let copies = copy_disks(&world);
+    world.say(member, "paid");
+    world.run_ms(10);
+    let real = copy_disks(&world);
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
+    roll_back(&mut world, &copies, 0..count);
+    world.run_ms(after_ms);
+    roll_back(&mut world, &real, put_back..put_back + 1);
+    world.run_ms(3000);
+    world.store_is_away = false;
+    world.run_ms(5000);
+    if world.health(put_back).alarms.contains_key("LOG_LOST") {
+        world.resume_log();
+    }
+    world.whole_log().contains(&"paid".to_owned())
+}
+
 #[test]
 fn a_real_disk_that_is_put_back_among_old_ones_keeps_its_commits() {
     for (count, turn) in (3..=6).flat_map(|count| [(count, 0), (count, 1)]) {
-        let (mut world, member) = running(count, Retention::default());
-        admit(&mut world, member, Policy::default());
-        let put_back = (world.leader() + turn) % count;
-        world.run_ms(1500);
-        let copies = copy_disks(&world);
-        world.say(member, "paid");
-        world.run_ms(10);
-        let real = copy_disks(&world);
-        (world.members[member].is_frozen, world.store_is_away) = (true, true);
-        roll_back(&mut world, &copies, 0..count);
-        world.run_ms(3000);
-        roll_back(&mut world, &real, put_back..put_back + 1);
-        world.run_ms(3000);
-        world.store_is_away = false;
-        world.run_ms(5000);
-        if world.health(put_back).alarms.contains_key("LOG_LOST") {
-            world.resume_log();
-        }
-        assert!(world.whole_log().contains(&"paid".to_owned()), "{count}, {turn}");
+        assert!(is_paid_kept_by_a_real_disk(count, turn, 3000), "{count}, {turn}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue 4441")]
+fn so_does_one_that_is_put_back_just_before_the_old_ones_elect_a_leader() {
+    let delays = (0..1000).step_by(50);
+    let lost = Vec::from_iter(delays.filter(|ms| !is_paid_kept_by_a_real_disk(4, 1, *ms)));
+    assert!(lost.is_empty(), "known issue 4441: {lost:?}");
 }
