@@ -1170,4 +1170,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4499: [an import for one large issuer hangs under a token's quota](bugs/4499-an-import-for-one-large-issuer-hangs-under-a-tokens-quota.md)
 - 4224: [ordering stays halted although the object store is back](bugs/4224-a-store-that-comes-back-does-not-end-a-bare-quorums-halt.md)
 - 4240: [a cancellation that was passed on twice showed as an allegement](bugs/4240-a-cancellation-that-was-passed-on-twice-showed-as-an-allegement.md)
+- 4302: [a refused coordination commits](bugs/4302-a-refused-coordination-commits.md)
+- 4303: [a low payment overtakes while a high one is in flight](bugs/4303-a-low-payment-overtakes-while-a-high-one-is-in-flight.md)
+- 4321: [a halt over the close makes a fail of two days](bugs/4321-a-halt-over-the-close-makes-a-fail-of-two-days.md)
 - 4540: [the default quota lets a member fill others' disks](bugs/4540-the-default-quota-lets-a-member-fill-others-disks.md)
+
+Two patches against `093345ff` are not applied: [totals and expiries](fixes-of-totals-and-expiries.patch), and [crowds and seeds](fixes-of-crowds-and-seeds.patch).
