@@ -81,6 +81,8 @@ pub enum Feature {
     OrderedChanges,
     /// A business date follows its day when the calendar changes, and a closed day stays as it was.
     BusinessDates,
+    /// The rules by which this build trades. The log of an earlier format is replayed by those in `legacy`.
+    LiveRules,
 }
 
 impl Feature {
@@ -120,6 +122,7 @@ impl Feature {
             Self::CurrentParts => Version(6),
             Self::OrderedChanges => Version(6),
             Self::BusinessDates => Version(6),
+            Self::LiveRules => Version(7),
         }
     }
 }
