@@ -257,7 +257,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 ## Bugs
 
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. Those that are still open are among the
-[README's known issues](../README.md#known-issues).
+[README's known issues](../docs/known-issues.md).
 
 **Found at `85bf3a9d` or since.**
 
