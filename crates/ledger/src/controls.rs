@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Offset, Problem, Term};
+use crate::{Code, Date, Offset, Problem, StoredTime, Term, Until};
 
 /// The order in which a party's waiting instructions get its funds. The first variant goes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,9 +45,14 @@ impl FromStr for Priority {
 
 /// One party's controls on an instruction. All but net funding need a settle-by time. The default controls nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredControls", into = "StoredControls")]
 pub struct Controls {
     /// The first offset at which a trade may be sequenced. With one, the calendar binds too.
     pub settle_from: Option<Offset>,
+    /// A settlement date. The node puts that day's opening in `settle_from`, and keeps it true.
+    pub settle_on: Option<Date>,
+    /// How the deadline was given. For a date, the node works its offset out.
+    pub until: Until,
     pub priority: Priority,
     pub is_held: bool,
     /// How often the instruction has been amended.
@@ -58,6 +63,24 @@ pub struct Controls {
     pub netting: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+struct StoredControls(StoredTime<(Option<Date>, Until)>, Priority, bool, u32, bool, bool);
+
+impl From<Controls> for StoredControls {
+    fn from(it: Controls) -> Self {
+        let times = StoredTime::new(it.settle_from, (it.settle_on, it.until));
+        Self(times, it.priority, it.is_held, it.revision, it.net_funding, it.netting)
+    }
+}
+
+impl From<StoredControls> for Controls {
+    fn from(stored: StoredControls) -> Self {
+        let StoredControls(times, priority, is_held, revision, net_funding, netting) = stored;
+        let (settle_from, (settle_on, until)) = times.into_parts();
+        Self { settle_from, settle_on, until, priority, is_held, revision, net_funding, netting }
+    }
+}
+
 impl Controls {
     pub fn is_default(&self) -> bool {
         *self == Self::default()
@@ -65,7 +88,8 @@ impl Controls {
 
     /// Checks the controls of a new instruction.
     pub fn check(&self, term: Term) -> Result<(), Problem> {
-        if !(Self { net_funding: false, ..*self }).is_default() && !term.retries() {
+        let until = self.until.date().map_or(Until::Offset, Until::Close);
+        if !(Self { net_funding: false, until, ..*self }).is_default() && !term.retries() {
             let rule =
                 "A settlement date, a hold, a priority and netting each need a settle-by time";
             return Err(Problem::new(Code::InvalidRequest, rule));
@@ -90,15 +114,38 @@ impl Controls {
 
 /// A change to a party's own open instruction. What it leaves out stays as it is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "StoredAmendment", into = "StoredAmendment")]
 pub struct Amendment {
     pub hold: Option<bool>,
     pub priority: Option<Priority>,
     pub settle_by: Option<Offset>,
+    /// How that was given.
+    pub until: Until,
     /// With this, it applies only to an instruction that has this revision.
     pub if_revision: Option<u32>,
 }
 
+#[derive(Serialize, Deserialize)]
+struct StoredAmendment(Option<bool>, Option<Priority>, StoredTime<Until>, Option<u32>);
+
+impl From<Amendment> for StoredAmendment {
+    fn from(Amendment { hold, priority, settle_by, until, if_revision }: Amendment) -> Self {
+        Self(hold, priority, StoredTime::new(settle_by, until), if_revision)
+    }
+}
+
+impl From<StoredAmendment> for Amendment {
+    fn from(StoredAmendment(hold, priority, deadline, if_revision): StoredAmendment) -> Self {
+        let (settle_by, until) = deadline.into_parts();
+        Self { hold, priority, settle_by, until, if_revision }
+    }
+}
+
 impl Amendment {
+    /// It changes nothing.
+    pub const NONE: Self =
+        Self { hold: None, priority: None, settle_by: None, until: Until::Offset, if_revision: None };
+
     pub fn check(&self) -> Result<(), Problem> {
         if self.hold.is_none() && self.priority.is_none() && self.settle_by.is_none() {
             let rule = "An amendment gives at least one of `hold`, `priority` and `settle_by`";
@@ -112,6 +159,7 @@ impl Amendment {
         Controls {
             is_held: self.hold.unwrap_or(controls.is_held),
             priority: self.priority.unwrap_or(controls.priority),
+            until: if self.settle_by.is_some() { self.until } else { controls.until },
             revision: controls.revision.saturating_add(1),
             ..controls
         }
@@ -121,7 +169,7 @@ impl Amendment {
     pub fn is_met_by(&self, controls: Controls, settle_by: Offset) -> bool {
         self.hold.is_none_or(|it| it == controls.is_held)
             && self.priority.is_none_or(|it| it == controls.priority)
-            && self.settle_by.is_none_or(|it| it == settle_by)
+            && self.settle_by.is_none_or(|it| (it, self.until.date()) == (settle_by, controls.until.date()))
     }
 
     /// The part of it that takes back consent from such an instruction: a hold, or an earlier deadline.

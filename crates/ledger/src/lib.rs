@@ -16,6 +16,7 @@ mod problem;
 mod reference;
 mod timeline;
 mod trade;
+mod when;
 
 pub use amount::Amount;
 pub use calendar::{BusinessDay, Calendar, Hours, MAX_BUSINESS_DAYS, Window};
@@ -45,3 +46,4 @@ pub use timeline::Timeline;
 pub use trade::{
     Leg, LegKind, MAX_CONTRACTS_ISSUED, MAX_LEGS, MAX_MEMO_BYTES, Memo, Trade, TradeKey,
 };
+pub use when::{Date, StoredTime, Until, parse_date};

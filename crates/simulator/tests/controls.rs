@@ -17,6 +17,8 @@ const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
 const PAYMENT: &str = "a pays b 10 EUR";
 const NONE: Controls = Controls {
+    settle_on: None,
+    until: ledger::Until::Offset,
     settle_from: None,
     priority: Unspecified,
     is_held: false,
@@ -25,7 +27,7 @@ const NONE: Controls = Controls {
     netting: false,
 };
 const SAME: Amendment =
-    Amendment { hold: None, priority: None, settle_by: None, if_revision: None };
+    Amendment::NONE;
 const HOLD: Amendment = Amendment { hold: Some(true), ..SAME };
 const RELEASE: Amendment = Amendment { hold: Some(false), ..SAME };
 

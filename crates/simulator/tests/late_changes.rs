@@ -15,7 +15,7 @@ use participant::{Amend, ChangeCall, ChangeMandates, ChangeOffer, Command, Pendi
 
 const MOMENT: Duration = Duration::from_millis(20);
 const HOLD: Amendment =
-    Amendment { hold: Some(true), priority: None, settle_by: None, if_revision: None };
+    Amendment { hold: Some(true), ..Amendment::NONE };
 const RELEASE: Amendment = Amendment { hold: Some(false), ..HOLD };
 const FIRST_RELEASE: Amendment = Amendment { if_revision: Some(0), ..RELEASE };
 

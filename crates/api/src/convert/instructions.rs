@@ -141,6 +141,7 @@ impl TryFrom<v1::InstructionStatus> for InstructionStatus {
             revision: status.revision,
             net_funding: status.net_funding,
             netting: status.netting,
+            ..Controls::default()
         };
         Ok(Self {
             offset: Offset(status.offset),

@@ -176,8 +176,8 @@ impl TryFrom<v1::Offer> for OfferStatus {
                 is_held: offer.hold,
                 priority: parse_priority(offer.priority)?,
                 revision: offer.revision,
-                net_funding: false,
                 netting: offer.netting,
+                ..Controls::default()
             },
             state: state(offer.state(), offer.problem.as_ref())?,
             is_failing: offer.failing,

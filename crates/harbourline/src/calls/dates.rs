@@ -164,6 +164,6 @@ impl AmendArgs {
             Some(when) => Some(when.end(&client.before_change(), None).await?),
             None => None,
         };
-        Ok(Amendment { hold: (hold || release).then_some(hold), priority, settle_by, if_revision })
+        Ok(Amendment { hold: (hold || release).then_some(hold), priority, settle_by, if_revision, ..Amendment::NONE })
     }
 }

@@ -74,7 +74,7 @@ enum Consent {
 /// The party has cancelled the offer, and that is over. It has the form of a change that changes nothing,
 /// so that every release can read the journal and its copies.
 const OFFER_ENDED: (Amendment, bool) =
-    (Amendment { hold: None, priority: None, settle_by: None, if_revision: None }, false);
+    (Amendment::NONE, false);
 
 impl Retraction {
     /// The offer that has ended as cancelled, if any.
