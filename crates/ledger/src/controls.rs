@@ -143,8 +143,13 @@ impl From<StoredAmendment> for Amendment {
 
 impl Amendment {
     /// It changes nothing.
-    pub const NONE: Self =
-        Self { hold: None, priority: None, settle_by: None, until: Until::Offset, if_revision: None };
+    pub const NONE: Self = Self {
+        hold: None,
+        priority: None,
+        settle_by: None,
+        until: Until::Offset,
+        if_revision: None,
+    };
 
     pub fn check(&self) -> Result<(), Problem> {
         if self.hold.is_none() && self.priority.is_none() && self.settle_by.is_none() {
@@ -169,7 +174,9 @@ impl Amendment {
     pub fn is_met_by(&self, controls: Controls, settle_by: Offset) -> bool {
         self.hold.is_none_or(|it| it == controls.is_held)
             && self.priority.is_none_or(|it| it == controls.priority)
-            && self.settle_by.is_none_or(|it| (it, self.until.date()) == (settle_by, controls.until.date()))
+            && self
+                .settle_by
+                .is_none_or(|it| (it, self.until.date()) == (settle_by, controls.until.date()))
     }
 
     /// The part of it that takes back consent from such an instruction: a hold, or an earlier deadline.

@@ -74,7 +74,12 @@ impl OfferChange {
         let hold = cancels || amendment.hold.unwrap_or(controls.is_held);
         let priority = amendment.priority.unwrap_or(controls.priority);
         let change = Self {
-            controls: Controls { is_held: hold, priority, until: amendment.apply(controls).until, ..controls },
+            controls: Controls {
+                is_held: hold,
+                priority,
+                until: amendment.apply(controls).until,
+                ..controls
+            },
             settle_by: amendment.settle_by.unwrap_or(settle_by),
             is_cancel_requested: cancels || hold && record.is_cancel_requested,
         };
@@ -84,7 +89,13 @@ impl OfferChange {
     /// The amendment that leads to it, whatever an instruction has now.
     pub(crate) fn amendment(self) -> Amendment {
         let (hold, priority) = (Some(self.controls.is_held), Some(self.controls.priority));
-        Amendment { hold, priority, settle_by: Some(self.settle_by), until: self.controls.until, if_revision: None }
+        Amendment {
+            hold,
+            priority,
+            settle_by: Some(self.settle_by),
+            until: self.controls.until,
+            if_revision: None,
+        }
     }
 
     /// What it takes back of the party's consent, if anything, and whether it is a request to cancel.

@@ -17,8 +17,7 @@ use stream::{DedupKey, Submission};
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
 const PAYMENT: &str = "a pays b 10 EUR";
-const EXTENSION: Amendment =
-    Amendment { settle_by: Some(Offset::MAX), ..Amendment::NONE };
+const EXTENSION: Amendment = Amendment { settle_by: Some(Offset::MAX), ..Amendment::NONE };
 
 fn pass(stage: &mut Stage, span: Duration) {
     (0..span.as_millis() / 100).for_each(|_| stage.pass_to(stage.now().plus(SECOND / 10)));

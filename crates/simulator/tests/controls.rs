@@ -26,8 +26,7 @@ const NONE: Controls = Controls {
     net_funding: false,
     netting: false,
 };
-const SAME: Amendment =
-    Amendment::NONE;
+const SAME: Amendment = Amendment::NONE;
 const HOLD: Amendment = Amendment { hold: Some(true), ..SAME };
 const RELEASE: Amendment = Amendment { hold: Some(false), ..SAME };
 

@@ -14,8 +14,7 @@ use ledger::{
 use participant::{Amend, ChangeCall, ChangeMandates, ChangeOffer, Command, PendingCommand, Poll};
 
 const MOMENT: Duration = Duration::from_millis(20);
-const HOLD: Amendment =
-    Amendment { hold: Some(true), ..Amendment::NONE };
+const HOLD: Amendment = Amendment { hold: Some(true), ..Amendment::NONE };
 const RELEASE: Amendment = Amendment { hold: Some(false), ..HOLD };
 const FIRST_RELEASE: Amendment = Amendment { if_revision: Some(0), ..RELEASE };
 

@@ -32,7 +32,13 @@ pub fn parse_amendment(
     let hold = v1::Hold::try_from(hold).map_err(|_| invalid("There is no such `hold`"))?.into();
     let priority = Some(parse_priority(priority)?).filter(|it| *it != Priority::Unspecified);
     let settle_by = given_offset(settle_by).map(|it| timeline.deadline("`settle_by`", it));
-    let amendment = Amendment { hold, priority, settle_by: settle_by.transpose()?, if_revision, ..Amendment::NONE };
+    let amendment = Amendment {
+        hold,
+        priority,
+        settle_by: settle_by.transpose()?,
+        if_revision,
+        ..Amendment::NONE
+    };
     amendment.check().map(|()| amendment)
 }
 

@@ -164,6 +164,12 @@ impl AmendArgs {
             Some(when) => Some(when.end(&client.before_change(), None).await?),
             None => None,
         };
-        Ok(Amendment { hold: (hold || release).then_some(hold), priority, settle_by, if_revision, ..Amendment::NONE })
+        Ok(Amendment {
+            hold: (hold || release).then_some(hold),
+            priority,
+            settle_by,
+            if_revision,
+            ..Amendment::NONE
+        })
     }
 }

@@ -20,8 +20,7 @@ use crate::stand_in::{exchanged, stand_in};
 use crate::support::disaster::resume_from_the_last_replica;
 use crate::support::{harbourline, success};
 
-const HOLD: Amendment =
-    Amendment { hold: Some(true), ..Amendment::NONE };
+const HOLD: Amendment = Amendment { hold: Some(true), ..Amendment::NONE };
 
 /// Gives an instruction and makes an offer, both of which wait.
 async fn open_both(client: &Client, owner: &str) -> (Party, TradeKey, Reference) {

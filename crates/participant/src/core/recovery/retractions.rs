@@ -73,8 +73,7 @@ enum Consent {
 
 /// The party has cancelled the offer, and that is over. It has the form of a change that changes nothing,
 /// so that every release can read the journal and its copies.
-const OFFER_ENDED: (Amendment, bool) =
-    (Amendment::NONE, false);
+const OFFER_ENDED: (Amendment, bool) = (Amendment::NONE, false);
 
 impl Retraction {
     /// The offer that has ended as cancelled, if any.
