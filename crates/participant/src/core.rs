@@ -21,6 +21,7 @@
 
 mod consequence;
 pub(crate) mod instruction;
+mod memory;
 mod notices;
 pub(crate) mod offer;
 pub(crate) mod recovery;
@@ -30,7 +31,7 @@ mod step;
 pub(crate) mod trade;
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,37 +40,30 @@ use commit::{Keyring, MissingKey, Vote};
 use envelope::{Keychain, PublicKeys};
 use ledger::{Offset, Outcome};
 use rand::CryptoRng;
-use seal::Excerpt;
 use store::{Store, StoreError, Transaction};
 use stream::{
     Abandoned, AdmissionError, Batch, Congestion, EpochHistory, MemberId, Position, Submission,
     Work,
 };
 
-use self::instruction::expiries::Expiries;
-use self::instruction::reminders::Reminders;
-use self::recovery::key_claims::FateSearch;
+use self::memory::{Funds, Instructions, Offers};
 pub use self::recovery::lost_history::TWINS_PATIENCE;
 use self::recovery::missing_legs::LegRecovery;
+use self::recovery::mode::{Findings, Mode};
 pub use self::recovery::retractions::Retraction;
 use self::recovery::retractions::{Repetitions, WriteAhead};
 use self::recovery::retransmit::{Question, Retransmitter};
 pub use self::recovery::theft::{OwnVotes, Theft, VotesUnread};
-use self::recovery::waivers::GivenUp;
 use self::speculation::Watched;
-use self::step::Step;
+pub(crate) use self::step::Step;
 pub use self::trade::look_ahead::LookAhead;
 use self::trade::look_ahead::Results;
-use self::trade::pending_requests::PendingRequests;
-use self::trade::queues::Queues;
-use crate::scheduler::{FollowUps, Scheduler};
-use crate::state::cache::Cache;
+use crate::scheduler::FollowUps;
 use crate::state::directory::StoredDirectory;
 use crate::state::schema::{
-    HIGH_NEEDS, KeyFate, LAST_THEFT, OfferKey, PENDING_REQUESTS, POSITION, PendingRequest,
-    read_roster,
+    HIGH_NEEDS, LAST_THEFT, OfferKey, POSITION, PendingRequest, read_roster,
 };
-use crate::{CommitOffsets, Context, Pruning, State, Statement, Topic};
+use crate::{Context, Pruning, State, Statement, Topic};
 
 /// Longer than between the empty batches that a quiet member gets.
 const SOON: Duration = Duration::from_millis(250);
@@ -129,12 +123,9 @@ pub struct Participant {
     position: Position,
     /// The log has sent these, and the next batch stores them.
     new_epochs: Option<EpochHistory>,
-    pending_requests: PendingRequests,
-    queues: Queues,
-    cache: Cache,
-    expiries: Expiries,
-    scheduler: Scheduler,
-    reminders: Reminders,
+    funds: Funds,
+    instructions: Instructions,
+    offers: Offers,
     last_theft: Option<Offset>,
     /// The head of the log when the link last connected.
     head: Option<Offset>,
@@ -145,17 +136,8 @@ pub struct Participant {
     ahead: Option<Arc<Results>>,
     /// What is left of those of the last batch.
     spent: Option<Arc<Results>>,
-    /// While there is one, batches are only searched, and the position stays.
-    hold: Option<LegRecovery>,
-    /// What holds have found, by the offset of the commit, until that has been applied.
-    recovered: BTreeMap<Offset, Vec<Excerpt>>,
-    given_up: Vec<GivenUp>,
-    /// While there is one, too, batches are only searched.
-    fate_search: Option<FateSearch>,
-    /// What those searches have found since the store was opened, and the provisional fates that it had then.
-    key_fates: Vec<KeyFate>,
-    /// One of those on file may have been decided in abandoned history.
-    doubts_key_fates: bool,
+    mode: Mode,
+    findings: Findings,
     retransmitter: Retransmitter,
     repetitions: Repetitions,
     /// The requests that a [deferral](recovery::deferrals) rules out, unless there can be none.
@@ -193,18 +175,11 @@ impl Participant {
         }
         let backing = state.backing();
         let StoredDirectory { directory, names } = StoredDirectory::open(&*db, &backing)?;
-        let (mut pending_requests, mut cache) = (PendingRequests::default(), Cache::default());
-        let oldest = crate::state::schema::oldest_possible(&*db, position.offset)?;
-        for row in PENDING_REQUESTS.resume(&*db, &(), Some(&oldest)) {
-            pending_requests.insert(row?.1.into());
-        }
-        let queues = trade::reserve::queue_up(&pending_requests, &*db, &mut cache)?;
+        let funds = Funds::load(&*db, position.offset)?;
         let may_have_high_needs = HIGH_NEEDS.with_prefix(&*db, &()).next().transpose()?.is_some();
         let last_theft = LAST_THEFT.get(&*db, &())?;
-        let (expiries, scheduler) =
-            (instruction::expiries::load(&*db, position.offset)?, Scheduler::load(&*db)?);
-        let mut key_fates = recovery::key_claims::filed_fates(&*db)?;
-        key_fates.retain(|it| position.offset < it.decided_at);
+        let instructions = Instructions::load(&*db, position.offset)?;
+        let findings = Findings::load(&*db, position.offset)?;
         drop(db);
         Ok(Self {
             state,
@@ -216,30 +191,23 @@ impl Participant {
                 backing: backing.into(),
                 abandoned: Arc::default(),
                 backlog: Duration::ZERO,
-                earmarks: scheduler.waitlists.earmarks.clone(),
+                earmarks: instructions.scheduler.waitlists.earmarks.clone(),
                 may_have_high_needs,
                 revocation_times: Arc::default(),
             },
             position,
             new_epochs: None,
-            pending_requests,
-            queues,
-            cache,
-            expiries,
-            scheduler,
-            reminders: Reminders::default(),
+            funds,
+            instructions,
+            offers: Offers::default(),
             last_theft,
             head: None,
             has_caught_up: false,
             pruning: None,
             ahead: None,
             spent: None,
-            hold: None,
-            recovered: BTreeMap::new(),
-            given_up: Vec::new(),
-            fate_search: None,
-            key_fates,
-            doubts_key_fates: false,
+            mode: Mode::Applying,
+            findings,
             retransmitter: Retransmitter::default(),
             repetitions: Repetitions::default(),
             stopped: Some(BTreeSet::new()),
@@ -271,34 +239,10 @@ impl Participant {
         self.has_caught_up
     }
 
-    /// The commit whose legs the node is waiting for. It stays just short of that, and is not caught up.
-    pub fn missing_legs(&self) -> Option<CommitOffsets> {
-        self.hold.as_ref().map(|hold| hold.gap.offsets())
-    }
-
-    /// Whether it only searches the batches that it is given, and keeps its position.
-    pub fn is_reading_ahead(&self) -> bool {
-        self.hold.is_some() || self.fate_search.is_some()
-    }
-
-    /// While it waits for legs: the latest of its requests that the log has decided. A waiver of that
-    /// one covers every commit that the node has yet to apply.
-    pub fn last_request_ahead(&self) -> Option<Offset> {
-        self.hold.as_ref().map(|hold| hold.survey.last_request)
-    }
-
-    /// While it waits for legs that governance has waived: the names of the members that have yet to give
-    /// theirs, or to say that they have none.
-    pub fn awaited_under_waiver(&self) -> Vec<String> {
-        let Some(hold) = &self.hold else { return Vec::new() };
-        let members = &hold.context.keyring.roster().members;
-        hold.awaited().iter().map(|it| members[it].name.clone()).collect()
-    }
-
     /// The link has connected, and a quorum has confirmed that the log reaches this far.
     pub fn on_head(&mut self, head: Offset) {
         self.head = Some(head);
-        self.pending_requests.mark_all_unsent();
+        self.funds.pending_requests.mark_all_unsent();
     }
 
     pub fn on_epochs(&mut self, epochs: EpochHistory) {
@@ -308,9 +252,11 @@ impl Participant {
     pub fn on_abandoned(&mut self, ranges: Vec<Abandoned>) {
         // What it has found since it was first told is of the branch that is kept.
         if ranges[..] != self.context.abandoned[..] {
-            self.key_fates.retain(|it| it.abandoned_with(&ranges, self.position.offset).is_none());
+            self.findings
+                .key_fates
+                .retain(|it| it.abandoned_with(&ranges, self.position.offset).is_none());
         }
-        (self.context.abandoned, self.doubts_key_fates) = (ranges.into(), true);
+        (self.context.abandoned, self.findings.doubts_key_fates) = (ranges.into(), true);
         self.state.set_context(&self.context);
     }
 
@@ -336,6 +282,7 @@ impl Participant {
     pub fn is_repeating(&self) -> bool {
         self.repetitions.are_pending()
             || self
+                .funds
                 .pending_requests
                 .iter()
                 .next()
@@ -345,10 +292,10 @@ impl Participant {
     /// Whether it will soon have something to do even if no envelope comes. Batches are its only clock.
     pub fn waits_for_time(&self) -> bool {
         let soon = self.position.offset.plus(SOON);
-        self.pending_requests.next_alarm().is_some_and(|(alarm, _)| alarm <= soon)
-            || self.expiries.lower_bound().is_some_and(|(end, ..)| *end <= soon)
-            || self.scheduler.is_due(soon)
-            || self.reminders.advices.is_due(soon)
+        self.funds.pending_requests.next_alarm().is_some_and(|(alarm, _)| alarm <= soon)
+            || self.instructions.expiries.lower_bound().is_some_and(|(end, ..)| *end <= soon)
+            || self.instructions.scheduler.is_due(soon)
+            || self.offers.outbox.is_due(soon)
             || self.is_pruning()
             || self.repetitions.are_pending()
             || self.is_reading_ahead()
@@ -356,16 +303,16 @@ impl Participant {
 
     /// How long what the node sends by itself is queueing before it is made.
     pub fn follow_up_lag(&self) -> Duration {
-        self.scheduler.lag(self.position.offset)
+        self.instructions.scheduler.lag(self.position.offset)
     }
 
     pub fn in_flight(&self) -> usize {
-        self.pending_requests.count()
+        self.funds.pending_requests.count()
     }
 
     /// Give it the seed file's keys again before a batch that [changes the registry](Batch::is_governed).
     pub fn on_keys(&mut self, keys: Keychain) -> Result<(), Fault> {
-        let ahead = self.hold.as_mut().map(|hold| &mut hold.context);
+        let ahead = self.mode.hold_mut().map(|hold| &mut hold.context);
         for context in ahead.into_iter().chain([&mut self.context]) {
             context.keyring = context.keyring.with_keychain(keys.clone())?.into();
         }
@@ -384,7 +331,7 @@ impl Participant {
 
     /// The offers that a twin has dealt with otherwise, and whether each still calls for the alarm.
     pub fn disputed_offers(&self) -> Result<Vec<(OfferKey, bool)>, StoreError> {
-        offer::restatements::disputes(&*self.state.snapshot())
+        crate::legacy::restatements::disputes(&*self.state.snapshot())
     }
 
     pub fn is_pruning(&self) -> bool {
@@ -415,69 +362,17 @@ impl Participant {
         own_votes: OwnVotes,
         journal: WriteAhead,
     ) -> Result<Effects, Fault> {
-        let (mut effects, mut questions) = (Effects::default(), Vec::new());
-        let ahead = self.ahead.take();
-        if self.hold.is_none() {
-            if let Some(effects) = self.search_for_key_fate(batch)? {
-                return Ok(effects);
-            }
+        let (ahead, mut questions) = (self.ahead.take(), Vec::new());
+        if let Some(effects) = self.seek_key_fate(batch)? {
+            return Ok(effects);
+        }
+        let mut effects = Effects::default();
+        if !self.is_reading_ahead() {
             effects = self.apply(batch, ahead.as_deref(), own_votes, journal, &mut questions)?;
             self.spent = ahead.inspect(|it| it.close());
         }
-        if let Some(hold) = &mut self.hold {
-            hold.read_ahead(batch, &self.governance, &mut questions)?;
-        }
-        for question in questions {
-            effects.notices.extend(self.answer(question, batch.through.offset)?);
-        }
-        self.hold.as_ref().map_or(&self.context, |hold| &hold.context).check_directory()?;
-        if let Some(LegRecovery { gap, survey, context, .. }) = self.hold.take_if(|it| it.is_over())
-        {
-            self.given_up.extend(survey.into_given_up(context.directory.size()));
-            self.recovered.insert(gap.committed_at, gap.found);
-            (self.head, effects.rewinds) = (None, true);
-        }
-        if let Some((hold, head)) = self.hold.as_mut().zip(self.head) {
-            effects.notices.extend(hold.ask(head));
-        }
+        self.seek_and_share_legs(batch, questions, &mut effects)?;
         Ok(effects)
-    }
-
-    /// `None` if the batch can be applied.
-    fn search_for_key_fate(&mut self, batch: &Batch) -> Result<Option<Effects>, Fault> {
-        let (keyring, governance) = (&self.context.keyring, &self.governance);
-        // Until the member is admitted, only the store follows the roster.
-        let stored = match keyring.roster().members.contains_key(&keyring.me()) {
-            true => None,
-            false => read_roster(&*self.state.snapshot())?,
-        };
-        let roster = stored.as_ref().unwrap_or(keyring.roster());
-        if self.fate_search.is_none() && self.doubts_key_fates {
-            let (db, read) = (self.state.snapshot(), self.position.offset);
-            self.fate_search =
-                FateSearch::needed_again(&*db, &self.context, &self.key_fates, read)?;
-            self.doubts_key_fates = self.fate_search.is_some();
-        }
-        if self.fate_search.is_none() {
-            let (known, reach) = (&mut self.key_fates, (self.position.offset, self.head));
-            self.fate_search =
-                FateSearch::confirm(known, batch, reach, (keyring.me(), roster), governance)?;
-        }
-        if self.fate_search.is_none() {
-            self.fate_search =
-                FateSearch::needed_for(batch, (keyring, roster), governance, &self.key_fates)?;
-        }
-        let Some(search) = &mut self.fate_search else { return Ok(None) };
-        let mut effects = Effects::default();
-        match search.read_ahead(batch, keyring.me(), governance)? {
-            Some(fate) => {
-                self.key_fates.retain(|it| it.keys != fate.keys);
-                self.key_fates.push(fate);
-                (self.fate_search, self.head, effects.rewinds) = (None, None, true);
-            }
-            None => effects.notices.extend(self.head.and_then(|head| search.claim(head, keyring))),
-        }
-        Ok(Some(effects))
     }
 
     /// Applies the whole batch, or none of it if that begins a hold.
@@ -495,21 +390,16 @@ impl Participant {
             db: Transaction::new(self.state.snapshot()),
             flushed: Watched(self.state.flushed(), flag),
             context: &mut self.context,
-            pending_requests: Watched(&mut self.pending_requests, flag),
-            queues: Watched(&mut self.queues, flag),
-            cache: Watched(&mut self.cache, flag),
-            expiries: Watched(&mut self.expiries, flag),
-            scheduler: Watched(&mut self.scheduler, flag),
-            reminders: Watched(&mut self.reminders, flag),
+            funds: Watched(&mut self.funds, flag),
+            instructions: Watched(&mut self.instructions, flag),
+            offers: Watched(&mut self.offers, flag),
             ahead,
             opened: None,
             speculation: None,
             postponed: None,
             own_votes: Watched(own_votes, flag),
             last_theft: &mut self.last_theft,
-            recovered: Watched(&self.recovered, flag),
-            given_up: Watched(&self.given_up, flag),
-            key_fates: Watched(&self.key_fates, flag),
+            findings: Watched(&self.findings, flag),
             gap: None,
             questions: Watched(questions, flag),
             changed: BTreeSet::new(),
@@ -521,7 +411,7 @@ impl Participant {
         read?;
         if let Some(gap) = step.gap {
             let hold = LegRecovery::new(gap, step.db, self.context.clone());
-            return self.begin(hold).map(|()| Effects::default());
+            return self.hold(hold).map(|()| Effects::default());
         }
         // Backups tell a change by its later offset.
         if let Some(pruning) = self.pruning.take_if(|_| batch.through.offset > self.position.offset)
@@ -533,7 +423,8 @@ impl Participant {
         }
         let (changes, mut effects) = step.finish(batch);
         journal(&effects.retractions)?;
-        let undecided = self.pending_requests.iter().next().map(|it| Offset(it.requested_at.0 - 1));
+        let undecided =
+            self.funds.pending_requests.iter().next().map(|it| Offset(it.requested_at.0 - 1));
         self.state.stage(
             changes,
             &self.context,
@@ -546,64 +437,31 @@ impl Participant {
             self.context.set_directory(stored);
         }
         self.position = batch.through;
-        self.recovered.retain(|committed_at, _| *committed_at > batch.through.offset);
-        self.given_up.retain(|it| it.through > batch.through.offset);
+        self.findings.forget_through(batch.through.offset);
         let now = self.position.offset;
         if self.repetitions.are_pending() && self.head.is_some_and(|head| head <= now) {
             let db = self.state.snapshot();
             self.repetitions.advance(&*db, &self.context, now, &mut effects)?;
         }
         if self.stopped.is_some() {
-            let (db, pending) = (self.state.snapshot(), self.pending_requests.iter());
+            let (db, pending) = (self.state.snapshot(), self.funds.pending_requests.iter());
             self.stopped = recovery::deferrals::stopped_requests(&*db, &self.context, pending)?;
         }
         Ok(Effects { votes: self.votes_due(), ..effects })
     }
 
-    /// Forgets what the unfinished step has done in memory.
-    fn begin(&mut self, hold: LegRecovery) -> Result<(), Fault> {
-        let (me, keys) = (self.context.me(), self.context.keyring.keychain().clone());
-        let fresh = Self::load(me, keys, self.governance, self.state.clone())?;
-        let old = std::mem::replace(self, fresh);
-        (self.head, self.pruning, self.hold) = (old.head, old.pruning, Some(hold));
-        (self.recovered, self.retransmitter) = (old.recovered, old.retransmitter);
-        (self.given_up, self.context.abandoned) = (old.given_up, old.context.abandoned);
-        (self.repetitions, self.key_fates) = (old.repetitions, old.key_fates);
-        Ok(())
-    }
-
-    fn answer(
-        &mut self,
-        question: Question,
-        now: Offset,
-    ) -> Result<Option<Submission>, StoreError> {
-        let now = now.max(self.head.unwrap_or_default());
-        match &self.hold {
-            Some(LegRecovery { gap, db, context, .. }) => {
-                self.retransmitter.answer(question, db, Some(gap), context, now)
-            }
-            None => self.retransmitter.answer(
-                question,
-                &*self.state.snapshot(),
-                None,
-                &self.context,
-                now,
-            ),
-        }
-    }
-
     /// Who cannot keep up, as the link now knows it. Tell it before each [`Self::follow_up`].
     pub fn on_congestion(&mut self, congestion: Congestion) {
-        self.scheduler.on_congestion(congestion, &self.context, self.position.offset);
+        self.instructions.scheduler.on_congestion(congestion, &self.context, self.position.offset);
     }
 
     /// Call it just before [`Self::follow_up`], to have other threads spare that most of its work.
     pub fn hand_out_follow_ups(&mut self) -> Result<Vec<FollowUps>, Fault> {
         let now = self.position.offset;
-        if !(self.is_current() && self.scheduler.is_due(now)) {
+        if !(self.is_current() && self.instructions.scheduler.is_due(now)) {
             return Ok(Vec::new());
         }
-        Ok(self.scheduler.hand_out(&self.state, &self.context, now)?)
+        Ok(self.instructions.scheduler.hand_out(&self.state, &self.context, now)?)
     }
 
     fn is_current(&self) -> bool {
@@ -621,23 +479,34 @@ impl Participant {
         // What rests on a failed look-up is dropped, and this call then fails.
         let mut send = |it, work| context.check_directory().map_or(Ok(()), |()| send(it, work));
         // An overloaded node may be seconds behind the head, and its report cannot wait for that.
-        if self.has_caught_up && self.scheduler.reporter.is_due() {
-            self.scheduler.report_overload(&*self.state.snapshot(), &self.context, &mut send)?;
+        if self.has_caught_up && self.instructions.scheduler.reporter.is_due() {
+            self.instructions.scheduler.report_overload(
+                &*self.state.snapshot(),
+                &self.context,
+                &mut send,
+            )?;
         }
         let is_current = self.is_current();
-        if is_current && self.reminders.is_due(now) {
-            let reminders = self.reminders.take(&*self.state.snapshot(), &self.context)?;
+        if is_current && self.instructions.reminders.is_due(now) {
+            let reminders =
+                self.instructions.reminders.take(&*self.state.snapshot(), &self.context)?;
             reminders.into_iter().for_each(|it| _ = send(it, Work::Unpaced));
         }
-        if is_current && self.reminders.advices.is_due(now) {
-            let (db, congestion) = (self.state.snapshot(), &self.scheduler.reporter.congestion);
-            self.reminders.advices.send_due(&*db, &self.context, congestion, &mut send)?;
+        if is_current && self.offers.outbox.is_due(now) {
+            let (db, congestion) =
+                (self.state.snapshot(), &self.instructions.scheduler.reporter.congestion);
+            self.offers.outbox.send_due(&*db, &self.context, congestion, &mut send)?;
         }
-        if is_current && self.scheduler.is_due(now) {
-            self.scheduler.follow_up(&*self.state.snapshot(), &self.context, rng, send)?;
+        if is_current && self.instructions.scheduler.is_due(now) {
+            self.instructions.scheduler.follow_up(
+                &*self.state.snapshot(),
+                &self.context,
+                rng,
+                send,
+            )?;
         }
         self.context.check_directory()?;
-        let backlog = self.scheduler.backlog(now);
+        let backlog = self.instructions.scheduler.backlog(now);
         if std::mem::replace(&mut self.context.backlog, backlog) != backlog {
             self.state.set_context(&self.context);
         }
@@ -656,11 +525,12 @@ impl Participant {
         let is_free = |at| at > fence && self.stopped.iter().all(|it| !it.contains(&at));
         let may_go =
             |it: &&PendingRequest| is_free(it.requested_at) || !it.local_verdict.has_approved();
-        let votes = self.pending_requests.take_unsent().filter(may_go).filter_map(|pending| {
-            let ballot = pending.ballot(self.context.protocol())?;
-            let vote = Vote { requested_at: pending.requested_at, ballot };
-            Some((vote, pending.deadline))
-        });
+        let votes =
+            self.funds.pending_requests.take_unsent().filter(may_go).filter_map(|pending| {
+                let ballot = pending.ballot(self.context.protocol())?;
+                let vote = Vote { requested_at: pending.requested_at, ballot };
+                Some((vote, pending.deadline))
+            });
         Vote::seal_all(votes, &self.context.keyring).unwrap_or_default()
     }
 }

@@ -16,6 +16,7 @@ pub mod clock;
 mod commands;
 mod core;
 mod inspect;
+mod legacy;
 mod matching;
 mod netting;
 mod netting_notice;

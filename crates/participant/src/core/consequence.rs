@@ -8,6 +8,7 @@ use ledger::{InstructionChange, Offset, Party};
 use store::StoreError;
 
 use crate::core::Step;
+use crate::core::memory::Instructions;
 use crate::state::schema::{
     CHANGES, Expiry, InstructionKey, InstructionRecord, Rank, Resource, Shortfall, WaitKey,
 };
@@ -62,8 +63,8 @@ impl Step<'_> {
             postponed.changes.push((party.clone(), change.clone()));
             return Ok(());
         }
-        let number = self.cache.change_counts.get(&self.db, party)?.unwrap_or_default();
-        self.cache.change_counts.set(&mut self.db, party, Some(number + 1));
+        let number = self.funds.cache.change_counts.get(&self.db, party)?.unwrap_or_default();
+        self.funds.cache.change_counts.set(&mut self.db, party, Some(number + 1));
         CHANGES.put(&mut self.db, &(party.clone(), number), change);
         Ok(())
     }
@@ -80,7 +81,7 @@ impl Step<'_> {
             postponed.for_netting.push((case.clone(), life.clone(), others_are_ready, now));
             return Ok(());
         }
-        self.scheduler.netting.book.observe(
+        self.instructions.scheduler.netting.book.observe(
             &self.db,
             self.context,
             (case, life),
@@ -98,10 +99,10 @@ impl Step<'_> {
     }
 
     fn bring_about(&mut self, consequence: &Consequence) {
-        let scheduler = &mut *self.scheduler;
+        let Instructions { expiries, scheduler, .. } = &mut *self.instructions;
         match consequence {
-            Consequence::SetTimer(expiry) => self.expiries.insert(expiry.clone()),
-            Consequence::ClearTimer(expiry) => self.expiries.remove(expiry),
+            Consequence::SetTimer(expiry) => expiries.insert(expiry.clone()),
+            Consequence::ClearTimer(expiry) => expiries.remove(expiry),
             Consequence::Due(case, due) => scheduler.set(case, *due),
             Consequence::JoinWaitlist(resource, place, first_half) => {
                 scheduler.waitlists.join(resource.clone(), place.clone(), first_half.clone())

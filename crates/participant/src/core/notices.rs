@@ -95,6 +95,9 @@ impl Step<'_> {
         let (now, has_controls) =
             (delivery.timestamp, self.context.protocol().allows(Feature::Controls));
         for notice in notices {
+            if !self.context.is_live() && self.replay_notice(notice, delivery)? {
+                continue;
+            }
             let speaks_for = |party| self.context.directory.is_hosted_by(party, delivery.sender);
             let is_own = |party| speaks_for(party) && self.context.hosts(party);
             match notice {
@@ -108,18 +111,13 @@ impl Step<'_> {
                 {
                     self.file_instruction(instruction, *term, *controls, *release, now)?;
                 }
-                Notice::Amendment { party, key, amendment, barrier }
-                    if is_own(party) && has_controls =>
-                {
+                Notice::Amendment { party, key, amendment, barrier } if is_own(party) => {
                     self.on_amendment_notice(
                         &(party.clone(), key.clone()),
                         amendment,
                         *barrier,
                         now,
                     )?;
-                }
-                Notice::Amendment { party, key, amendment, .. } if is_own(party) => {
-                    self.defer(&(party.clone(), key.clone()), amendment, now)?;
                 }
                 Notice::RevisedAllegement { from, key, settle_by, timing, to }
                 | Notice::CutAllegement { from, key, settle_by, timing, to, .. }
@@ -259,7 +257,7 @@ impl Step<'_> {
                     self.on_offer_cancelled_in_time(party, reference, *at)?;
                 }
                 Notice::Netting(notice) => {
-                    self.scheduler.netting.on_notice(notice, delivery, self.context)
+                    self.instructions.scheduler.netting.on_notice(notice, delivery, self.context)
                 }
                 Notice::Offer(notice) => self.on_offer_notice(notice, delivery)?,
                 other => self.questions.extend(Question::of(other, delivery, self.context)),

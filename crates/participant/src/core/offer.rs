@@ -4,10 +4,8 @@
 //! since a cancellation may reach one node alone.
 
 pub(crate) mod advices;
-mod census;
 mod change_records;
 mod dates;
 pub(crate) mod life_cycle;
 pub(crate) mod outbox;
 pub(crate) mod parts;
-pub(crate) mod restatements;

@@ -6,6 +6,7 @@ mod lost_changes;
 pub(crate) mod lost_history;
 pub(crate) mod lost_keys;
 pub(crate) mod missing_legs;
+pub(crate) mod mode;
 pub(crate) mod retractions;
 pub(crate) mod retransmit;
 pub(crate) mod theft;

@@ -42,7 +42,7 @@ impl Step<'_> {
             let had_change_log = change_log::is_kept(self.context);
             self.context.keyring = self.context.keyring.with_roster(roster)?.into();
             // An upgrade lets deferred amendments be made.
-            self.reminders.wake();
+            self.instructions.reminders.wake();
             if self.has_standings() && !had_standings {
                 self.rank_earlier_collectors()?;
             }
@@ -55,7 +55,7 @@ impl Step<'_> {
             }
             // A release must be made again if its parcels are under keys that are now retired, and
             // one that a suspension held back may now be due.
-            self.scheduler.want_rescan();
+            self.instructions.scheduler.want_rescan();
         }
         let given = DirectoryKey::open(&delivery.part, &self.context.keyring).ok();
         if let Some(change) = directory {

@@ -8,7 +8,7 @@
 //! need not know of any of this: at worst, the core does its work itself.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
@@ -19,10 +19,8 @@ use ledger::{Outcome, Party};
 use store::{Draft, Read, StoreError, Transaction};
 
 use crate::core::consequence::Postponed;
-use crate::core::instruction::expiries::Expiries;
 use crate::core::trade::confirm::Judgement;
 use crate::core::{Effects, Step, VotesUnread};
-use crate::scheduler::Scheduler;
 use crate::state::schema::InstructionKey;
 use crate::{Context, Topic};
 
@@ -73,21 +71,16 @@ pub fn with_scratch_step(
         db: Transaction::new(Box::new(db.clone())),
         flushed: Watched(Box::new(db.clone()), flag),
         context: &mut context.clone(),
-        pending_requests: Watched(&mut Default::default(), flag),
-        queues: Watched(&mut Default::default(), flag),
-        cache: Watched(&mut Default::default(), flag),
-        expiries: Watched(&mut Expiries::new(None), flag),
-        scheduler: Watched(&mut Scheduler::default(), flag),
-        reminders: Watched(&mut Default::default(), flag),
+        funds: Watched(&mut Default::default(), flag),
+        instructions: Watched(&mut Default::default(), flag),
+        offers: Watched(&mut Default::default(), flag),
         ahead: None,
         opened: None,
         speculation: None,
         postponed: None,
         own_votes: Watched(&|_, _| Err(VotesUnread::Interrupted), flag),
         last_theft: &mut None,
-        recovered: Watched(&BTreeMap::new(), flag),
-        given_up: Watched(&[], flag),
-        key_fates: Watched(&[], flag),
+        findings: Watched(&Default::default(), flag),
         gap: None,
         questions: Watched(&mut Vec::new(), flag),
         changed: BTreeSet::new(),
@@ -121,7 +114,7 @@ impl<'a> Step<'a> {
             adopted: _,
         } = take(&mut self.effects);
         let has_strayed = [
-            self.queues.1.take(),
+            self.funds.1.take(),
             !self.context.decides_as(context),
             !Arc::ptr_eq(&self.context.revocation_times, &context.revocation_times),
             self.last_theft.take().is_some(),
@@ -180,8 +173,8 @@ mod tests {
         let (governance, store) = (keys.public(), Arc::new(MemoryStore::default()));
         let core = Participant::open(MemberId(7), keys, governance, store).unwrap();
         let strays: [fn(&mut Step); 4] = [
-            |step| _ = step.pending_requests.count(),
-            |step| step.reminders.wake(),
+            |step| _ = step.funds.pending_requests.count(),
+            |step| step.instructions.reminders.wake(),
             |step| step.context.may_have_high_needs = true,
             |step| step.effects.rewinds = true,
         ];

@@ -5,39 +5,31 @@
 //! | a request | `confirm.rs`, and from there `authority.rs`, `mandates.rs`, `needs.rs` and `reserve.rs` |
 //! | a verdict, or a deadline without one | `apply.rs`, and `theft.rs` if the node did not approve a commit |
 //! | a notice that is copied to its sender | `mandates.rs` |
-//! | any other notice | `notices.rs`, and from there `instructions.rs`, `contributions.rs`, `allegements.rs`, `reminders.rs` and `lost_history.rs` |
-//! | a notice about an offer | `offer/life_cycle.rs`, and from there `advices.rs`, `parts.rs`, `census.rs` and `restatements.rs` |
+//! | any other notice | `notices.rs`, and from there `instruction/life_cycle.rs`, `contributions.rs`, `allegements.rs`, `reminders.rs` and `lost_history.rs` |
+//! | a notice about an offer | `offer/life_cycle.rs`, and from there `advices.rs` and `parts.rs` |
 //! | the end of an instruction's time | `expiries.rs`, and `shared_expiry.rs` for the others that need it |
 //! | the leader's mark of an overload | `overload.rs`, beside the core |
 //! | a change to the registry | `registry.rs`, and `key_claims.rs` if it rotates this member's keys |
+//! | a notice from before format 7, and an upgrade | `legacy.rs`, beside the core |
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use base::version::Feature;
 use commit::Message;
 use commit::codec::decode;
 use envelope::PublicKeys;
 use ledger::Offset;
-use seal::Excerpt;
 use store::{Overlay, Read, StoreError, Transaction};
 use stream::{Batch, Delivery, MemberId, OverloadMark};
 
 use super::{Effects, Fault, OwnVotes};
 use crate::core::consequence::Postponed;
-use crate::core::instruction::expiries::Expiries;
-use crate::core::instruction::reminders::Reminders;
+use crate::core::memory::{Funds, Instructions, Offers};
 use crate::core::recovery::missing_legs::Gap;
+use crate::core::recovery::mode::Findings;
 use crate::core::recovery::retransmit::Question;
-use crate::core::recovery::waivers::GivenUp;
 use crate::core::speculation::{Speculation, Watched};
 use crate::core::trade::look_ahead::{Opened, Results};
-use crate::core::trade::pending_requests::PendingRequests;
-use crate::core::trade::queues::Queues;
-use crate::scheduler::Scheduler;
-use crate::state::cache::Cache;
-use crate::state::schema::{
-    InstructionKey, KeyFate, LAST_DELIVERY, LocalVerdict, POSITION, Resource,
-};
+use crate::state::schema::{InstructionKey, LAST_DELIVERY, LocalVerdict, POSITION, Resource};
 use crate::{Context, overload};
 
 const CHANGES_PER_DELIVERY: usize = 7;
@@ -48,12 +40,9 @@ pub struct Step<'a> {
     /// The disk alone, without what is staged in front of it.
     pub flushed: Watched<'a, Box<dyn Read>>,
     pub context: &'a mut Context,
-    pub pending_requests: Watched<'a, &'a mut PendingRequests>,
-    pub queues: Watched<'a, &'a mut Queues>,
-    pub cache: Watched<'a, &'a mut Cache>,
-    pub expiries: Watched<'a, &'a mut Expiries>,
-    pub scheduler: Watched<'a, &'a mut Scheduler>,
-    pub reminders: Watched<'a, &'a mut Reminders>,
+    pub funds: Watched<'a, &'a mut Funds>,
+    pub instructions: Watched<'a, &'a mut Instructions>,
+    pub offers: Watched<'a, &'a mut Offers>,
     pub ahead: Option<&'a Results>,
     /// What a helper has made of the delivery that is being read.
     pub opened: Option<Opened>,
@@ -63,9 +52,7 @@ pub struct Step<'a> {
     pub own_votes: Watched<'a, OwnVotes<'a>>,
     /// As [`LAST_THEFT`](crate::state::schema::LAST_THEFT) has it.
     pub last_theft: &'a mut Option<Offset>,
-    pub recovered: Watched<'a, &'a BTreeMap<Offset, Vec<Excerpt>>>,
-    pub given_up: Watched<'a, &'a [GivenUp]>,
-    pub key_fates: Watched<'a, &'a [KeyFate]>,
+    pub findings: Watched<'a, &'a Findings>,
     /// A commit that cannot be applied yet. The step ends there, and none of it is written.
     pub gap: Option<Gap>,
     pub questions: Watched<'a, &'a mut Vec<Question>>,
@@ -142,12 +129,9 @@ impl Step<'_> {
             Ok(Message::Notice) if delivery.is_copied() => self.on_mandates(delivery)?,
             Ok(Message::Notice) => self.on_notices(delivery)?,
             _ if delivery.sender == MemberId::GOVERNANCE => {
-                let is_stable = |step: &Self| step.context.protocol().allows(Feature::StableOffers);
-                let was_stable = is_stable(self);
+                let before = self.context.protocol();
                 self.on_amendment(delivery, governance)?;
-                if is_stable(self) && !was_stable {
-                    self.take_census(delivery.timestamp)?;
-                }
+                self.carry_over(before, delivery.timestamp)?;
             }
             Ok(Message::Vote | Message::KeyClaim) | Err(_) => {}
         }
@@ -156,7 +140,7 @@ impl Step<'_> {
 
     /// Pending requests' alarms and expiries are taken in the order of their times, wherever a batch ends.
     fn pass_time(&mut self, has_passed: impl Fn(Offset) -> bool) -> Result<(), StoreError> {
-        while let Some((alarm, pending)) = self.pending_requests.next_alarm()
+        while let Some((alarm, pending)) = self.funds.pending_requests.next_alarm()
             && has_passed(alarm)
         {
             let (requested_at, is_waiting) =

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::version::Protocol;
+use base::version::{Feature, Protocol};
 use commit::Keyring;
 use ledger::{Calendar, Instrument, InstrumentKind, Leg, Obstacle, Offset, Party, Problem};
 use seal::Directory;
@@ -42,6 +42,11 @@ impl Context {
 
     pub fn protocol(&self) -> Protocol {
         self.keyring.protocol()
+    }
+
+    /// Whether the ledger is under the rules by which this build trades. Until then, it is only [replayed](crate::legacy).
+    pub fn is_live(&self) -> bool {
+        self.protocol().allows(Feature::LiveRules)
     }
 
     /// Whether every rule is sure to decide alike under the two. The other fields change with these, or decide nothing.

@@ -134,8 +134,8 @@ impl Step<'_> {
     fn would_overtake(&self, claim: &Claim, demand: u128, now: Offset) -> Result<bool, StoreError> {
         let &Claim { resource, need, .. } = claim;
         let collected = Collected::of(&self.db, self.context, resource, now)?;
-        let taken =
-            collected.kept_from(&[&Standing::at(&claim.place)])? + self.queues.granted(resource);
+        let taken = collected.kept_from(&[&Standing::at(&claim.place)])?
+            + self.funds.queues.granted(resource);
         let free = resource.stored_supply(&self.db)?.saturating_sub(taken);
         if free < need || demand + need <= free {
             return Ok(false);

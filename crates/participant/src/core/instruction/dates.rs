@@ -74,7 +74,7 @@ impl Step<'_> {
             } else {
                 openings::note(&mut self.db, &old, new)?;
             }
-            self.scheduler.waitlists.on_new_calendar();
+            self.instructions.scheduler.waitlists.on_new_calendar();
             old = new.clone();
         }
         Ok(moves)

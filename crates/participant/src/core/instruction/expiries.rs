@@ -122,7 +122,7 @@ impl Step<'_> {
 
     pub(crate) fn expire(&mut self, has_passed: impl Fn(Offset) -> bool) -> Result<(), StoreError> {
         loop {
-            let next = self.expiries.next_due(&self.db, &has_passed)?;
+            let next = self.instructions.expiries.next_due(&self.db, &has_passed)?;
             let Some((end, case, timer)) = next else { return Ok(()) };
             let clock = EXPIRY_CLOCK.get(&self.db, &())?.unwrap_or_default();
             let clock = clock.max(end.minus(BURST)).plus(SPACING);
@@ -139,8 +139,8 @@ impl Step<'_> {
     /// bucket and then empties it, so that replicas go on alike however many each had.
     pub(crate) fn end_overdue_timers(&mut self, now: Offset) -> Result<(), StoreError> {
         let least = EXPIRIES.with_prefix(&self.db, &()).next().transpose()?;
-        *self.expiries = Expiries::new(least.map(|(least, ())| least));
-        while let Some(expiry) = self.expiries.next_due(&self.db, |end| end < now)? {
+        self.instructions.expiries = Expiries::new(least.map(|(least, ())| least));
+        while let Some(expiry) = self.instructions.expiries.next_due(&self.db, |end| end < now)? {
             self.end_timer(expiry, now)?;
         }
         EXPIRY_CLOCK.delete(&mut self.db, &());

@@ -55,11 +55,12 @@ impl Step<'_> {
             return Ok(false);
         }
         high_needs::catch_up(&mut self.db, resource, now)?;
-        let supply = resource.supply(&self.db, &mut self.cache)?;
+        let supply = resource.supply(&self.db, &mut self.funds.cache)?;
         let collected = Collected::of(&self.db, self.context, resource, now)?;
-        let taken = self.queues.granted(resource) + need;
-        let is_spare =
-            |kept| Ok(kept == 0 || kept + taken <= supply && !self.queues.has_waiters(resource));
+        let taken = self.funds.queues.granted(resource) + need;
+        let is_spare = |kept| {
+            Ok(kept == 0 || kept + taken <= supply && !self.funds.queues.has_waiters(resource))
+        };
         if collected.lets_spend(spenders, is_spare)? {
             return Ok(false);
         }
@@ -68,7 +69,7 @@ impl Step<'_> {
         };
         // One that is in flight both collects and has reserved, and must count once.
         let mut wanted = collected.kept_from(spenders)? + need;
-        for (requested_at, reserved) in self.queues.needs(resource) {
+        for (requested_at, reserved) in self.funds.queues.needs(resource) {
             if supply < wanted {
                 break;
             }
@@ -81,7 +82,9 @@ impl Step<'_> {
 
     fn standings_in(&self, request: Offset, party: &Party) -> Result<Vec<Standing>, StoreError> {
         let mut standings = Vec::new();
-        for trade in self.pending_requests.get(request).into_iter().flat_map(|it| it.shown().0) {
+        for trade in
+            self.funds.pending_requests.get(request).into_iter().flat_map(|it| it.shown().0)
+        {
             let life = INSTRUCTION_RECORDS.get(&self.db, &(party.clone(), trade.key.clone()))?;
             standings.extend(life.as_ref().map(Standing::stored));
         }
@@ -111,7 +114,9 @@ impl Step<'_> {
             for (it, sign) in [(&before, -1), (&standing, 1)] {
                 it.count(&mut self.db, self.context, sign, now)?;
                 self.context.may_have_high_needs |= !it.collects.is_empty();
-                it.collects.iter().for_each(|(it, _)| self.scheduler.waitlists.stir(it));
+                it.collects
+                    .iter()
+                    .for_each(|(it, _)| self.instructions.scheduler.waitlists.stir(it));
             }
             control.first_filed_at = Some(standing.since).filter(|it| *it != life.filed_at);
             (control.rank, control.high_needs) = (standing.rank, standing.collects);

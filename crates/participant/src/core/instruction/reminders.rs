@@ -15,7 +15,6 @@ use store::{Read, StoreError};
 use stream::{MemberId, Submission};
 
 use crate::core::Step;
-use crate::core::offer::outbox::AdviceOutbox;
 use crate::state::schema::{InstructionKey, MandateKey, UNTOLD_CANCELLATIONS, UNTOLD_REVOCATIONS};
 use crate::{CallError, Context, LedgerSnapshot};
 
@@ -29,7 +28,6 @@ pub struct Reminders {
     /// The last round found no rows.
     is_idle: bool,
     has_news: bool,
-    pub advices: AdviceOutbox,
 }
 
 impl Reminders {
@@ -75,13 +73,13 @@ impl Step<'_> {
         }
         for (host, parties) in by_host {
             UNTOLD_CANCELLATIONS.put(&mut self.db, &(host, case.clone()), &(term, parties));
-            self.reminders.wake();
+            self.instructions.reminders.wake();
         }
     }
 
     pub(crate) fn on_told(&mut self, member: MemberId, case: InstructionKey) {
         UNTOLD_CANCELLATIONS.delete(&mut self.db, &(member, case));
-        self.reminders.wake();
+        self.instructions.reminders.wake();
     }
 
     /// The row goes with the next change to that mandate which reaches the issuer's node.
@@ -90,7 +88,7 @@ impl Step<'_> {
         let host = directory.issuer(&key.2).and_then(|issuer| directory.host(&issuer));
         if let Some(host) = host.ok().filter(|host| *host != self.context.me()) {
             UNTOLD_REVOCATIONS.put(&mut self.db, &(host, key), &());
-            self.reminders.wake();
+            self.instructions.reminders.wake();
         }
     }
 }

@@ -59,7 +59,7 @@ impl Step<'_> {
         {
             UNTOLD_EXPIRIES
                 .delete(&mut self.db, &(host, ((from.clone(), key.clone()), to.clone())));
-            self.reminders.wake();
+            self.instructions.reminders.wake();
         }
         let case = (to.clone(), key.clone());
         let row = (case.clone(), from.clone());
@@ -250,7 +250,7 @@ impl Step<'_> {
             && let Ok(host) = self.context.directory.host(to)
         {
             UNTOLD_EXPIRIES.put(&mut self.db, &(host, (case.clone(), to.clone())), &(now, until));
-            self.reminders.wake();
+            self.instructions.reminders.wake();
         }
     }
 }

@@ -203,7 +203,7 @@ impl Step<'_> {
         Ok(())
     }
 
-    pub(super) fn update_offer(
+    pub(crate) fn update_offer(
         &mut self,
         key: &OfferKey,
         now: Offset,
@@ -458,7 +458,7 @@ impl Step<'_> {
     }
 
     /// Every change that a party can see is written here, with the book, the timer and the outbox that follow from it.
-    pub(super) fn save_offer(
+    pub(crate) fn save_offer(
         &mut self,
         key: &OfferKey,
         before: Option<&OfferRecord>,
@@ -499,7 +499,7 @@ impl Step<'_> {
         }
         if record.owes_advice() {
             UNTOLD_OFFERS.put(&mut self.db, key, &());
-            self.reminders.advices.push(key, now);
+            self.offers.outbox.push(key, now);
         } else if before.is_some_and(OfferRecord::owes_advice) {
             UNTOLD_OFFERS.delete(&mut self.db, key);
         }
@@ -535,12 +535,12 @@ pub(crate) fn offer_key(db: &dyn Read, name: &OfferName) -> Result<Option<OfferK
     Ok(REFERENCES.get(db, name)?.map(|serial| (name.0.clone(), serial)))
 }
 
-pub(super) fn case_of(record: &OfferRecord) -> Option<InstructionKey> {
+pub(crate) fn case_of(record: &OfferRecord) -> Option<InstructionKey> {
     record.trade_key().map(|key| (record.offer.terms.party.clone(), key))
 }
 
 /// An offer's timer has its serial, so the trade in its key means nothing.
-pub(super) fn timer(at: Offset, party: &Party, timer: Timer) -> Expiry {
+pub(crate) fn timer(at: Offset, party: &Party, timer: Timer) -> Expiry {
     let key = TradeKey { submitter: party.clone(), id: "-".parse().expect("it is well spelt") };
     (at, (party.clone(), key), timer)
 }
@@ -562,7 +562,7 @@ fn is_in_book(record: &OfferRecord) -> bool {
     record.seeks_match() && (record.allege_at.is_some() || !record.offer.terms.delivers())
 }
 
-pub(super) fn next_timer(record: &OfferRecord) -> Option<Offset> {
+pub(crate) fn next_timer(record: &OfferRecord) -> Option<Offset> {
     let own = record.pairing.as_ref().map_or(Some(record.offer.settle_by), |it| it.split_at);
     let times = own.into_iter().chain(record.allege_at.filter(|_| record.seeks_match()));
     times.min().filter(|_| !record.state.is_final())

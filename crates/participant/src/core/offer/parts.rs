@@ -59,7 +59,7 @@ impl Step<'_> {
     }
 
     /// For the offset of the upgrade, since format 5 keeps no timer for a release.
-    pub(super) fn watch_earlier_releases(&mut self, now: Offset) -> Result<(), StoreError> {
+    pub(crate) fn watch_earlier_releases(&mut self, now: Offset) -> Result<(), StoreError> {
         let open = OPEN_OFFERS.with_prefix(&self.db, &()).collect::<Result<Vec<_>, _>>()?;
         let may_split = |it: OfferRecord| it.offer.terms.delivers() && it.least_part().is_some();
         for (key, ()) in open {

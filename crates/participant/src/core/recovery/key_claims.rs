@@ -195,7 +195,7 @@ impl Step<'_> {
     /// Call it before the keyring is given the `later` roster.
     pub(crate) fn file_key_fate(&mut self, earlier: &Roster, later: &Roster) -> Result<(), Fault> {
         let keys = shared_new_keys(earlier, later, self.context.me());
-        match self.key_fates.iter().find(|it| Some(it.keys) == keys) {
+        match self.findings.key_fates.iter().find(|it| Some(it.keys) == keys) {
             Some(fate) => self.set_key_fate(*fate),
             None => Ok(()),
         }
@@ -203,14 +203,15 @@ impl Step<'_> {
 
     /// For the fates that have been decided again since the node filed them.
     pub(crate) fn refile_key_fates(&mut self) -> Result<(), Fault> {
-        if self.key_fates.is_empty() {
+        if self.findings.key_fates.is_empty() {
             return Ok(());
         }
         let read = POSITION.get(&self.db, &())?.map_or(Offset::ZERO, |(_, it)| it.offset);
         for filed in filed_fates(&self.db)? {
             let is_open = read < filed.decided_at
                 || filed.abandoned_with(&self.context.abandoned, read).is_some();
-            if let Some(fate) = self.key_fates.iter().find(|it| is_open && it.keys == filed.keys)
+            if let Some(fate) =
+                self.findings.key_fates.iter().find(|it| is_open && it.keys == filed.keys)
                 && *fate != filed
             {
                 self.set_key_fate(*fate)?;

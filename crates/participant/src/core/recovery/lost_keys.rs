@@ -49,7 +49,7 @@ impl Step<'_> {
         let keyring = &self.context.keyring;
         if keyring.lacks_keys_at(requested_at)
             && verdict.sender == MemberId::MEDIATOR
-            && self.pending_requests.get(requested_at).is_some()
+            && self.funds.pending_requests.get(requested_at).is_some()
             && Vote::is_any_unreadable(
                 &(self.own_votes)(requested_at, verdict.timestamp)?,
                 requested_at,

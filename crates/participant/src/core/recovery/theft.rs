@@ -137,10 +137,10 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let CommitOffsets { requested_at, committed_at: at } = gap.offsets();
         let was_of_this_tree = !gap.found.is_empty();
-        match self.recovered.get(&at) {
+        match self.findings.recovered.get(&at) {
             Some(found) => gap.found.clone_from(found),
             None if gap.is_filled(self.context) => {}
-            None if self.given_up.iter().any(|it| it.covers(&gap, self.context)) => {}
+            None if self.findings.given_up.iter().any(|it| it.covers(&gap, self.context)) => {}
             None => {
                 self.gap = Some(gap);
                 return Ok(());
@@ -235,14 +235,15 @@ impl Step<'_> {
     /// Or the abort of one that is still in flight would be shown in place of the commit.
     pub(crate) fn take_id_from_rivals(&mut self, key: &TradeKey) {
         let rivals = self
+            .funds
             .pending_requests
             .iter()
             .filter(|it| it.trade.as_ref().is_some_and(|it| it.key == *key));
         for requested_at in Vec::from_iter(rivals.map(|it| it.requested_at)) {
-            let mut rival = self.pending_requests.remove(requested_at);
+            let mut rival = self.funds.pending_requests.remove(requested_at);
             rival.stray = rival.trade.take();
             PENDING_REQUESTS.put(&mut self.db, &requested_at, &rival);
-            self.pending_requests.insert(rival);
+            self.funds.pending_requests.insert(rival);
         }
     }
 }

@@ -53,7 +53,9 @@ impl Step<'_> {
         delivery: &Delivery,
         verdict: &SealedVerdict,
     ) -> Result<(), Fault> {
-        let Some(pending) = self.pending_requests.get(verdict.requested_at) else { return Ok(()) };
+        let Some(pending) = self.funds.pending_requests.get(verdict.requested_at) else {
+            return Ok(());
+        };
         let read = match self.opened {
             Some(Opened::Verdict(tagged, decision)) => Some((tagged, decision)),
             _ => pending.read_verdict(verdict, delivery, self.context),
@@ -103,7 +105,7 @@ impl Step<'_> {
     /// Ends a pending request, and with it its reservations.
     fn land(&mut self, requested_at: Offset) -> Box<PendingRequest> {
         PENDING_REQUESTS.delete(&mut self.db, &requested_at);
-        let mut pending = self.pending_requests.remove(requested_at);
+        let mut pending = self.funds.pending_requests.remove(requested_at);
         self.unreserve(&mut pending);
         pending
     }
@@ -146,7 +148,7 @@ impl Step<'_> {
         let (mut moves, mut change) = (Moves::new(), NetChange::default());
         let mut may_take_grants = cover == Cover::Unreserved;
         for (account, movement) in movements(trades, self.context) {
-            let before = self.cache.holdings.get(&self.db, &account)?.unwrap_or_else(|| {
+            let before = self.funds.cache.holdings.get(&self.db, &account)?.unwrap_or_else(|| {
                 HOLDERS.put(&mut self.db, &(account.1.clone(), account.0.clone()), &());
                 Holding::default()
             });
@@ -167,7 +169,7 @@ impl Step<'_> {
                 // Even a commit that this node approved may replace a lot that another has reserved.
                 may_take_grants = true;
             }
-            self.cache.holdings.set(&mut self.db, &account, Some(holding));
+            self.funds.cache.holdings.set(&mut self.db, &account, Some(holding));
             if before.changed_at == Offset::ZERO
                 && holding.end() == 0
                 && self.context.protocol().allows(Feature::FirstUses)
@@ -179,15 +181,17 @@ impl Step<'_> {
                 let undo = Undo { front: before.front, lots: before.lots, consumed_lots };
                 UNDO.put(&mut self.db, &(account.clone(), at), &undo);
             }
-            self.scheduler
+            self.instructions
+                .scheduler
                 .waitlists
                 .on_credit(&account, movement.receives.iter().map(|(_, leg)| *leg));
             change.add(&account.1, &before, &holding);
             let resources = [Resource::Funds(account.clone()), Resource::Room(account)];
             let reserved =
-                if cover == Cover::Reserved { self.queues.granted(&resources[0]) } else { 0 };
+                if cover == Cover::Reserved { self.funds.queues.granted(&resources[0]) } else { 0 };
             assert_sound(&before, &holding, reserved);
-            self.changed.extend(resources.into_iter().filter(|it| self.queues.has_waiters(it)));
+            self.changed
+                .extend(resources.into_iter().filter(|it| self.funds.queues.has_waiters(it)));
         }
         change.assert_conserves(trades, self.context);
         for label in labels(trades, self.context) {
@@ -216,7 +220,8 @@ impl Step<'_> {
         // So a count can end each party's own instruction, but it cannot give them all one outcome.
         let is_used_up = trade.attempt >= MAX_ATTEMPTS && !self.shares_expiry();
         let is_last = is_used_up
-            || code == Code::LotLabelTaken && !self.pending_requests.is_held_by_batch(&trade.key);
+            || code == Code::LotLabelTaken
+                && !self.funds.pending_requests.is_held_by_batch(&trade.key);
         if !trade.waits() || is_last && !self.has_coordination_ended(&trade.key, at)? {
             let omits_legs = !self.may_keep_legs(trade, local_verdict, at)?;
             let details = Details { omits_legs, ..Details::default() };
@@ -276,7 +281,7 @@ impl Step<'_> {
         if let Some((first_paying_leg, _)) =
             movement.sends.iter().find(by_amount).filter(|_| owed > 0)
         {
-            let (taken, change) = self.cache.contract_prefetch.consume(
+            let (taken, change) = self.funds.cache.contract_prefetch.consume(
                 &self.db,
                 &*self.flushed,
                 account,
@@ -288,7 +293,7 @@ impl Step<'_> {
         }
         outputs.sort_by_key(|(first, ..)| *first);
         for (first, count, amount, output) in outputs {
-            self.cache.contract_prefetch.append(
+            self.funds.cache.contract_prefetch.append(
                 &mut self.db,
                 account,
                 holding,
@@ -363,9 +368,9 @@ impl Step<'_> {
             _ => &trade.hosted_parties(self.context),
         };
         for party in parties {
-            let previous = self.cache.latest_updates.get(&self.db, party)?;
+            let previous = self.funds.cache.latest_updates.get(&self.db, party)?;
             let place = UpdatePlace::first(at, requested_at).after(previous);
-            self.cache.latest_updates.set(&mut self.db, party, Some(place));
+            self.funds.cache.latest_updates.set(&mut self.db, party, Some(place));
             let key = (party.clone(), place);
             let mut entry = StoredUpdate::new(&key, previous, trade, outcome, moves, self.context);
             if omits_legs && *party != trade.key.submitter {

@@ -114,7 +114,7 @@ impl Step<'_> {
         trade.attempt = earlier.as_ref().map_or(0, |it| it.attempts).saturating_add(1);
         Ok(is_fresh
             && earlier.is_none_or(|it| !it.is_taken())
-            && !self.pending_requests.is_held_by_batch(&trade.key))
+            && !self.funds.pending_requests.is_held_by_batch(&trade.key))
     }
 
     /// Any request ends with this, once its outcome has been applied. Only a batch has anything left to do.

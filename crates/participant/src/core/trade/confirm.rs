@@ -172,7 +172,7 @@ impl Step<'_> {
             Err(CheckError::Store(error)) => return Err(error),
         };
         PENDING_REQUESTS.insert(&mut self.db, &pending.requested_at, &pending);
-        self.pending_requests.insert(pending);
+        self.funds.pending_requests.insert(pending);
         Ok(())
     }
 
@@ -190,7 +190,7 @@ impl Step<'_> {
             OpenedRequest::Trade(trade) => trade,
             OpenedRequest::Batch(batch) => return self.check_batch(batch, pending),
         };
-        let is_held = self.pending_requests.is_held_by_batch(&opened.trade.key);
+        let is_held = self.funds.pending_requests.is_held_by_batch(&opened.trade.key);
         let adopted = if is_held { None } else { self.adopt()? };
         let judgement = match adopted {
             Some(Conclusion::Judged(judgement)) => *judgement,

@@ -76,9 +76,9 @@ impl Step<'_> {
         for Revocation { grantee, instruments } in revoke {
             for instrument in instruments {
                 let key = (grantor.clone(), grantee.clone(), instrument.clone());
-                if let Some(old) = self.cache.mandates.get(&self.db, &key)? {
+                if let Some(old) = self.funds.cache.mandates.get(&self.db, &key)? {
                     self.effects.note_mandate(&key, (Some(old), None), now);
-                    self.cache.mandates.set(&mut self.db, &key, None);
+                    self.funds.cache.mandates.set(&mut self.db, &key, None);
                     self.owe_revocation(key);
                 }
             }
@@ -147,8 +147,12 @@ impl Step<'_> {
         key: &MandateKey,
         new: MandateTerms,
     ) -> Result<bool, StoreError> {
-        let old =
-            self.cache.mandates.get(&self.db, key)?.filter(|it| it.expires_at == new.expires_at);
+        let old = self
+            .funds
+            .cache
+            .mandates
+            .get(&self.db, key)?
+            .filter(|it| it.expires_at == new.expires_at);
         if !self.context.protocol().allows(Feature::OrderedChanges) {
             return Ok(new.total_limit.is_some() && old.is_none_or(|it| it.total_limit.is_none()));
         }
@@ -162,7 +166,13 @@ impl Step<'_> {
     pub(crate) fn clear_ended_counts(&mut self, now: Offset) -> Result<(), StoreError> {
         let budgets: Vec<_> = BUDGETS.with_prefix(&self.db, &()).collect::<Result<_, _>>()?;
         for (key, _) in budgets {
-            if self.cache.mandates.get(&self.db, &key)?.is_some_and(|it| it.total_limit.is_none()) {
+            if self
+                .funds
+                .cache
+                .mandates
+                .get(&self.db, &key)?
+                .is_some_and(|it| it.total_limit.is_none())
+            {
                 BUDGETS.put(&mut self.db, &key, &Budget { since: now, ..Budget::default() });
             }
         }
@@ -209,16 +219,16 @@ impl Step<'_> {
                     BUDGETS.put(&mut self.db, &key, &Budget { since: now, ..Budget::default() });
                 }
                 if self.context.hosts(grantor) {
-                    let old = self.cache.mandates.get(&self.db, &key)?;
+                    let old = self.funds.cache.mandates.get(&self.db, &key)?;
                     self.effects.note_mandate(&key, (old, terms), now);
                 }
-                self.cache.mandates.set(&mut self.db, &key, terms);
+                self.funds.cache.mandates.set(&mut self.db, &key, terms);
                 let untold = (recipient, key);
                 if recipient != self.context.me()
                     && UNTOLD_REVOCATIONS.get(&self.db, &untold)?.is_some()
                 {
                     UNTOLD_REVOCATIONS.delete(&mut self.db, &untold);
-                    self.reminders.wake();
+                    self.instructions.reminders.wake();
                 }
             }
         }
@@ -233,7 +243,7 @@ impl Step<'_> {
     ) -> Result<Vec<Draw>, CheckError> {
         let (mut draws, mut is_contended) = (Vec::new(), false);
         for (key, rights, sums) in asked(trade, self.context) {
-            let terms = self.cache.mandates.get(&self.db, &key)?;
+            let terms = self.funds.cache.mandates.get(&self.db, &key)?;
             let terms = terms.filter(|it| it.cover(rights, sums[0].max(sums[1]), at));
             let Some(total_limit) = terms.ok_or(Reason::NoMandate)?.total_limit else { continue };
             let amounts = sums.map(|sum| u64::try_from(sum).expect("it is within the limit"));

@@ -49,7 +49,7 @@ impl Step<'_> {
     ) -> Result<LocalVerdict, CheckError> {
         let (mut supplies, mut abstains) = (Vec::new(), false);
         for (resource, need) in needs.iter() {
-            let supply = resource.supply(&self.db, &mut self.cache)?;
+            let supply = resource.supply(&self.db, &mut self.funds.cache)?;
             if *need > supply && !trade.is_some_and(|it| resource.is_confidential(it, self.context))
             {
                 return Err(resource.shortage().into());
@@ -60,7 +60,7 @@ impl Step<'_> {
         trade.map_or(Ok(()), |it| self.check_receivers_elsewhere(it, pending))?;
         let mut has_all = true;
         for ((resource, need), supply) in needs.iter().zip(supplies) {
-            has_all &= self.queues.join(resource, pending, *need, supply);
+            has_all &= self.funds.queues.join(resource, pending, *need, supply);
         }
         Ok(match (abstains, has_all) {
             (true, _) => LocalVerdict::Abstained,
@@ -84,7 +84,7 @@ impl Step<'_> {
                 continue;
             }
             for (resource, need) in movement.receivers_needs(&account) {
-                if need > resource.supply(&self.db, &mut self.cache)?
+                if need > resource.supply(&self.db, &mut self.funds.cache)?
                     && self.may_give(&trade.key.submitter, &account, movement.received(), at)?
                 {
                     return Err(resource.shortage().into());
@@ -106,14 +106,15 @@ impl Step<'_> {
             terms.cover(Right::Receive.into(), sum, at)
                 && terms.total_limit.is_none_or(|total| sum <= total.into())
         };
-        Ok(giver == owner || self.cache.mandates.get(&self.db, &key)?.is_some_and(covers))
+        Ok(giver == owner || self.funds.cache.mandates.get(&self.db, &key)?.is_some_and(covers))
     }
 
     /// For a pending request that has waited as long as it may.
     pub(crate) fn stop_waiting(&mut self, requested_at: Offset) {
-        let pending = self.pending_requests.get(requested_at).expect("the caller has just seen it");
+        let pending =
+            self.funds.pending_requests.get(requested_at).expect("the caller has just seen it");
         let is_unspoken = |(resource, _): &(Resource, u128)| {
-            self.queues.is_granted(resource, requested_at)
+            self.funds.queues.is_granted(resource, requested_at)
                 || self.is_confidential(pending, resource)
         };
         let local_verdict = match pending.needs.iter().all(is_unspoken) {
@@ -126,6 +127,7 @@ impl Step<'_> {
     /// The local verdict of a waiting pending request for which there is no longer enough of a resource.
     fn refusal(&self, requested_at: Offset, resource: &Resource) -> LocalVerdict {
         match self
+            .funds
             .pending_requests
             .get(requested_at)
             .is_some_and(|it| self.is_confidential(it, resource))
@@ -143,7 +145,7 @@ impl Step<'_> {
     /// Takes a pending request out of its queues, which are then due a [`Step::review`].
     pub(crate) fn unreserve(&mut self, pending: &mut PendingRequest) {
         for (resource, _) in std::mem::take(&mut pending.needs) {
-            if self.queues.leave(&resource, pending.requested_at) {
+            if self.funds.queues.leave(&resource, pending.requested_at) {
                 self.changed.insert(resource);
             }
         }
@@ -152,12 +154,13 @@ impl Step<'_> {
     /// Looks again at whoever waits for a resource whose queue or supply has changed.
     pub(crate) fn review(&mut self) -> Result<(), StoreError> {
         while let Some(resource) = self.changed.pop_first() {
-            if !self.queues.has_waiters(&resource) {
+            if !self.funds.queues.has_waiters(&resource) {
                 continue;
             }
-            let supply = resource.supply(&self.db, &mut self.cache)?;
-            for waiter in self.queues.review(&resource, supply) {
+            let supply = resource.supply(&self.db, &mut self.funds.cache)?;
+            for waiter in self.funds.queues.review(&resource, supply) {
                 let pending = self
+                    .funds
                     .pending_requests
                     .get(waiter)
                     .filter(|it| it.local_verdict == LocalVerdict::Waiting);
@@ -175,23 +178,26 @@ impl Step<'_> {
     /// After a commit that took what it had not reserved, any grant may be gone. So the queues are made afresh,
     /// as they are at a start. An approval cannot be taken back, and its pending request keeps its place.
     pub(crate) fn requeue(&mut self) -> Result<(), StoreError> {
-        *self.queues = queue_up(&self.pending_requests, &self.db, &mut self.cache)?;
-        for requested_at in Vec::from_iter(self.pending_requests.iter().map(|it| it.requested_at)) {
-            let pending = self.pending_requests.get(requested_at).expect("none lands meanwhile");
-            let mut shortage = None;
-            for (resource, need) in pending.needs.iter() {
-                if *need > resource.supply(&self.db, &mut self.cache)? {
+        let funds = &mut *self.funds;
+        funds.queues = queue_up(&funds.pending_requests, &self.db, &mut funds.cache)?;
+        for requested_at in
+            Vec::from_iter(self.funds.pending_requests.iter().map(|it| it.requested_at))
+        {
+            let pending =
+                self.funds.pending_requests.get(requested_at).expect("none lands meanwhile");
+            let (verdict, needs, mut shortage) =
+                (pending.local_verdict, pending.needs.clone(), None);
+            for (resource, need) in needs.iter() {
+                if *need > resource.supply(&self.db, &mut self.funds.cache)? {
                     shortage.get_or_insert(self.refusal(requested_at, resource));
                 }
             }
-            let local_verdict =
-                match (pending.local_verdict, shortage, self.has_all(requested_at, &pending.needs))
-                {
-                    (LocalVerdict::Waiting, Some(refusal), _) => refusal,
-                    (LocalVerdict::Waiting, None, true) => LocalVerdict::Approved,
-                    (LocalVerdict::Approved, _, false) => LocalVerdict::Overtaken,
-                    _ => continue,
-                };
+            let local_verdict = match (verdict, shortage, self.has_all(requested_at, &needs)) {
+                (LocalVerdict::Waiting, Some(refusal), _) => refusal,
+                (LocalVerdict::Waiting, None, true) => LocalVerdict::Approved,
+                (LocalVerdict::Approved, _, false) => LocalVerdict::Overtaken,
+                _ => continue,
+            };
             self.change_local_verdict(requested_at, local_verdict);
         }
         Ok(())
@@ -202,7 +208,7 @@ impl Step<'_> {
         requested_at: Offset,
         local_verdict: LocalVerdict,
     ) {
-        let mut pending = self.pending_requests.remove(requested_at);
+        let mut pending = self.funds.pending_requests.remove(requested_at);
         let is_same_vote = pending.local_verdict.has_approved() && local_verdict.has_approved();
         assert!(
             pending.local_verdict == LocalVerdict::Waiting || is_same_vote,
@@ -213,10 +219,10 @@ impl Step<'_> {
             self.unreserve(&mut pending);
         }
         PENDING_REQUESTS.put(&mut self.db, &pending.requested_at, &pending);
-        self.pending_requests.insert(pending);
+        self.funds.pending_requests.insert(pending);
     }
 
     fn has_all(&self, pending: Offset, needs: &Needs) -> bool {
-        needs.iter().all(|(resource, _)| self.queues.is_granted(resource, pending))
+        needs.iter().all(|(resource, _)| self.funds.queues.is_granted(resource, pending))
     }
 }

@@ -57,7 +57,7 @@ impl Step<'_> {
         for leg in trade.legs().filter(|leg| !self.context.hosts(&leg.sender)) {
             let account = (leg.sender.clone(), leg.instrument.clone());
             if self.context.stores(&leg.sender, &leg.instrument)
-                && self.cache.holdings.get(&self.db, &account)?.is_none()
+                && self.funds.cache.holdings.get(&self.db, &account)?.is_none()
             {
                 return Ok(true);
             }

@@ -119,7 +119,7 @@ impl Step<'_> {
         {
             (life.state, life.is_cancelling) = (state, true);
             INSTRUCTION_RECORDS.put(&mut self.db, &case, &life);
-            let count = self.cache.change_counts.get(&self.db, party)?.unwrap_or_default();
+            let count = self.funds.cache.change_counts.get(&self.db, party)?.unwrap_or_default();
             if let Some((place, end)) = later_change(&self.db, party, key, count, at)? {
                 CHANGES.put(&mut self.db, &place, &InstructionChange { state, ..end });
             }

@@ -31,11 +31,11 @@ impl Step<'_> {
             let name = (record.offer.terms.party.clone(), record.offer.reference.clone());
             OFFER_FATES.put(&mut self.db, &name, &OfferFate::of(record));
             UNSTATED_OFFERS.put(&mut self.db, &name, &());
-            self.reminders.wake();
+            self.instructions.reminders.wake();
         }
     }
 
-    pub(super) fn on_restatement(
+    pub(crate) fn on_restatement(
         &mut self,
         stated: &Restatement,
         now: Offset,
@@ -48,7 +48,7 @@ impl Step<'_> {
             if merged(stated.standing, standing) == stated.standing {
                 UNSTATED_OFFERS.delete(&mut self.db, name);
             }
-            self.reminders.wake();
+            self.instructions.reminders.wake();
             return Ok(());
         }
         // An offer that had ended has no row yet, and the merge would hide how it stood.
@@ -77,7 +77,7 @@ impl Step<'_> {
         } else if fate.has_outcome_of(stated.fate) {
             UNSTATED_OFFERS.delete(&mut self.db, name);
         }
-        self.reminders.wake();
+        self.instructions.reminders.wake();
         Ok(())
     }
 

@@ -49,11 +49,11 @@ impl Step<'_> {
         }
         let census = Census { digest: hasher.finalize().into(), last_number };
         UNLOGGED_CENSUS.put(&mut self.db, &(), &census);
-        self.reminders.wake();
+        self.instructions.reminders.wake();
         Ok(())
     }
 
-    pub(super) fn on_census(&mut self, census: &Census, now: Offset) -> Result<(), StoreError> {
+    pub(crate) fn on_census(&mut self, census: &Census, now: Offset) -> Result<(), StoreError> {
         if UNLOGGED_CENSUS.get(&self.db, &())?.is_some_and(|own| own.digest == census.digest) {
             UNLOGGED_CENSUS.delete(&mut self.db, &());
         }

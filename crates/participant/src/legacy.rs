@@ -1,0 +1,48 @@
+//! The rules of formats 4 to 6. Nothing trades under them: they serve to replay an earlier log, and to bring
+//! what it left open across the upgrade.
+//!
+//! **Invariant:** such a log leaves the very votes and rows that the build of its format made of it. So a rule
+//! here never changes. One that format 7 has kept stays in the core, and serves both.
+
+mod census;
+pub(crate) mod restatements;
+
+use base::version::{Feature, Protocol};
+use ledger::Offset;
+use store::StoreError;
+use stream::Delivery;
+
+use crate::Notice;
+use crate::core::Step;
+
+impl Step<'_> {
+    /// Gets each notice from before format 7, ahead of the live rules. Returns whether it has dealt with it.
+    pub(crate) fn replay_notice(
+        &mut self,
+        notice: &Notice,
+        delivery: &Delivery,
+    ) -> Result<bool, StoreError> {
+        let now = delivery.timestamp;
+        let speaks_for = |party| self.context.directory.is_hosted_by(party, delivery.sender);
+        let is_own = |party| speaks_for(party) && self.context.hosts(party);
+        match notice {
+            Notice::Amendment { party, key, amendment, .. }
+                if is_own(party) && !self.context.protocol().allows(Feature::Controls) =>
+            {
+                self.defer(&(party.clone(), key.clone()), amendment, now)?;
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    /// For the offset of each change to the registry, once it is in force. `before` is the protocol until then.
+    pub(crate) fn carry_over(&mut self, before: Protocol, now: Offset) -> Result<(), StoreError> {
+        let protocol = self.context.protocol();
+        let begins = |feature| protocol.allows(feature) && !before.allows(feature);
+        if begins(Feature::StableOffers) {
+            self.take_census(now)?;
+        }
+        Ok(())
+    }
+}
