@@ -121,7 +121,7 @@ class Cluster:
         def health(node):
             return f'health = "{LOOPBACK}:{self.health_port[node]}"'
 
-        lines = [SETTINGS]
+        lines = ["for_tests = true" if self.runs_new_build else "", SETTINGS]
         for node in SEQUENCERS:
             lines += ["[[sequencer]]", f'address = "{LOOPBACK}:{self.port[node]}"', health(node)]
         for node in MEDIATORS:

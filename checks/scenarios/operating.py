@@ -26,7 +26,7 @@ def is_alive(pid):
 def run_looks_after_its_nodes():
     """F17"""
     c = Cluster({"central-bank": 1})
-    text = '[[machine]]\nname = "m"\nsite = "s"\naddress = "%s"\n' % c.ip
+    text = 'for_tests = true\n[[machine]]\nname = "m"\nsite = "s"\naddress = "%s"\n' % c.ip
     text += "".join('[[sequencer]]\nmachine = "m"\naddress = %d\nhealth = %d\n' % (9000 + n, 9010 + n) for n in range(3))
     text += "".join('[[mediator]]\nmachine = "m"\nhealth = %d\n' % (9020 + n) for n in range(2)) + '[[object_server]]\nmachine = "m"\naddress = 9030\nhealth = 9031\n'
     open(c.root + "/m.toml", "w").write(text + '[[participant]]\nname = "p"\nparties = ["p"]\nreplicas = [{ machine = "m", api = 9040, health = 9041 }]\n')

@@ -29,6 +29,9 @@ const DEFAULT_DECISION_TIMEOUT_MS: u32 = Roster::DEFAULT_DECISION_TIMEOUT.as_mil
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Consortium {
+    /// Nothing of value depends on this ledger, so it may have an odd count of sequencers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub for_tests: bool,
     /// How long a trade waits for a silent confirmer before it aborts.
     #[serde(default = "default_decision_timeout_ms")]
     pub decision_timeout_ms: u32,
@@ -63,7 +66,7 @@ pub struct Consortium {
     /// In place of `objects`. The first has the archive, and they take turns at the participants.
     #[serde(rename = "object_server", default, skip_serializing_if = "Vec::is_empty")]
     pub object_servers: Vec<ServerPlan>,
-    /// Three to six.
+    /// Four or six. An older ledger, or one for tests, may have three or five.
     #[serde(rename = "sequencer")]
     pub sequencers: Vec<ServerPlan>,
     /// Two, or three for three sites.
@@ -182,14 +185,15 @@ impl Consortium {
     const MAX_MEDIATORS: usize = 3;
 
     /// A consortium on this machine, at loopback addresses that no other cluster has.
+    /// With an odd count of sequencers, it is one for tests.
     pub fn local(
         sequencers: usize,
         participants: impl IntoIterator<Item = LocalParticipant>,
         instruments: impl IntoIterator<Item = InstrumentPlan>,
     ) -> Result<Self, ClusterError> {
         let mut loopback = Loopback::draw();
-        let mut consortium =
-            Self { instruments: instruments.into_iter().collect(), ..Self::empty() };
+        let (for_tests, instruments) = (sequencers % 2 == 1, Vec::from_iter(instruments));
+        let mut consortium = Self { for_tests, instruments, ..Self::empty() };
         for _ in 0..sequencers {
             let (address, health) = (loopback.take()?, loopback.take()?);
             consortium.sequencers.push(ServerPlan { machine: None, address, health });
@@ -216,6 +220,7 @@ impl Consortium {
 
     pub(crate) fn empty() -> Self {
         Self {
+            for_tests: false,
             decision_timeout_ms: DEFAULT_DECISION_TIMEOUT_MS,
             netting_agent: None,
             objects: None,

@@ -72,6 +72,19 @@ fn check_no_lookalikes(consortium: &Consortium) -> Result<(), ClusterError> {
     Ok(())
 }
 
+/// Only a new ledger is held to this, since an existing one must open before it can grow.
+fn check_sequencer_count(consortium: &Consortium) -> Result<(), ClusterError> {
+    let count = consortium.sequencers.len();
+    if count.is_multiple_of(2) || consortium.for_tests {
+        return Ok(());
+    }
+    Err(ClusterError::config(format!(
+        "{count} sequencers can lose a commit to one snapshot of a machine's memory. List {}, or if \
+         nothing of value depends on this ledger, put `for_tests = true` at the top of the file.",
+        count + 1
+    )))
+}
+
 fn create(
     consortium: &Consortium,
     founders: Founders,
@@ -80,6 +93,7 @@ fn create(
 ) -> Result<Cluster, ClusterError> {
     let consortium = &consortium.clone().checked()?;
     check_no_lookalikes(consortium)?;
+    check_sequencer_count(consortium)?;
     let dir = files::absolute(dir)?;
     let cluster_file = dir.join(CLUSTER_FILE);
     let folders = FOLDERS.map(|name| dir.join(name));

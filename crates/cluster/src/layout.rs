@@ -95,6 +95,9 @@ pub struct Cluster {
     /// Marks a demo's cluster, which the next demo deletes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) disposable: bool,
+    /// As in [`Consortium`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub for_tests: bool,
     /// Drawn by `init`, so that one cluster's folders are told from another's.
     #[serde(default)]
     pub(crate) id: String,
@@ -120,6 +123,7 @@ impl Cluster {
         Self {
             dir: dir.to_owned(),
             disposable,
+            for_tests: consortium.for_tests,
             id: format!("{:016x}", rand::random::<u64>()),
             this_machine: None,
             machines: consortium.machines.clone(),

@@ -35,6 +35,18 @@ fn files_under(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     files
 }
 
+#[test]
+fn an_odd_count_of_sequencers_is_founded_only_for_tests() {
+    let (dir, mut consortium) = (tempfile::tempdir().unwrap(), example());
+    consortium.sequencers.pop();
+    let refusal = init(&consortium, dir.path()).unwrap_err();
+    assert!(refusal.message.contains("List 4") && refusal.message.contains("for_tests = true"));
+    assert!(files_under(dir.path()).is_empty());
+
+    init(&Consortium { for_tests: true, ..consortium }, dir.path()).unwrap();
+    assert!(Cluster::load(dir.path()).unwrap().for_tests);
+}
+
 /// The nodes whose folders hold `secret` anywhere.
 fn holders(cluster: &Cluster, secret: &[u8]) -> BTreeSet<String> {
     let has = |content: &Vec<u8>| content.windows(secret.len()).any(|window| window == secret);

@@ -210,6 +210,12 @@ async fn grows_by_one(count: usize) {
     open_for_business(test.cluster()).await;
     let update = commit(test.cluster(), purchase("before")).await;
     let before = books(test.cluster(), &update).await;
+    assert_eq!(advice_when_well().await, serde_json::json!([]));
+    // As an earlier release founded it.
+    for file in ["cluster.toml", "governance/consortium.toml"].map(|it| test.dir().join(it)) {
+        let text = std::fs::read_to_string(&file).expect("init has made it");
+        std::fs::write(&file, text.replace("for_tests = true\n", "")).expect("it is ours");
+    }
     assert_eq!(advice_when_well().await[0]["code"], "ODD_SEQUENCER_COUNT");
 
     assert!(failure(&mut test.adding_sequencers(2)()).1.contains("as make 4 or 6"));

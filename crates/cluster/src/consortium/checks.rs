@@ -51,9 +51,7 @@ impl Consortium {
     fn check_counts(&self) -> Result<(), String> {
         let (sequencers, mediators) = (self.sequencers.len(), self.mediators.len());
         if !sequencer::REPLICA_COUNTS.contains(&sequencers) {
-            return Err(format!(
-                "there are {sequencers} sequencers. List from 3 to 6, and best 4 or 6."
-            ));
+            return Err(format!("there are {sequencers} sequencers. List 4 or 6."));
         }
         if !(2..=Self::MAX_MEDIATORS).contains(&mediators) {
             return Err(format!("there are {mediators} mediators. List 2, or 3 for three sites."));

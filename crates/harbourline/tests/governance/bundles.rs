@@ -28,7 +28,8 @@ impl Machines {
     fn init() -> Self {
         let network = format!("127.{}.{}", rand::random_range(1..255), rand::random_range(1..255));
         let this = Self { network, services: BTreeMap::new(), dir: scratch() };
-        let mut text = String::from_iter([1, 2, 3].map(|it| this.server(it, "sequencer")));
+        let mut text = "for_tests = true\n".to_owned();
+        text.extend([1, 2, 3].map(|it| this.server(it, "sequencer")));
         for host in [4, 5] {
             text += &format!(
                 "{}[[mediator]]\nmachine = 'm{host}'\nhealth = 9101\n",

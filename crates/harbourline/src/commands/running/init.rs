@@ -16,7 +16,7 @@ const OTHER_SECRETS: &str = "  \
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The file that describes the consortium, such as examples/consortium.toml
+    /// The file that describes the consortium, such as examples/consortium.toml. It lists four or six sequencers, unless it begins with `for_tests = true`
     consortium: PathBuf,
 
     /// What a founder's `harbourline apply --for` printed. Give it once for each [default: make all keys here]

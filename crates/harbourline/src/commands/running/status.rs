@@ -125,12 +125,12 @@ fn format_in_force(version: u32, statuses: &[NodeStatus]) -> String {
 /// It is advice, since nothing has failed. So it changes neither the verdict nor the exit code.
 fn odd_count(cluster: &Cluster) -> Option<Finding> {
     let count = cluster.nodes_with(Role::Sequencer).count();
-    (!count.is_multiple_of(2)).then(|| Finding {
+    (!count.is_multiple_of(2) && !cluster.for_tests).then(|| Finding {
         code: "ODD_SEQUENCER_COUNT".to_owned(),
         subject: None,
         message: format!(
             "{count} sequencers can lose a commit if one's machine is put back to a snapshot of its \
-             memory, and {} cannot. See `harbourline govern add-sequencers`.",
+             memory, and {} cannot. Add a sequencer with `harbourline govern add-sequencers`.",
             count + 1
         ),
     })
