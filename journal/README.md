@@ -1173,6 +1173,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 4302: [a refused coordination commits](bugs/4302-a-refused-coordination-commits.md)
 - 4303: [a low payment overtakes while a high one is in flight](bugs/4303-a-low-payment-overtakes-while-a-high-one-is-in-flight.md)
 - 4321: [a halt over the close makes a fail of two days](bugs/4321-a-halt-over-the-close-makes-a-fail-of-two-days.md)
+- 4420: [new seeds of the simulator fail](bugs/4420-new-seeds-of-the-simulator-fail.md)
 - 4540: [the default quota lets a member fill others' disks](bugs/4540-the-default-quota-lets-a-member-fill-others-disks.md)
 
-Two patches against `093345ff` are not applied: [totals and expiries](fixes-of-totals-and-expiries.patch), and [crowds and seeds](fixes-of-crowds-and-seeds.patch).
+One patch against `093345ff` is not applied: [totals and expiries](fixes-of-totals-and-expiries.patch).

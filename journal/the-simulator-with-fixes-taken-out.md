@@ -21,6 +21,6 @@ An earlier try missed 1531 too. The rule for priorities does not judge the order
 
 **A lead that did not repeat.** On a busy machine, `bench --participants 6 --contracts 5000 --rate 20 --seconds 40 --wave 15000:3000:22000 --netting --seed 7` had settled 89 to 92% of the best value, against 98% at `85bf3a9d`. One more run of each gave 98.51% and 98.85%. A node halves its suggestions up to three times while the ledger is slow, and this wave has 7 s between its funding and its deadline, which may explain the first figures.
 
-**A false alarm.** Seed 80000000055 failed with every fix in. A payment of 10,000 waited behind its party's matched high one of 1,005,000, as it must. The rule for plain instructions (`is_at_rest`) went by the balance alone, and did not count what high ones collect.
+**A false alarm.** Seed 80000000055 failed with every fix in. A payment of 10,000 waited behind its party's matched high one of 1,005,000, as it must. The rule for plain instructions (`is_at_rest`) went by the balance alone, and did not count what high ones collect. It now does.
 
 **Mass expiry was left as it is.** Timers end at 50,000 a second. A slower rate would spare the node, but offers' own timers wait in the same queue, and a high instruction collects until its timer has ended. So it would move the delay to other trades. This was argued, and no fix was built.

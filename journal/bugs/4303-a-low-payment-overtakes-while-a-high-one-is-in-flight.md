@@ -6,6 +6,6 @@
 
 **Cause.** `would_overtake` counts the high one twice.
 
-**Fix.** None was tried. [A patch](../fixes-of-crowds-and-seeds.patch) against `093345ff`, which is not applied and hardly tested, has a partial fix of its neighbour 4205, and the failing seeds.
+**Fix.** None was tried.
 
 **Which test shows it.** Its script in `checks/breaches` is expected to fail.

@@ -16,5 +16,5 @@
 
 **A second reader** found, by reading, no way for the log to record an order that the archive never had.
 
-**The simulator can meet this case,** and then fails wrongly. Seed 180000000044 did at `20181109`, and passes now only because it draws another run. After the first order, the replicas went through their old segments of 1 KiB a few at a time,
-and a second disaster came before the archive had reached that order. So its offset was named again. The command waits until the archive has the order, but the simulated operator does not. That has yet to be mended.
+**The simulator could meet this case,** and then failed wrongly. Seed 180000000044 did at `20181109`, and passes now only because it draws another run. After the first order, the replicas went through their old segments of 1 KiB a few at a time,
+and a second disaster came before the archive had reached that order. So its offset was named again. The command waits until the archive has the order, and the simulated operator now does too. Seed 180000720839 failed in the same way at `1d234e7d`, and passed once it did.

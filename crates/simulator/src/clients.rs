@@ -312,6 +312,11 @@ impl Clients {
         self.remainders.clear();
     }
 
+    /// A node may take back all consent after any resumption, even one that has lost nothing.
+    pub fn expect_withdrawals(&mut self, env: &Environment, since: ledger::Offset) {
+        self.mandates.expect_withdrawal(env, since);
+    }
+
     /// As the documents tell them to after a loss: they forget what they were told of the `lost`
     /// offsets, and hand in again whatever has no outcome.
     pub fn carry_on_without(&mut self, env: &mut Environment, lost: Range<ledger::Offset>) {

@@ -1,6 +1,7 @@
 //! The simulator's shells. Each does for a production core what that role's `run` does, with
 //! events in place of sockets and threads, and shows the witness what the core says.
 
+mod barriers;
 pub mod calls;
 mod governance;
 mod hostile;

@@ -555,7 +555,10 @@ impl Clients {
                 });
                 let (lots, amounts): (Vec<_>, Vec<_>) = paid.partition(|leg| leg.lot.is_some());
                 let due: u64 = amounts.iter().map(|leg| leg.amount.get()).sum();
-                is_short |= !lots.is_empty() || held.iter().map(|it| it.amount).sum::<u64>() < due;
+                let account = (status.party.clone(), instrument.clone());
+                let collected = self.treasuries.collected(env, nodes, &account)?;
+                let balance: u64 = held.iter().map(|it| it.amount).sum();
+                is_short |= !lots.is_empty() || balance.saturating_sub(collected) < due;
             }
         }
         Ok(is_short

@@ -24,7 +24,7 @@ use crate::environment::{Checked, Environment, narrate, require};
 use crate::nodes::calls::Call;
 use crate::nodes::{EPOCH, HostileNode, Nodes, ParticipantNode};
 use crate::tally::Group;
-use crate::witness::wake_ups::{Book, Claim, Waiting};
+use crate::witness::wake_ups::{Account, Book, Claim, Waiting};
 
 const FOR_THE_DAY: Duration = Duration::from_secs(8 * 3600);
 const PRIORITIES: [Priority; 4] =
@@ -149,7 +149,9 @@ impl Clients {
         for Trade { controls, .. } in trades.iter_mut().filter(|_| has_agent) {
             (controls.netting, controls.net_funding) = (env.dice.chance(90), env.dice.chance(25));
         }
+        // Payments to oneself fund nothing, so they alone are no ring.
         let must_net = is_ring
+            && trades.iter().any(|it| it.legs[0].from != it.legs[0].to)
             && env.scenario.netting_agent != Some(HostileNode::MEMBER)
             && trades.iter().all(|it| it.controls.netting);
         let first = self.treasuries.plans.len();
@@ -191,7 +193,11 @@ impl Clients {
             env.tally.add(Group::Instructions, "settled in a batch", (together > 1).into());
             let days = env.witness.days_at(at);
             for &date in &plan.dates {
-                require!(days.due_at(date) <= at, "{id} settled before its date");
+                let due = days.due_at(date);
+                require!(
+                    due <= at,
+                    "{id} settled at {at}, before its date {date}, which is due at {due}"
+                );
                 require!(
                     days.allow(Some(date), true, at),
                     "{id} settled while the calendar was closed"
@@ -356,8 +362,7 @@ impl Treasuries {
         if let Some(script) = self.scripts.iter().find(|it| !it.tasks.is_empty()) {
             return Ok(Some(format!("a call about {}", self.plans[script.plan].key.id)));
         }
-        let all =
-            self.plans.iter().map(|plan| plan.shown(env, nodes)).collect::<Checked<Vec<_>>>()?;
+        let all = self.shown(env, nodes)?;
         let excused = self.book(env, &all)?.excused();
         for (index, (plan, shown)) in self.plans.iter().zip(&all).enumerate() {
             let any = |state| shown.iter().any(|(_, it)| it.state == state);
@@ -379,6 +384,24 @@ impl Treasuries {
             }
         }
         Ok(None)
+    }
+
+    /// What their high priorities collect of the account.
+    pub(super) fn collected(
+        &self,
+        env: &Environment,
+        nodes: &Nodes,
+        account: &Account,
+    ) -> Checked<u64> {
+        Ok(self.book(env, &self.shown(env, nodes)?)?.collected(account))
+    }
+
+    fn shown<'a>(
+        &self,
+        env: &Environment,
+        nodes: &'a Nodes,
+    ) -> Checked<Vec<Vec<(&'a ParticipantNode, InstructionStatus)>>> {
+        self.plans.iter().map(|plan| plan.shown(env, nodes)).collect()
     }
 
     /// It has one trade for each plan, of which `all` has what the nodes show.
@@ -503,7 +526,9 @@ fn add_claims(
             None => *amounts.entry(leg.instrument.clone()).or_default() += leg.amount.get(),
         }
     }
-    let is_put_off = |it: &Obstacle| matches!(it, Obstacle::Hold(_) | Obstacle::Date(_));
+    let is_put_off = |it: &Obstacle| {
+        it.is_suspension() || matches!(it, Obstacle::Hold(_) | Obstacle::Date(_) | Obstacle::Closed)
+    };
     for (instrument, amount) in amounts {
         trade.needs.push((book.claims.len(), amount));
         book.claims.push(Claim {

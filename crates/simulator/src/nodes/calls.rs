@@ -9,9 +9,10 @@ use participant::{
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use stream::{AdmissionError, DedupKey, MemberId, Submission, Work};
+use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Work};
 
 use super::ParticipantNode;
+use super::barriers::Turn;
 use crate::environment::{Breach, Checked, Environment, require};
 use crate::schedule::ProcessId;
 use crate::tally::Group;
@@ -23,6 +24,8 @@ pub struct Call<C> {
     started_at: Duration,
     command: PendingCommand<C>,
     sends: Sends,
+    /// The shared barrier that it has asked for.
+    barrier: Option<Turn>,
     /// Whether its last poll found a member silent, even if the node then held the call.
     pub met_silence: bool,
 }
@@ -36,6 +39,7 @@ impl<C: Command> Call<C> {
             started_at: env.now() - uptime,
             command,
             sends: Sends::default(),
+            barrier: None,
             met_silence: false,
         }
     }
@@ -53,10 +57,27 @@ impl<C: Command> Call<C> {
     ) -> Checked<Result<Option<C::Answer>, Problem>> {
         let (now, mut rng) =
             (env.schedule.uptime(self.process), ChaCha8Rng::from_rng(&mut env.dice.0));
-        let mut host = Host { env, node, now, sends: &mut self.sends, shut: None, failure: None };
+        let has_passed_barrier = match self.barrier.map(|it| node.barriers.has_passed(it)) {
+            Some(Err(problem)) => return Ok(Err(problem)),
+            passed => matches!(passed, Some(Ok(true))),
+        };
+        let mut host = Host {
+            env,
+            node,
+            now,
+            sends: &mut self.sends,
+            has_passed_barrier,
+            wanted_barrier: None,
+            shut: None,
+            failure: None,
+        };
         let polled = self.command.poll(&mut host, now, &mut rng);
         self.met_silence = matches!(host.shut, Some(AdmissionError::Silent(_)));
         host.failure.map_or(Ok(()), Err)?;
+        if let (Some(class), None) = (host.wanted_barrier, self.barrier) {
+            self.barrier = Some(node.barriers.join(class, self.command.topic()));
+            node.pass_barriers(env)?;
+        }
         if let (Err(problem), Some(until)) = (&polled, self.sends.count_until()) {
             require!(
                 !matches!(
@@ -77,7 +98,7 @@ impl Call<SubmitCommand> {
     /// What the node goes on with after this answer, if anything.
     pub fn remainder(self, env: &Environment, answer: &SubmitResult) -> Option<Self> {
         let command = self.command.remainder(answer, env.schedule.uptime(self.process))?;
-        Some(Self { command, ..self })
+        Some(Self { command, barrier: None, ..self })
     }
 }
 
@@ -120,6 +141,8 @@ struct Host<'a, 'e> {
     node: &'a mut ParticipantNode,
     now: Duration,
     sends: &'a mut Sends,
+    has_passed_barrier: bool,
+    wanted_barrier: Option<Class>,
     shut: Option<AdmissionError>,
     failure: Option<Breach>,
 }
@@ -151,6 +174,11 @@ impl Node for Host<'_, '_> {
 
     fn is_sending(&mut self, tag: DedupKey) -> bool {
         self.node.link().is_some_and(|link| link.is_sending(tag))
+    }
+
+    fn shared_barrier(&mut self, class: Class) -> Option<bool> {
+        self.wanted_barrier = Some(class);
+        Some(self.has_passed_barrier)
     }
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {

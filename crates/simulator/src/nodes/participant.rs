@@ -22,6 +22,7 @@ use store::{LsmStore, MemoryDisk, Row, Store, StoreError};
 use stream::{Batch, Event, MemberId, Position, Start, StreamError, Submission, Timestamp};
 use workload::check::Node;
 
+use super::barriers::SharedBarriers;
 use super::link::Link;
 use super::store::StoreDisk;
 use super::{Loss, Process};
@@ -172,6 +173,7 @@ pub struct ParticipantNode {
     trade_commands: TradeCommands<Done>,
     /// For what the node seals by itself.
     salts: ChaCha8Rng,
+    pub(super) barriers: SharedBarriers,
     /// For the clients to take.
     pub touched: Vec<Topic>,
 }
@@ -206,6 +208,7 @@ impl ParticipantNode {
             restored_at: Duration::ZERO,
             trade_commands: TradeCommands::new(process),
             salts: ChaCha8Rng::seed_from_u64(u64::from(member.0) << 8 | node.replica as u64),
+            barriers: SharedBarriers::default(),
             touched: Vec::new(),
         }
     }
@@ -822,12 +825,13 @@ impl Process for ParticipantNode {
             }
             _ => self.work(env)?,
         }
-        Ok(())
+        self.pass_barriers(env)
     }
 
     fn crash(&mut self, env: &mut Environment, loss: Loss) {
         (self.phase, self.trade_commands) = (Phase::Down, TradeCommands::new(self.process));
         (self.abandoned, self.distrusts_backups) = (AbandonedHistories::default(), false);
+        self.barriers = SharedBarriers::default();
         self.has_an_old_disk |= loss == Loss::Recent;
         self.disk.suffer(loss, &mut env.dice);
     }

@@ -61,7 +61,10 @@ impl Simulation<'_> {
             Some(Aftermath::DiskTurnsUp | Aftermath::OrderCutShort) => {
                 self.start_on_a_lost_disk(wreck)
             }
-            Some(Aftermath::SecondDisaster) => self.suffer_and_recover().map(drop),
+            Some(Aftermath::SecondDisaster) => {
+                self.wait_for_the_order_to_be_archived()?;
+                self.suffer_and_recover().map(drop)
+            }
             Some(Aftermath::DisksPutBack) | None => Ok(()),
         }?;
         self.wait_until(self.env.now() + TIME_TO_END, |it| it.unsettled_offer_or_false_belief())?;
@@ -88,6 +91,7 @@ impl Simulation<'_> {
                     "commits were given up, though no disk was lost"
                 );
                 log.end_the_disaster(self.env.schedule.now);
+                self.clients.expect_withdrawals(&self.env, wreck.head.offset);
                 self.env.tally.count(Group::Recovery, "logs for which only governance could vouch");
                 self.calm_at = self.env.now();
                 return Ok(());
@@ -121,6 +125,15 @@ impl Simulation<'_> {
             self.run_until(self.env.now() + LOOK_EVERY)?;
         }
         Ok(())
+    }
+
+    /// `govern resume-log` does not return before that.
+    fn wait_for_the_order_to_be_archived(&mut self) -> Checked {
+        let order = self.env.witness.log.resumed_at();
+        self.wait_until(self.env.now() + TIME_TO_RECOVER, |it| {
+            let archived = it.nodes.archive.latest("ends").unwrap_or_default();
+            (archived < order).then(|| "the archive to record the order".to_owned())
+        })
     }
 
     /// A lost disk is put back although the ledger has gone on without it. Nothing more may be lost.

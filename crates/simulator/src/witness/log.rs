@@ -157,6 +157,11 @@ impl TrueLog {
         self.proposed.get(&key(self.head())).map_or(Timestamp::ZERO, |it| it.stamped_at)
     }
 
+    /// The offset of the last order to resume the log, or zero.
+    pub fn resumed_at(&self) -> Timestamp {
+        self.proposed.get(&key(self.head())).map_or(Timestamp::ZERO, |it| it.stamp.resumed.at)
+    }
+
     /// If the log was resumed at `offset`, the last offset that it had kept. Otherwise `offset` itself.
     pub fn start_of_gap_before(&self, offset: Timestamp) -> Timestamp {
         let resumed = self.proposed.get(&key(self.head())).map(|it| it.stamp.resumed);

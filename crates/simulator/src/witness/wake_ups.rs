@@ -14,8 +14,14 @@ pub struct Claim {
     pub account: Account,
     pub amount: u64,
     pub is_high: bool,
-    /// It is matched and due, and its node knows of no hold.
+    /// It is matched, due and within its hours, and its node knows of no hold or suspension.
     pub is_ready: bool,
+}
+
+impl Claim {
+    fn collects_from(&self, account: &Account) -> bool {
+        self.is_high && self.is_ready && self.account == *account
+    }
 }
 
 pub struct Waiting {
@@ -46,10 +52,15 @@ impl Book {
         excused
     }
 
+    /// What high instructions keep from a trade that has no priority and is not in the book.
+    pub fn collected(&self, account: &Account) -> u64 {
+        self.claims.iter().filter(|it| it.collects_from(account)).map(|it| it.amount).sum()
+    }
+
     fn left_for(&self, claim: usize, waiting_claims: &BTreeSet<usize>) -> u64 {
         let own = &self.claims[claim];
         let ahead = self.claims.iter().enumerate().filter(|(index, it)| {
-            (it.is_high && it.is_ready && it.account == own.account)
+            it.collects_from(&own.account)
                 && *index != claim
                 && (!own.is_high || waiting_claims.contains(index))
         });
@@ -72,6 +83,21 @@ mod tests {
             book.trades.push(Waiting { needs: vec![(index, amount)], is_barred: !is_ready });
         }
         book.excused().into_iter().collect()
+    }
+
+    #[test]
+    fn only_a_ready_high_claim_on_the_same_account_collects_from_a_plain_instruction() {
+        let [own, other] =
+            ["a", "b"].map(|it| (crate::stage::party(it), "EUR".parse().expect("it is a name")));
+        let claims =
+            [(&own, 1, true, true), (&own, 2, true, false), (&own, 4, false, true), (&other, 8, true, true)];
+        let claims = claims.map(|(account, amount, is_high, is_ready)| Claim {
+            account: Account::clone(account),
+            amount,
+            is_high,
+            is_ready,
+        });
+        assert_eq!(Book { claims: claims.into(), ..Book::default() }.collected(&own), 1);
     }
 
     #[test]
