@@ -89,8 +89,12 @@ mod tests {
     fn only_a_ready_high_claim_on_the_same_account_collects_from_a_plain_instruction() {
         let [own, other] =
             ["a", "b"].map(|it| (crate::stage::party(it), "EUR".parse().expect("it is a name")));
-        let claims =
-            [(&own, 1, true, true), (&own, 2, true, false), (&own, 4, false, true), (&other, 8, true, true)];
+        let claims = [
+            (&own, 1, true, true),
+            (&own, 2, true, false),
+            (&own, 4, false, true),
+            (&other, 8, true, true),
+        ];
         let claims = claims.map(|(account, amount, is_high, is_ready)| Claim {
             account: Account::clone(account),
             amount,
