@@ -84,7 +84,6 @@ tests:
       - { series: 'harbourline_backup_age_seconds{instance="a"}', values: 800+15x40 }
       - { series: 'harbourline_alarm{instance="a", code="BOOKS_DIFFER"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="OFFERS_DIFFER"}', values: 1x40 }
-      - { series: 'harbourline_alarm{instance="a", code="HOLDS_DEFERRED"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="BOOKS_UNCOMPARED"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="KEYS_STOLEN"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="CERTIFICATE_EXPIRING"}', values: 1x40 }
@@ -116,7 +115,6 @@ tests:
           - { labels: '{alertname="BACKUP_FAILING", instance="a"}', value: 1 }
           - { labels: '{alertname="BOOKS_DIFFER", instance="a"}', value: 1 }
           - { labels: '{alertname="OFFERS_DIFFER", instance="a"}', value: 1 }
-          - { labels: '{alertname="HOLDS_DEFERRED", instance="a"}', value: 1 }
           - { labels: '{alertname="BOOKS_UNCOMPARED", instance="a"}', value: 1 }
           - { labels: '{alertname="KEYS_STOLEN", instance="a"}', value: 1 }
           - { labels: '{alertname="VERSION_MISMATCH", instance="a"}', value: 1 }

@@ -67,13 +67,6 @@ groups:
           summary: "Somebody else approves trades with the keys of {{ $labels.instance }}."
           runbook: docs/operate/runbook.md#keys_stolen
 
-      - alert: HOLDS_DEFERRED
-        expr: harbourline_alarm{code="HOLDS_DEFERRED"} == 1
-        labels: { severity: critical }
-        annotations:
-          summary: "{{ $labels.instance }} has holds that wait for `govern upgrade` to be repeated."
-          runbook: docs/operate/runbook.md#holds_deferred
-
       - alert: OFFERS_DIFFER
         expr: harbourline_alarm{code="OFFERS_DIFFER"} == 1
         labels: { severity: critical }

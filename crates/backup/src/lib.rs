@@ -44,7 +44,6 @@ mod progress;
 mod restore;
 mod retention;
 mod retention_pin;
-mod retractions;
 mod uploads;
 mod writer;
 
@@ -56,7 +55,6 @@ pub use parts::Inline;
 pub use progress::{last_change, reach, record};
 pub use restore::{Restored, restore, restore_earliest};
 pub use retention_pin::{Holder, Need, RENEW_EVERY};
-pub use retractions::RetractionCopies;
 pub use store::progress::{OWN_ROWS, Periods};
 pub use writer::{Advanced, Limits, Writer};
 

@@ -10,7 +10,7 @@
 //! and a twin looks for holds after it has stored a backup and before it promises it. So either the
 //! twin sees the hold, or the restore sees the backup.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use object_store::Error;
@@ -93,17 +93,6 @@ impl RetentionPin {
         }
         holds.values_mut().for_each(|holds| holds.sort_unstable());
         Ok(holds)
-    }
-}
-
-impl BackupStore {
-    /// Each twin that has a hold, with a number that changes as it renews that.
-    pub async fn renewals_of_twins(&self) -> Result<BTreeSet<(u8, u64)>, Error> {
-        let latest = RetentionPin::list(self).await?.into_values().filter_map(|mut it| it.pop());
-        Ok(latest
-            .filter(|it| it.replica != self.replica)
-            .map(|it| (it.replica, it.renewal))
-            .collect())
     }
 }
 

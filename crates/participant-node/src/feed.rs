@@ -142,7 +142,6 @@ impl Feed {
 
     /// Applies the batches that have arrived as one, and then any event that follows them.
     fn apply(&mut self, mut applier: Box<Applier>, context: &mut Context) -> Result<(), Stop> {
-        applier.hand_over_retractions()?;
         if let Some(batch) = self.arrived.0.take() {
             // Only the loop may make the node serve, since it may be stopping.
             if self.place == Place::OwnThread

@@ -3,7 +3,7 @@
 //! | thread | what it does | start at |
 //! | --- | --- | --- |
 //! | `core` | has the link and the core: reads, votes and applies. While the node is quiet, the API's thread does that too, and this one sleeps | `reader.rs`, `feed.rs`, `placement.rs` |
-//! | the API's | takes clients' calls to the ledger snapshot, waits for the log, and copies retractions to the object store | `server.rs`, `service.rs`, `calls.rs`, `mirror.rs` |
+//! | the API's | takes clients' calls to the ledger snapshot, and waits for the log | `server.rs`, `service.rs`, `calls.rs` |
 //! | `decider` | applies large batches, while the `core` thread keeps the link going | `feed/applier.rs` |
 //! | `helper`, several | on a busy node, open the envelopes of a batch and speculate on them ahead of the core, and assemble attempts after it | `helpers.rs` |
 //! | `api-worker` | these do the work of calls and streams while the API's thread is busy | `workers.rs` |
@@ -32,7 +32,6 @@ mod inspect;
 mod large_answers;
 mod merger;
 mod metrics;
-mod mirror;
 mod pairing;
 mod placement;
 mod places;
@@ -40,7 +39,6 @@ mod reader;
 mod reconciliation;
 mod recovery;
 mod reserve;
-mod retractions;
 mod saturation;
 mod server;
 mod service;

@@ -4,22 +4,19 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use base::version::Protocol;
 use ledger::{Code, Offset, Outcome, Problem};
 use participant::Participant;
 use participant::snapshot::submissions::admission::code_of;
-use participant::state::schema::{InstructionKey, OfferKey};
+use participant::state::schema::OfferKey;
 use shell::Alarm;
 use shell::metrics::{self, Counter, Gauge, Histogram, Labelled};
 use store::StoreError;
 use stream::{AdmissionError, MemberId};
 
-use crate::mirror::Mirror;
 use crate::shared::Shared;
 
 /// In sequencer time, so that batches are the clock and no timer wakes an idle node.
 const VITALS_EVERY: Duration = Duration::from_millis(250);
-const MISS_IS_NAMED_FOR: Duration = Duration::from_secs(24 * 3600);
 /// A shorter silence is a hiccup, which the clients' retries ride out.
 const ALARM_AFTER: Duration = Duration::from_secs(1);
 
@@ -92,50 +89,12 @@ pub struct Vitals {
     due_at: Offset,
     mediators_silent_since: Option<Offset>,
     logged_disputes: BTreeSet<OfferKey>,
-    logged_deferrals: BTreeSet<InstructionKey>,
-    /// How many offers lacked a retraction when the node had caught up, and when that was.
-    missed: Option<(usize, Offset, Protocol)>,
 }
 
 impl Vitals {
-    /// Compares the offers with the node's own records of their retractions, once it has caught up, and after an upgrade.
-    pub fn look_for_missed(
-        &mut self,
-        core: &mut Participant,
-        mirror: &Mirror,
-    ) -> Result<(), StoreError> {
-        let protocol = core.context().keyring.protocol();
-        if self.missed.is_none_or(|it| it.2 < protocol)
-            && core.has_caught_up()
-            && let Some(copies) = mirror.found.get()
-        {
-            let reported = copies.with(&mirror.journal.lock())?.1;
-            let missed = core.make_up_for_missed(&reported)?;
-            for (party, serial) in &missed {
-                let (code, number) = (Alarm::OffersDiffer.code(), serial.0);
-                tracing::error!(code, %party, number, "an offer lacks a change that this node had reported");
-            }
-            self.missed = Some((missed.len(), core.position().offset, protocol));
-        }
-        Ok(())
-    }
-
-    /// Logs each deferred amendment once, and returns the alarm for them.
-    fn name_deferrals(&mut self, core: &Participant) -> Result<Option<String>, StoreError> {
-        let deferred = BTreeSet::from_iter(core.deferred_instructions()?);
-        for (party, key) in deferred.difference(&self.logged_deferrals) {
-            let (code, coordinator, id) = (Alarm::HoldsDeferred.code(), &key.submitter, &key.id);
-            tracing::error!(code, %party, %coordinator, %id, "an amendment waits for `govern upgrade`");
-        }
-        self.logged_deferrals = deferred;
-        let count = self.logged_deferrals.len();
-        Ok((count > 0).then(|| format!("holds or earlier deadlines that an older build would ignore: {count}; the log names them")))
-    }
-
     /// Logs each disputed offer once, and returns the alarm for those that still call for it.
     fn name_disputes(&mut self, core: &Participant) -> Result<Option<String>, StoreError> {
-        let missed = self.missed.filter(|it| core.position().offset < it.1.plus(MISS_IS_NAMED_FOR));
-        let mut count = missed.map_or(0, |it| it.0);
+        let mut count = 0;
         for (key, is_current) in core.disputed_offers()? {
             count += usize::from(is_current);
             if self.logged_disputes.insert(key.clone()) {
@@ -144,7 +103,7 @@ impl Vitals {
             }
         }
         Ok((count > 0)
-            .then(|| format!("offers that differ from a twin's, or from what was reported: {count}; the log names them")))
+            .then(|| format!("offers that differ from a twin's: {count}; the log names them")))
     }
 
     pub fn take_if_due(
@@ -167,14 +126,13 @@ impl Vitals {
         let theft = core.keys_stolen_by()?.map(|requested_at| {
             format!("somebody else approved the request at {requested_at} with this member's keys; rotate them")
         });
-        let (disputes, deferrals) = (self.name_disputes(core)?, self.name_deferrals(core)?);
+        let disputes = self.name_disputes(core)?;
         shared.note(|health| {
             health.lag_ms = Some(link.lag(offset).as_millis() as u64);
             health.in_flight = Some(core.in_flight() as u64);
             health.set_alarm(Alarm::NodeSlow, link.limp().map(|limp| limp.to_string()));
             health.set_alarm(Alarm::KeysStolen, theft);
             health.set_alarm(Alarm::OffersDiffer, disputes);
-            health.set_alarm(Alarm::HoldsDeferred, deferrals);
             // The alarm outlasts this link, so only word of a mediator clears it.
             if alarm.is_some() || is_silent == Some(false) {
                 health.set_alarm(Alarm::NoMediator, alarm);

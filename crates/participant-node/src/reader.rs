@@ -205,18 +205,12 @@ fn run_threads(
         flusher,
         sweeper: Sweeper::default(),
         reconciliation: Reconciliation::default(),
-        mirror: crate::mirror::Mirror::new(&config.data_dir),
         link,
         has_rotated: Default::default(),
         failure,
         stop,
     });
     let runtime = Handle::current();
-    let mirroring = (config.clone(), serving.clone());
-    runtime.spawn(async move {
-        let (config, serving) = &mirroring;
-        serving.stop.run_until_cancelled(serving.mirror.keep_mirroring(config, serving)).await
-    });
     std::thread::scope(|threads| {
         named("backups")
             .spawn_scoped(threads, || {

@@ -9,9 +9,7 @@ use backup::{BackupError, BackupStore, Holder, Need, Periods};
 use ledger::{Code, Comparison, Offset, Party, Problem, Timeline};
 use parking_lot::{Mutex, RwLock};
 use participant::clock::LedgerClock;
-use participant::{
-    CallError, Context, LedgerSnapshot, MAX_STANDSTILL, Retraction, State, SubmitCommand,
-};
+use participant::{CallError, Context, LedgerSnapshot, MAX_STANDSTILL, State, SubmitCommand};
 use shell::{Alarm, Health};
 use store::{LsmStore, StoreError};
 use stream::Submission;
@@ -25,7 +23,6 @@ use crate::cursors::Cursors;
 use crate::deferred_calls::{Deferred, DeferredCalls, Subject};
 use crate::flusher::Flusher;
 use crate::metrics::{METRICS, count_stop};
-use crate::mirror::{Lost, Mirror};
 use crate::reconciliation::Reconciliation;
 use crate::signals::Signals;
 use crate::sweeper::Sweeper;
@@ -68,7 +65,6 @@ pub struct Serving {
     pub flusher: Flusher,
     pub sweeper: Sweeper,
     pub reconciliation: Reconciliation,
-    pub mirror: Mirror,
     pub link: link::Sender,
     /// The context has new keys for this member.
     pub has_rotated: Notify,
@@ -126,48 +122,6 @@ impl Shared {
             holder: Default::default(),
             need_has_changed: Notify::new(),
         }
-    }
-
-    /// Call it before a client is told of a revocation or a cancellation that the store has.
-    pub async fn keep_retractions(&self) -> Result<(), Problem> {
-        let offset = self.ask(|snapshot| Ok(snapshot.offset())).map_err(|_| reopening())?;
-        let serving = self.serving.read().clone().ok_or_else(reopening)?;
-        let kept = serving.stop.run_until_cancelled(serving.mirror.until_kept(offset));
-        kept.await.ok_or_else(reopening)
-    }
-
-    pub async fn lost_retractions(&self) -> Result<Arc<Lost>, Problem> {
-        let serving = self.serving()?;
-        let abandoned = serving.state.context().abandoned.clone();
-        serving.mirror.lost(&abandoned).await.map_err(|error| {
-            serving.fail(error);
-            reopening()
-        })
-    }
-
-    /// Runs a `call` that may take consent back, and keeps that, whether the log has it or it is `unlogged`.
-    pub async fn retract<T>(
-        &self,
-        call: impl Future<Output = Result<T, Problem>>,
-        unlogged: impl FnOnce(&LedgerSnapshot) -> Result<Option<Retraction>, CallError>,
-    ) -> Result<T, Problem> {
-        let (opening, answer) = (self.opening(), call.await);
-        if answer.as_ref().is_err_and(|it| it.code != Code::TooLate) {
-            return answer;
-        }
-        let (unlogged, serving) = (self.ask(unlogged), self.serving());
-        // Another opening may have another history, in which the answer does not hold.
-        if opening != self.opening() {
-            return Err(reopening());
-        }
-        let (Ok(unlogged), Ok(serving)) = (unlogged, serving) else { return Err(reopening()) };
-        if let Some(retraction) = unlogged
-            && let Err(error) = serving.mirror.add(retraction).await
-        {
-            serving.fail(error);
-            return Err(reopening());
-        }
-        self.keep_retractions().await.and(answer)
     }
 
     pub fn uptime(&self) -> Duration {
@@ -393,10 +347,6 @@ impl Shared {
             not_ready(self.health.borrow().waiting_for.as_deref().unwrap_or("the head of the log"))
         })
     }
-}
-
-fn reopening() -> Problem {
-    Problem::new(Code::Unavailable, "The node is opening its store again")
 }
 
 pub fn not_ready(waiting_for: &str) -> Problem {

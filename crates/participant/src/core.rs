@@ -47,11 +47,8 @@ use stream::{
 };
 
 use self::memory::{Funds, Instructions, Offers};
-pub use self::recovery::lost_history::TWINS_PATIENCE;
 use self::recovery::missing_legs::LegRecovery;
 use self::recovery::mode::{Findings, Mode};
-pub use self::recovery::retractions::Retraction;
-use self::recovery::retractions::{Repetitions, WriteAhead};
 use self::recovery::retransmit::{Question, Retransmitter};
 pub use self::recovery::theft::{OwnVotes, Theft, VotesUnread};
 use self::speculation::Watched;
@@ -60,9 +57,7 @@ pub use self::trade::look_ahead::LookAhead;
 use self::trade::look_ahead::Results;
 use crate::scheduler::FollowUps;
 use crate::state::directory::StoredDirectory;
-use crate::state::schema::{
-    HIGH_NEEDS, LAST_THEFT, OfferKey, POSITION, PendingRequest, read_roster,
-};
+use crate::state::schema::{HIGH_NEEDS, LAST_THEFT, OfferKey, POSITION, read_roster};
 use crate::{Context, Pruning, State, Statement, Topic};
 
 /// Longer than between the empty batches that a quiet member gets.
@@ -100,11 +95,6 @@ pub struct Effects {
     /// Of the trades that were decided, each with how long after its request. For operators.
     pub outcomes: Vec<(Outcome, Duration)>,
     pub thefts: Vec<Theft>,
-    /// To be kept apart from the store, before any client hears of them.
-    pub retractions: Vec<Retraction>,
-    /// Its member cannot account for an abandoned history, so the node has begun to withdraw this many
-    /// instructions and sets of mandates.
-    pub withdraws_all: Option<usize>,
     /// For the [`Reconciler`](crate::Reconciler), each with its sender.
     pub statements: Vec<(MemberId, Statement)>,
     /// Claims of keys, and questions and answers about missing legs. They are sent whoever is silent.
@@ -139,9 +129,6 @@ pub struct Participant {
     mode: Mode,
     findings: Findings,
     retransmitter: Retransmitter,
-    repetitions: Repetitions,
-    /// The requests that a [deferral](recovery::deferrals) rules out, unless there can be none.
-    stopped: Option<BTreeSet<Offset>>,
 }
 
 impl Participant {
@@ -209,8 +196,6 @@ impl Participant {
             mode: Mode::Applying,
             findings,
             retransmitter: Retransmitter::default(),
-            repetitions: Repetitions::default(),
-            stopped: Some(BTreeSet::new()),
         })
     }
 
@@ -260,35 +245,6 @@ impl Participant {
         self.state.set_context(&self.context);
     }
 
-    /// Call it before the head. The node then neither votes nor counts as caught up until its member has accounted
-    /// for these histories. `replica` tells it from its twins.
-    pub fn account_for(&mut self, ranges: Vec<Abandoned>, replica: u8) {
-        self.repetitions.account_for(ranges, replica);
-        self.has_caught_up = false;
-    }
-
-    /// Gives it the retractions that the replica has kept, of which it repeats those of an abandoned history. Those after `whole_after` are all there.
-    pub fn repeat(&mut self, lost: BTreeSet<Retraction>, whole_after: Offset) {
-        self.repetitions.set(lost, whole_after);
-    }
-
-    /// That replica is restoring or replaying, so its account is worth waiting for.
-    pub fn on_busy_twin(&mut self, replica: u8) {
-        self.repetitions.note_busy_twin(replica);
-    }
-
-    /// Whether the log has yet to get some retractions again, or an account of them, or to decide a request
-    /// that came before those.
-    pub fn is_repeating(&self) -> bool {
-        self.repetitions.are_pending()
-            || self
-                .funds
-                .pending_requests
-                .iter()
-                .next()
-                .is_some_and(|it| it.requested_at <= self.repetitions.fence)
-    }
-
     /// Whether it will soon have something to do even if no envelope comes. Batches are its only clock.
     pub fn waits_for_time(&self) -> bool {
         let soon = self.position.offset.plus(SOON);
@@ -297,7 +253,6 @@ impl Participant {
             || self.instructions.scheduler.is_due(soon)
             || self.offers.outbox.is_due(soon)
             || self.is_pruning()
-            || self.repetitions.are_pending()
             || self.is_reading_ahead()
     }
 
@@ -351,24 +306,14 @@ impl Participant {
         work
     }
 
-    /// For a caller that keeps no journal, or whose store nobody else flushes.
     pub fn on_batch(&mut self, batch: &Batch, own_votes: OwnVotes) -> Result<Effects, Fault> {
-        self.on_batch_with_journal(batch, own_votes, &|_| Ok(()))
-    }
-
-    pub fn on_batch_with_journal(
-        &mut self,
-        batch: &Batch,
-        own_votes: OwnVotes,
-        journal: WriteAhead,
-    ) -> Result<Effects, Fault> {
         let (ahead, mut questions) = (self.ahead.take(), Vec::new());
         if let Some(effects) = self.seek_key_fate(batch)? {
             return Ok(effects);
         }
         let mut effects = Effects::default();
         if !self.is_reading_ahead() {
-            effects = self.apply(batch, ahead.as_deref(), own_votes, journal, &mut questions)?;
+            effects = self.apply(batch, ahead.as_deref(), own_votes, &mut questions)?;
             self.spent = ahead.inspect(|it| it.close());
         }
         self.seek_and_share_legs(batch, questions, &mut effects)?;
@@ -381,7 +326,6 @@ impl Participant {
         batch: &Batch,
         ahead: Option<&Results>,
         own_votes: OwnVotes,
-        journal: WriteAhead,
         questions: &mut Vec<Question>,
     ) -> Result<Effects, Fault> {
         let own_votes = &recovery::theft::reading_ahead(own_votes, batch.through.offset);
@@ -421,8 +365,7 @@ impl Participant {
         if let Some(epochs) = self.new_epochs.take() {
             crate::state::schema::write_epochs(&mut step.db, &epochs);
         }
-        let (changes, mut effects) = step.finish(batch);
-        journal(&effects.retractions)?;
+        let (changes, effects) = step.finish(batch);
         let undecided =
             self.funds.pending_requests.iter().next().map(|it| Offset(it.requested_at.0 - 1));
         self.state.stage(
@@ -438,15 +381,6 @@ impl Participant {
         }
         self.position = batch.through;
         self.findings.forget_through(batch.through.offset);
-        let now = self.position.offset;
-        if self.repetitions.are_pending() && self.head.is_some_and(|head| head <= now) {
-            let db = self.state.snapshot();
-            self.repetitions.advance(&*db, &self.context, now, &mut effects)?;
-        }
-        if self.stopped.is_some() {
-            let (db, pending) = (self.state.snapshot(), self.funds.pending_requests.iter());
-            self.stopped = recovery::deferrals::stopped_requests(&*db, &self.context, pending)?;
-        }
         Ok(Effects { votes: self.votes_due(), ..effects })
     }
 
@@ -515,22 +449,15 @@ impl Participant {
 
     /// A node that is behind holds its votes back: most of what it reads was decided long ago.
     fn votes_due(&mut self) -> Vec<Submission> {
-        if self.head.is_none_or(|head| self.position.offset < head)
-            || self.repetitions.are_pending()
-        {
+        if self.head.is_none_or(|head| self.position.offset < head) {
             return Vec::new();
         }
         self.has_caught_up = true;
-        let fence = self.repetitions.fence;
-        let is_free = |at| at > fence && self.stopped.iter().all(|it| !it.contains(&at));
-        let may_go =
-            |it: &&PendingRequest| is_free(it.requested_at) || !it.local_verdict.has_approved();
-        let votes =
-            self.funds.pending_requests.take_unsent().filter(may_go).filter_map(|pending| {
-                let ballot = pending.ballot(self.context.protocol())?;
-                let vote = Vote { requested_at: pending.requested_at, ballot };
-                Some((vote, pending.deadline))
-            });
+        let votes = self.funds.pending_requests.take_unsent().filter_map(|pending| {
+            let ballot = pending.ballot(self.context.protocol())?;
+            let vote = Vote { requested_at: pending.requested_at, ballot };
+            Some((vote, pending.deadline))
+        });
         Vote::seal_all(votes, &self.context.keyring).unwrap_or_default()
     }
 }

@@ -5,6 +5,7 @@
 //! here never changes. One that format 7 has kept stays in the core, and serves both.
 
 mod census;
+mod repetitions;
 pub(crate) mod restatements;
 
 use base::version::{Feature, Protocol};
@@ -22,15 +23,19 @@ impl Step<'_> {
         notice: &Notice,
         delivery: &Delivery,
     ) -> Result<bool, StoreError> {
-        let now = delivery.timestamp;
         let speaks_for = |party| self.context.directory.is_hosted_by(party, delivery.sender);
         let is_own = |party| speaks_for(party) && self.context.hosts(party);
         match notice {
             Notice::Amendment { party, key, amendment, .. }
                 if is_own(party) && !self.context.protocol().allows(Feature::Controls) =>
             {
-                self.defer(&(party.clone(), key.clone()), amendment, now)?;
+                self.defer(&(party.clone(), key.clone()), amendment)?;
             }
+            Notice::Account { .. }
+            | Notice::LostChange { .. }
+            | Notice::CancelledEarlier { .. }
+            | Notice::CancelledInTime { .. }
+            | Notice::OfferCancelledInTime { .. } => self.on_repetition(notice, delivery)?,
             _ => return Ok(false),
         }
         Ok(true)
@@ -42,6 +47,9 @@ impl Step<'_> {
         let begins = |feature| protocol.allows(feature) && !before.allows(feature);
         if begins(Feature::StableOffers) {
             self.take_census(now)?;
+        }
+        if begins(Feature::LiveRules) {
+            self.make_deferred_amendments(now)?;
         }
         Ok(())
     }

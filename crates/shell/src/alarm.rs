@@ -16,8 +16,6 @@ pub enum Alarm {
     BooksUncompared,
     /// The certificate of a participant's API is in its last month, or is not valid at all.
     CertificateExpiring,
-    /// A hold or an earlier deadline was lost with the upgrade from format 4, and only this build keeps to it.
-    HoldsDeferred,
     IdentityProviderFailing,
     /// A trade has committed that this member's keys approved, and this node did not.
     KeysStolen,
@@ -43,14 +41,13 @@ pub enum Alarm {
 }
 
 impl Alarm {
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 18] = [
         Self::ArchiveFailing,
         Self::ArchiveGap,
         Self::BackupFailing,
         Self::BooksDiffer,
         Self::BooksUncompared,
         Self::CertificateExpiring,
-        Self::HoldsDeferred,
         Self::IdentityProviderFailing,
         Self::KeysStolen,
         Self::LogDamaged,
@@ -73,7 +70,6 @@ impl Alarm {
             Self::BooksDiffer => "BOOKS_DIFFER",
             Self::BooksUncompared => "BOOKS_UNCOMPARED",
             Self::CertificateExpiring => "CERTIFICATE_EXPIRING",
-            Self::HoldsDeferred => "HOLDS_DEFERRED",
             Self::IdentityProviderFailing => "IDENTITY_PROVIDER_FAILING",
             Self::KeysStolen => "KEYS_STOLEN",
             Self::LogDamaged => "LOG_DAMAGED",

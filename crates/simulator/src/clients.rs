@@ -36,7 +36,6 @@ use crate::dice::millis;
 use crate::environment::{Checked, Environment, require};
 use crate::faults::WARM_UP;
 use crate::nodes::{Nodes, calls};
-use crate::scenario::Retractions;
 use crate::schedule::{self, ProcessId, State};
 use crate::tally::Group;
 use crate::witness::mandates::Decided;
@@ -312,11 +311,6 @@ impl Clients {
         self.remainders.clear();
     }
 
-    /// A node may take back all consent after any resumption, even one that has lost nothing.
-    pub fn expect_withdrawals(&mut self, env: &Environment, since: ledger::Offset) {
-        self.mandates.expect_withdrawal(env, since);
-    }
-
     /// As the documents tell them to after a loss: they forget what they were told of the `lost`
     /// offsets, and hand in again whatever has no outcome.
     pub fn carry_on_without(&mut self, env: &mut Environment, lost: Range<ledger::Offset>) {
@@ -326,12 +320,7 @@ impl Clients {
                 answer.said = Said::Lost;
             }
         }
-        if env.scenario.retractions != Retractions::Ignored {
-            self.mandates.expect_repetitions(&lost);
-        }
-        self.mandates.expect_withdrawal(env, lost.start);
         self.mandates.forget(&lost);
-        self.desks.record.note_loss(&lost);
         self.back_offices.forget(&lost);
         self.reads.retain(|read| !read.call.offset.is_some_and(is_lost));
         self.streams.iter_mut().for_each(|it| it.batches.retain(|batch| !is_lost(batch.offset)));

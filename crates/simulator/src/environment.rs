@@ -8,9 +8,8 @@ use envelope::Keychain;
 use ledger::{Code, Problem};
 use seal::{Governor, Registry};
 use stream::{Batch, MemberId};
-use workload::trace::PartyId;
 
-use crate::consortium::{Consortium, member_of};
+use crate::consortium::Consortium;
 use crate::dice::Dice;
 use crate::network::Network;
 use crate::objects::Objects;
@@ -71,11 +70,6 @@ impl Environment<'_> {
     /// Whether a call has named what governance may yet add.
     pub fn is_too_early(&self, problem: &Problem) -> bool {
         self.scenario.grows && matches!(problem.code, Code::UnknownParty | Code::UnknownInstrument)
-    }
-
-    /// Whether the party's node has had to take back all that it had consented to.
-    pub fn has_withdrawn_all(&self, party: PartyId) -> bool {
-        self.witness.withdrawals.include(member_of(self.consortium.host(party)))
     }
 
     /// A process drops its connections and all that it had under way, as if it had just started.

@@ -212,7 +212,6 @@ pub struct Scenario {
     pub calendar_moves: usize,
     /// Whether changes arrive again later, go on after they are given up, and lose their answers.
     pub has_late_copies: bool,
-    pub retractions: Retractions,
     /// Whether its plans are those with dates, holds and priorities.
     pub has_controls: bool,
     pub netting_agent: Option<MemberId>,
@@ -285,16 +284,6 @@ pub struct Scenario {
     pub offer_count: usize,
     /// When the last fault ends, and the last trade has been thought of.
     pub calm_at: Duration,
-}
-
-/// What becomes of the copies from which participants repeat what a lost history took back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Retractions {
-    /// The shells here leave that step of the recovery out.
-    Ignored,
-    Kept,
-    /// The last participant has lost its copies, and so must withdraw all consent.
-    LostByOne,
 }
 
 /// Who can tell that the log had gone further than old disks show.
@@ -520,7 +509,6 @@ impl Scenario {
             exceeds_allowances: false,
             calendar_moves: 0,
             has_late_copies: false,
-            retractions: Retractions::Ignored,
             has_controls: false,
             netting_agent: None,
             offer_count: 0,
@@ -633,7 +621,7 @@ impl Scenario {
     }
 
     fn add_offers(self, dice: &mut Dice) -> Self {
-        Self { offer_count: dice.pick(&[6, 20]), retractions: Retractions::Kept, ..self }
+        Self { offer_count: dice.pick(&[6, 20]), ..self }
     }
 
     /// Makes these about half of the run's faults.

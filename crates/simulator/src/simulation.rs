@@ -68,8 +68,6 @@ fn run(scenario: Scenario, mut dice: Dice) -> Checked<Run> {
             batches: Default::default(),
             promises: Default::default(),
             suspensions: Default::default(),
-            retractions: Default::default(),
-            withdrawals: Default::default(),
             harmless_requests: Vec::new(),
             calendars: Default::default(),
             late_copies: 0,

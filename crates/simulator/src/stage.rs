@@ -14,7 +14,7 @@ mod business;
 mod doors;
 mod offers;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ use ledger::{Code, InstrumentKind, Party, Problem};
 use mediator::Mediator;
 use participant::{
     CallError, ChangeMandates, Command, Fault, LedgerSnapshot, OwnVotes, Participant,
-    PendingCommand, Poll, Retraction, SubmitCommand, VotesUnread,
+    PendingCommand, Poll, SubmitCommand, VotesUnread,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -91,15 +91,13 @@ struct Node {
     store: Arc<MemoryStore>,
     /// Or why it halted.
     core: Result<Participant, Fault>,
-    /// Those that it has read since it started.
-    retractions: BTreeSet<Retraction>,
 }
 
 impl Node {
     fn open(member: MemberId, keychain: Keychain, store: MemoryStore) -> Self {
         let (store, governance) = (Arc::new(store), keys(MemberId::GOVERNANCE).public());
         let core = Participant::open(member, keychain, governance, store.clone());
-        Self { core, store, retractions: BTreeSet::new() }
+        Self { core, store }
     }
 }
 
@@ -144,11 +142,6 @@ impl Stage {
     pub fn core_mut(&mut self, name: &str) -> &mut Participant {
         let node = self.nodes.get_mut(&member(name)).expect("it is a member");
         node.core.as_mut().expect("it has not halted")
-    }
-
-    /// Those that the node has reported since it started.
-    pub fn retractions(&self, name: &str) -> &BTreeSet<Retraction> {
-        &self.nodes[&member(name)].retractions
     }
 
     pub fn founded_under(protocol: Protocol) -> Self {
@@ -394,15 +387,6 @@ impl Stage {
         self.run();
     }
 
-    /// The node has read the `abandoned` fork of this stage, and comes back to this one with its journal.
-    pub fn come_back_from(&mut self, abandoned: &Self, name: &str) {
-        self.start(member(name), self.disk(name));
-        let node = self.nodes.get_mut(&member(name)).expect("it has just started");
-        let lost = &abandoned.nodes[&member(name)].retractions;
-        node.core.iter_mut().for_each(|core| core.repeat(lost.clone(), Timestamp::ZERO));
-        self.run();
-    }
-
     /// Orders a lost change to the registry again, as a resumed log does first.
     pub fn replay(&mut self, change: Submission) {
         self.now.0 += 1;
@@ -643,7 +627,6 @@ impl Node {
             core.look_ahead(&batch).run();
             let effects = core.on_batch(&batch, own_votes)?;
             answers.extend(effects.votes.into_iter().chain(effects.notices));
-            self.retractions.extend(effects.retractions);
             if effects.rewinds {
                 core.on_head(batch.through.offset);
                 continue;

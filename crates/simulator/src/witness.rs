@@ -15,12 +15,6 @@ mod reader;
 pub mod stores;
 mod suspensions;
 pub mod wake_ups;
-mod withdrawals;
-
-use std::collections::{BTreeMap, BTreeSet};
-
-use participant::Retraction;
-use stream::MemberId;
 
 pub use self::ballots::Ballots;
 pub use self::canaries::search_for_canaries;
@@ -34,9 +28,6 @@ pub struct Witness {
     pub batches: batches::Batches,
     pub promises: stores::Promises,
     pub suspensions: suspensions::Suspensions,
-    /// Each member's retractions, in place of the journal that its shell keeps.
-    pub retractions: BTreeMap<MemberId, BTreeSet<Retraction>>,
-    pub withdrawals: withdrawals::Withdrawals,
     /// The hostile coordinator's requests that have a whole trade, and a leg that concerns no honest node.
     pub harmless_requests: Vec<(ledger::TradeKey, stream::Submission)>,
     pub calendars: calendars::Calendars,

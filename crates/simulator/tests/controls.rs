@@ -306,59 +306,6 @@ fn the_earliest_deadline_ends_the_trade_for_all_whoever_has_amended_it() {
 }
 
 #[test]
-fn a_hold_and_an_earlier_deadline_that_a_resumed_log_has_lost_are_made_again() {
-    let mut stage = Stage::default();
-    agree(&mut stage, "c/held", PAYMENT, NONE);
-    agree(&mut stage, "c/shortened", PAYMENT, NONE);
-    pass(&mut stage, SECOND);
-    let mut abandoned = stage.fork();
-    abandoned.amend("a", "c/held", HOLD).unwrap();
-    abandoned.amend("a", "c/shortened", until(stage.now().plus(SECOND))).unwrap();
-    pass(&mut stage, 2 * SECOND);
-    stage.come_back_from(&abandoned, "a");
-    pass(&mut stage, 2 * SECOND);
-    stage.fund("a", "20 EUR");
-    assert_eq!(obstacles(&stage, "b", "c/held"), [Obstacle::Hold(party("a"))]);
-    assert_eq!(states(&stage, "c/shortened"), [Expired; 3]);
-}
-
-#[test]
-fn a_hold_or_an_earlier_deadline_that_is_lost_with_the_upgrade_stops_the_trade_and_is_made_again() {
-    for (is_hold, payer) in [(true, "a"), (true, "b"), (false, "a"), (false, "b")] {
-        let mut stage = Stage::founded_under(Protocol::OLDEST);
-        stage.govern(&Change::DecisionTimeout(SECOND)).unwrap();
-        agree(&mut stage, "c/t", if payer == "a" { PAYMENT } else { "b pays a 10 EUR" }, NONE);
-        pass(&mut stage, SECOND);
-        let mut abandoned = stage.fork();
-        abandoned.govern(&Change::Upgrade(Protocol::default())).unwrap();
-        let lost = if is_hold { HOLD } else { until(stage.now().plus(SECOND)) };
-        assert!(abandoned.amend("a", "c/t", lost).unwrap());
-        pass(&mut stage, 2 * SECOND);
-        stage.come_back_from(&abandoned, "a");
-        pass(&mut stage, 2 * SECOND);
-        // A twin knows of it from the log alone.
-        stage.restart("a", Default::default());
-        stage.fund(payer, "10 EUR");
-        pass(&mut stage, 5 * SECOND);
-        let status = stage.instruction("a", "c/t").unwrap();
-        assert_eq!((status.state, status.controls.is_held), (Pending, is_hold));
-        assert!(status.attempts.len() <= 1);
-        let named = |stage: &Stage| stage.core("a").deferred_instructions().unwrap();
-        assert_eq!(named(&stage), [(status.party, status.key)]);
-
-        stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
-        pass(&mut stage, 2 * SECOND);
-        assert_eq!(named(&stage), []);
-        assert_eq!(states(&stage, "c/t"), [if is_hold { Pending } else { Expired }; 3]);
-        if is_hold {
-            assert!(stage.amend("a", "c/t", RELEASE).unwrap());
-            pass(&mut stage, 2 * SECOND);
-            assert_eq!(states(&stage, "c/t"), [Settled; 3]);
-        }
-    }
-}
-
-#[test]
 fn a_coordinators_instruction_keeps_its_amended_priority_unless_it_gives_another() {
     for (given, kept) in [(Unspecified, High), (Low, Low)] {
         let mut stage = Stage::default();

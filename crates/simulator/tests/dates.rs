@@ -724,47 +724,6 @@ fn a_side_counts_an_expiry_to_a_close_over_which_its_coordinator_was_down() {
 }
 
 #[test]
-fn the_resumed_log_says_when_a_lost_history_first_cancelled_a_trade() {
-    for deadline in [10, 30] {
-        let mut market = Market::new();
-        market.agree(9, deadline);
-        market.pass_to(2);
-        let mut lost = Market { stage: market.stage.fork(), start: market.start };
-        lost.pass_to(4);
-        lost.stage.cancel("a", "c/t").unwrap();
-        lost.stage.cancel_offer("a", "s").unwrap();
-        lost.stage.cancel_offer("b", "p").unwrap();
-        let resume = |at, journals: &[&Market]| {
-            let mut resumed = Market { stage: market.stage.fork(), start: market.start };
-            let range = stream::Abandoned::between(market.stage.now(), market.at(at));
-            for lost in journals {
-                for node in ["a", "b"] {
-                    resumed.stage.pause(node);
-                    resumed.stage.come_back_from(&lost.stage, node);
-                }
-                resumed.stage.abandon(range);
-                resumed
-                    .stage
-                    .pass_to(resumed.stage.now().max(range.before).plus(Duration::from_millis(1)));
-                ["a", "b"].into_iter().for_each(|it| resumed.stage.wake(it));
-                resumed.stage.pass_to(resumed.stage.now().plus(Duration::from_millis(250)));
-            }
-            resumed
-        };
-        let repeated = resume(15, &[&lost]);
-        for resumed in
-            [&resume(18, &[&repeated, &lost]), &resume(18, &[&lost, &repeated]), &repeated]
-        {
-            let owed = resumed
-                .instructions("a")
-                .into_iter()
-                .map(|it| [3, 6].map(|at| it.was_owed(market.at(at))));
-            assert_eq!(Vec::from_iter(owed), [[true, false]; 2], "{deadline}");
-        }
-    }
-}
-
-#[test]
 fn what_is_left_after_a_part_that_settles_past_the_deadline_expires_as_an_instruction() {
     for (sell_by, buy_by) in [(5, 5), (5, 30), (30, 5)] {
         let mut market = Market::new();

@@ -157,7 +157,7 @@ fn assert_helpers_change_nothing(stage: &Stage, one_in: usize) {
     // A single helper is done before the core begins, so the core finds all its work. Several race it.
     let mut replay = |node, batch_size, helpers| {
         let (me, mut core) = (member(node), open(node, MemoryStore::default()));
-        let (log, mut touched, mut retractions) = (stage.log.iter(), Vec::new(), Vec::new());
+        let (log, mut touched) = (stage.log.iter(), Vec::new());
         let slice = log.filter_map(|it| it.submission.delivery_to(me, it.sender, it.timestamp));
         for deliveries in Vec::from_iter(slice).chunks(batch_size) {
             let offset = deliveries.last().unwrap().timestamp;
@@ -175,11 +175,10 @@ fn assert_helpers_change_nothing(stage: &Stage, one_in: usize) {
                 (prepared, adopted) = (prepared + deliveries.len(), adopted + effects.adopted);
             }
             touched.extend(effects.touched);
-            retractions.extend(effects.retractions);
             core.state().merge_layers();
         }
         core.state().flush().unwrap();
-        (rows(&*core.state().snapshot()), touched, retractions)
+        (rows(&*core.state().snapshot()), touched)
     };
     for node in ["a", "b", "c", "mint"] {
         let alone = replay(node, 1, 0);

@@ -9,7 +9,7 @@ use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, legs, member, offer, party, trade};
 use ledger::{
     Amendment, Amount, BusinessDay, Code, Controls, Instruction, Mandate, MandateTerms, Offer,
-    Offset, Outcome, Priority, Rights, Term,
+    Offset, Outcome, Rights, Term,
 };
 use participant::{Amend, ChangeCall, ChangeMandates, ChangeOffer, Command, PendingCommand, Poll};
 
@@ -347,41 +347,6 @@ fn a_coordinator_that_instructs_on_hold_ends_a_release_that_was_given_up() {
     assert!(stage.instruction("a", "a/t").unwrap().controls.is_held);
 }
 
-/// The node of `a` reads these changes, and the log then goes on without them.
-fn lose(stage: &mut Stage, changes: &[Amendment]) {
-    let mut abandoned = stage.fork();
-    for (id, to) in (1..).zip(changes) {
-        assert_eq!(amend_both(&mut abandoned, &id.to_string(), *to), [Ok(()); 2]);
-    }
-    stage.pass_to(abandoned.now().plus(MOMENT));
-    stage.come_back_from(&abandoned, "a");
-    (0..200).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
-}
-
-#[test]
-fn a_lost_hold_is_made_again_even_if_the_release_before_it_was_lost_too() {
-    for lost in [vec![FIRST_RELEASE, HOLD], vec![HOLD], [RELEASE, HOLD].repeat(10)] {
-        for mut stage in before_and_after_the_upgrade() {
-            lose(&mut stage, &lost);
-            for named in 0..lost.len() as u32 {
-                let late = Amendment { if_revision: Some(named), ..RELEASE };
-                assert_eq!(amend_both(&mut stage, "1", late), [Err(Code::IdConflict); 2]);
-            }
-            assert_eq!(standing(&stage), [(true, lost.len() as u32); 2]);
-        }
-    }
-}
-
-#[test]
-fn a_hold_in_a_resumed_log_takes_no_revision_that_was_lost() {
-    for mut stage in before_and_after_the_upgrade() {
-        lose(&mut stage, &[Amendment { priority: Some(Priority::Low), ..Amendment::default() }]);
-        assert_eq!(amend_both(&mut stage, "hold", HOLD), [Ok(()); 2]);
-        let late = Amendment { if_revision: Some(1), ..RELEASE };
-        assert_eq!(amend_both(&mut stage, "late", late), [Err(Code::IdConflict); 2]);
-    }
-}
-
 #[test]
 fn a_hold_without_an_id_ends_a_release_that_was_given_up_however_often_it_is_repeated() {
     let mut stage = held(Protocol::default());
@@ -451,33 +416,13 @@ fn a_call_gives_way_to_what_came_while_its_node_s_clock_stood_still() {
 }
 
 #[test]
-fn a_hold_outlasts_the_request_to_cancel_before_it_whatever_it_names_and_even_if_it_is_lost() {
-    for is_lost in [false, true] {
-        let mut stage = held(Protocol::default());
-        run(&mut stage, of_offer("", RELEASE)).unwrap();
-        stage.cancel_offer("a", "s").unwrap();
-        match is_lost {
-            true => lose(&mut stage, &[HOLD]),
-            false => {
-                run(&mut stage, of_offer("", Amendment { if_revision: Some(1), ..HOLD })).unwrap()
-            }
-        }
-        run(&mut stage, of_offer("", RELEASE).keeping_own_hold_if(true)).unwrap();
-        assert!(stage.offer("a", "s").controls.is_held);
-    }
-}
-
-#[test]
-fn a_late_extension_does_not_undo_an_earlier_deadline_that_was_lost_with_it() {
+fn a_hold_outlasts_the_request_to_cancel_before_it_whatever_it_names() {
     let mut stage = held(Protocol::default());
-    let first = stage.instruction("a", "c/t").unwrap().term.unwrap().end();
-    let [extension, back] = [(first.plus(MOMENT), 0), (first, 1)].map(|(at, revision)| Amendment {
-        settle_by: Some(at),
-        if_revision: Some(revision),
-        ..Amendment::default()
-    });
-    lose(&mut stage, &[extension, back]);
-    assert_eq!(amend_both(&mut stage, "1", extension), [Err(Code::IdConflict); 2]);
+    run(&mut stage, of_offer("", RELEASE)).unwrap();
+    stage.cancel_offer("a", "s").unwrap();
+    run(&mut stage, of_offer("", Amendment { if_revision: Some(1), ..HOLD })).unwrap();
+    run(&mut stage, of_offer("", RELEASE).keeping_own_hold_if(true)).unwrap();
+    assert!(stage.offer("a", "s").controls.is_held);
 }
 
 #[test]
@@ -564,137 +509,6 @@ fn a_trade_that_was_sealed_with_the_names_of_a_lost_history_is_sealed_again() {
     }
 }
 
-/// The log goes on without all that `history` does, which the nodes of `a` and `b` have read.
-fn lose_all(stage: &mut Stage, history: impl FnOnce(&mut Stage)) {
-    let mut abandoned = stage.fork();
-    history(&mut abandoned);
-    stage.pass_to(abandoned.now().plus(MOMENT));
-    ["a", "b"].into_iter().for_each(|it| stage.come_back_from(&abandoned, it));
-    (0..200).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
-}
-
-const SALE: (&str, &str) = ("a", "s");
-const PURCHASE: (&str, &str) = ("b", "p");
-
-fn ask_to_cancel(stage: &mut Stage, (name, reference): (&str, &str), id: &str) {
-    let request = ChangeOffer::cancel(party(name), reference.parse().unwrap());
-    Call::begin(stage, request.for_call(under(id))).finish_at(name, stage).unwrap();
-}
-
-fn withdraw(stage: &mut Stage, (name, reference): (&str, &str)) {
-    let withdrawal = ChangeOffer::amend(party(name), reference.parse().unwrap(), RELEASE);
-    Call::begin(stage, withdrawal.keeping_own_hold_if(true)).finish_at(name, stage).unwrap();
-}
-
-#[test]
-fn a_lost_withdrawal_of_a_request_to_cancel_leaves_no_hold_if_it_is_given_again() {
-    for (is_request_lost, asks_again) in [(false, false), (true, false), (true, true)] {
-        let mut stage = held(Protocol::default());
-        if !is_request_lost {
-            ask_to_cancel(&mut stage, PURCHASE, "1");
-        }
-        lose_all(&mut stage, |lost| {
-            ask_to_cancel(lost, PURCHASE, "1");
-            withdraw(lost, PURCHASE);
-        });
-        assert!(stage.offer("b", "p").controls.is_held);
-        if asks_again {
-            ask_to_cancel(&mut stage, PURCHASE, "1");
-        }
-        withdraw(&mut stage, PURCHASE);
-        assert!(!stage.offer("b", "p").controls.is_held, "{is_request_lost}, {asks_again}");
-    }
-}
-
-#[test]
-fn two_requests_that_never_stood_together_cancel_nothing_in_a_resumed_log() {
-    for (is_first_kept, is_second_withdrawn) in
-        [(false, true), (false, false), (true, true), (true, false)]
-    {
-        for mut stage in before_and_after_the_upgrade() {
-            if is_first_kept {
-                ask_to_cancel(&mut stage, SALE, "1");
-            }
-            lose_all(&mut stage, |lost| {
-                ask_to_cancel(lost, SALE, "1");
-                withdraw(lost, SALE);
-                ask_to_cancel(lost, PURCHASE, "1");
-                if is_second_withdrawn {
-                    withdraw(lost, PURCHASE);
-                }
-            });
-            let purchase = stage.offer("b", "p");
-            assert_eq!(
-                (
-                    purchase.state.is_final(),
-                    purchase.controls.is_held,
-                    purchase.is_cancel_requested
-                ),
-                (false, true, !is_first_kept && !is_second_withdrawn)
-            );
-        }
-    }
-}
-
-#[test]
-fn a_lost_request_to_cancel_is_made_again_although_an_earlier_one_was_withdrawn() {
-    for mut stage in before_and_after_the_upgrade() {
-        lose_all(&mut stage, |lost| {
-            ask_to_cancel(lost, PURCHASE, "1");
-            withdraw(lost, PURCHASE);
-            ask_to_cancel(lost, PURCHASE, "2");
-        });
-        assert!(stage.offer("b", "p").is_cancel_requested);
-    }
-}
-
-#[test]
-fn no_retry_of_a_lost_release_lifts_a_later_hold_even_if_all_was_lost_and_given_again() {
-    for is_kept in [false, true] {
-        let mut stage = if is_kept { held(Protocol::default()) } else { Stage::default() };
-        lose_all(&mut stage, |lost| {
-            if !is_kept {
-                give_on_hold(lost);
-            }
-            assert_eq!(amend_both(lost, "r", FIRST_RELEASE), [Ok(()); 2]);
-            assert_eq!(amend_both(lost, "h", HOLD), [Ok(()); 2]);
-        });
-        if !is_kept {
-            give_on_hold(&mut stage);
-        }
-        let tied_afresh = Amendment { if_revision: Some(2), ..RELEASE };
-        for (id, retry) in
-            [("r", FIRST_RELEASE), ("", FIRST_RELEASE), ("r", RELEASE), ("r", tied_afresh)]
-        {
-            assert_eq!(amend_both(&mut stage, id, retry), [Err(Code::IdConflict); 2]);
-        }
-        assert_eq!(amend_both(&mut stage, "new", tied_afresh), [Ok(()); 2]);
-        assert_eq!(standing(&stage), [(false, 3); 2]);
-    }
-}
-
-#[test]
-fn a_lost_release_can_be_given_again_under_its_id_unless_a_new_hold_has_come() {
-    for (hold_id, answer) in [("1", Ok(())), ("new", Err(Code::IdConflict))] {
-        let mut stage = held(Protocol::default());
-        lose(&mut stage, &[HOLD, RELEASE]);
-        assert_eq!(amend_both(&mut stage, hold_id, HOLD), [Ok(()); 2]);
-        assert_eq!(amend_both(&mut stage, "2", RELEASE), [answer; 2]);
-        assert_eq!(standing(&stage).map(|it| it.0), [answer.is_err(); 2]);
-    }
-}
-
-#[test]
-fn a_lost_extension_that_has_only_an_id_does_not_undo_the_deadline_that_followed_it() {
-    let mut stage = held(Protocol::default());
-    let [extension, back] = [7200, 600].map(|it| Amendment {
-        settle_by: Some(stage.now().plus(Duration::from_secs(it))),
-        ..Amendment::default()
-    });
-    lose(&mut stage, &[extension, back]);
-    assert_eq!(amend_both(&mut stage, "1", extension), [Err(Code::IdConflict); 2]);
-}
-
 #[test]
 fn a_release_that_succeeded_because_another_had_done_its_work_lifts_no_later_hold() {
     for mut stage in before_and_after_the_upgrade() {
@@ -759,28 +573,4 @@ fn an_extension_that_a_pairing_overtakes_is_confirmed_only_once_the_counterparty
     stage.pause("a");
     (0..200).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
     assert_eq!(stage.offer("b", "p").state, ledger::InstructionState::Pending);
-}
-
-#[test]
-fn what_was_cancelled_stays_so_although_it_expires_before_its_node_is_back() {
-    use ledger::InstructionState::Cancelled;
-    let mut stage = Stage::default();
-    let span = Duration::from_secs(2);
-    stage.instruct_within(Some(span), "a", trade("c/t", "a pays b 1 EUR")).unwrap();
-    let settle_by = stage.now().plus(span);
-    stage.make_offer(Offer { settle_by, ..offer("s", "a delivers b 1 BOND") }).unwrap();
-    let (mut abandoned, shared) = (stage.fork(), stage.now());
-    abandoned.cancel("a", "c/t").unwrap();
-    abandoned.cancel_offer("a", "s").unwrap();
-    stage.pause("a");
-    stage.pass_to(settle_by.plus(span));
-    stage.come_back_from(&abandoned, "a");
-    stage.abandon(stream::Abandoned::between(shared, abandoned.now().plus(MOMENT)));
-    stage.wake("a");
-    (0..100).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
-    assert_eq!(stage.instruction("a", "c/t").unwrap().state, Cancelled);
-    assert_eq!(stage.offer("a", "s").state, Cancelled);
-    let of_offer = stage.offer_changes("a", Offset::ZERO).unwrap().into_iter().map(|it| it.state);
-    let streamed = stage.changes("a").into_iter().map(|it| it.state).chain(of_offer);
-    assert_eq!(Vec::from_iter(streamed.filter(|it| it.is_final())), [Cancelled; 3]);
 }

@@ -346,28 +346,6 @@ fn two_parties_of_one_node_match_cancel_and_settle_in_parts() {
 }
 
 #[test]
-fn a_hold_or_a_cancellation_that_was_lost_with_the_log_is_made_again() {
-    for (cancels, first, second) in
-        [(true, SALE, PURCHASE), (true, PURCHASE, SALE), (false, PURCHASE, SALE)]
-    {
-        let (mut stage, own) = (market("10 BOND", "95 EUR"), &first[..1]);
-        make(&mut stage, [offer("r", first)]);
-        let mut lost = stage.fork();
-        match cancels {
-            true => lost.cancel_offer(own, "r").unwrap(),
-            false => lost.amend_offer(own, "r", hold(true)).unwrap(),
-        };
-        stage.pause(own);
-        make(&mut stage, [offer("r", second)]);
-        stage.come_back_from(&lost, own);
-        stage.wake(own);
-        pass(&mut stage, 8000);
-        assert!(stage.offer(own, "r").controls.is_held);
-        assert_eq!(stage.balance("b", "BOND", "registrar"), 0);
-    }
-}
-
-#[test]
 fn a_short_deliverer_settles_in_parts_that_add_up_exactly_across_wiped_disks() {
     let mut stage = market("3 BOND", "95 EUR");
     make(&mut stage, [in_parts(2, offer("s", SALE)), in_parts(3, offer("p", PURCHASE))]);
@@ -628,25 +606,6 @@ fn crowded_market(room: u32) -> Stage {
 }
 
 #[test]
-fn a_cancelled_offer_that_the_resumed_log_has_matched_is_cancelled_again_and_frees_the_other() {
-    for (first, second) in [(SALE, PURCHASE), (PURCHASE, SALE)] {
-        let (mut stage, own, other) = (market("10 BOND", "1 EUR"), &first[..1], &second[..1]);
-        make(&mut stage, [offer("old", first)]);
-        let mut lost = stage.fork();
-        assert_eq!(lost.cancel_offer(own, "old").unwrap().unwrap().state, Cancelled);
-        make(&mut stage, [offer("r", second)]);
-        assert_eq!(stage.offer(own, "old").state, Pending);
-        stage.come_back_from(&lost, own);
-        pass(&mut stage, 3000);
-        assert_eq!(stage.offer(own, "old").state, Cancelled);
-        stage.fund("b", "94 EUR");
-        make(&mut stage, [offer("new", first)]);
-        pass(&mut stage, 1000);
-        assert_eq!([stage.offer(own, "new").state, stage.offer(other, "r").state], [Settled; 2]);
-    }
-}
-
-#[test]
 fn no_part_settles_once_the_deliverer_has_the_whole() {
     for (cash, settled) in [("39 EUR", (0, 0)), ("94 EUR", (10, 1))] {
         let mut stage = market("3 BOND", "1 EUR");
@@ -838,18 +797,6 @@ fn identical_deliveries_that_found_no_room_all_match_although_their_answers_coll
     pass(&mut stage, 500);
     let matched = stage.offers("b", OfferFilter { state: Some(Pending), ..Default::default() });
     assert_eq!(matched.len(), 40);
-}
-
-#[test]
-fn a_party_that_was_lost_with_the_log_has_nothing_to_take_back() {
-    let mut stage = market("10 BOND", "95 EUR");
-    let mut lost = stage.fork();
-    lost.govern(&Change::AddParty { party: party("fund"), host: "a".into() }).unwrap();
-    make(&mut lost, [offer("r", "fund receives b 1 BOND")]);
-    lost.cancel_offer("fund", "r").unwrap().unwrap();
-    stage.come_back_from(&lost, "a");
-    pass(&mut stage, 200);
-    assert_eq!(stage.balance("a", "BOND", "a"), 10);
 }
 
 /// Bug 4003.

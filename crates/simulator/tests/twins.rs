@@ -267,28 +267,3 @@ fn a_late_census_gives_no_offer_a_number_that_another_has_had() {
     let [one, other] = twins.both(listed);
     assert_eq!(one, other);
 }
-
-/// Bug 2607, at a node without a twin.
-#[test]
-fn a_cancellation_that_missed_its_offer_when_the_log_was_read_again_is_named_and_made_again() {
-    let mut twins = Twins::of_which_one_is_full();
-    twins.make("released", "a receives b 2 BOND for 9 EUR");
-    for is_on in [true, false] {
-        twins.stage.amend_offer("a", "released", hold(is_on)).unwrap();
-    }
-    twins.make("alleged", "b delivers a 3 BOND");
-    twins.make("mistake", "a receives b 1 BOND for 9 EUR");
-    assert_eq!(twins.stage.cancel_offer("a", "mistake").unwrap().unwrap().state, Cancelled);
-    let reported = twins.stage.retractions("a").clone();
-    assert!(twins.stage.core_mut("a").make_up_for_missed(&reported).unwrap().is_empty());
-
-    twins.swap();
-    let status = twins.stage.offer("a", "mistake");
-    assert_ne!(status.state, Cancelled);
-    let named = twins.stage.core_mut("a").make_up_for_missed(&reported).unwrap();
-    assert_eq!(Vec::from_iter(named.iter().map(|it| it.1.0)), [status.number]);
-    twins.stage.pass_to(twins.stage.now().plus(Duration::from_millis(100)));
-    assert_eq!(twins.stage.offer("a", "mistake").state, Cancelled);
-    let reported = &reported | twins.stage.retractions("a");
-    assert!(twins.stage.core_mut("a").make_up_for_missed(&reported).unwrap().is_empty());
-}

@@ -293,17 +293,6 @@ fn a_part_that_cannot_be_read_does_not_condemn_a_store_that_is_being_restored() 
 }
 
 #[test]
-fn no_copy_of_a_revocation_is_left_out_because_it_cannot_be_read() {
-    let (objects, Replica { node, .. }, _) = twins();
-    block_on(node.backup_store.start_retractions_after(Timestamp(1))).unwrap();
-    block_on(node.backup_store.put_retractions(Timestamp(5), b"revoked")).unwrap();
-    give_bad_sector(&objects, &objects.ending_in("copy")[0]);
-    assert!(block_on(node.backup_store.read_retractions(|| ())).is_err());
-    objects.bad_sectors.lock().unwrap().clear();
-    assert_eq!(block_on(node.backup_store.read_retractions(|| ())).unwrap().copies, [b"revoked"]);
-}
-
-#[test]
 fn a_backup_that_cannot_be_read_as_the_archive_reaches_it_becomes_the_anchor_once_it_can() {
     for victim in 0..2 {
         let (objects, mut replica, needed) = with_a_candidate_that_the_newest_backup_has_left();

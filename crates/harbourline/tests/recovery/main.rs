@@ -7,11 +7,11 @@ mod catching_up;
 mod disks;
 mod history;
 mod instructions;
+mod lost_changes;
 mod lost_majority;
 mod mediators;
 mod object_store;
 mod participants;
-mod retractions;
 mod s3;
 mod space;
 #[path = "../support/mod.rs"]

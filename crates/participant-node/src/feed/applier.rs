@@ -35,8 +35,6 @@ const PATIENCE_ON_API_THREAD: Duration = Duration::from_secs(2);
 pub struct Applier {
     config: Config,
     pub core: Participant,
-    /// The core has yet to be given the retractions of the abandoned histories.
-    awaits_mirror: bool,
     helpers: Handle,
     /// It bounds the batches that wait for a helper, since each holds a snapshot.
     openers: Arc<Semaphore>,
@@ -57,7 +55,6 @@ impl Applier {
         shared: Arc<Shared>,
     ) -> Self {
         Self {
-            awaits_mirror: false,
             announcements: Arc::default(),
             openers: Semaphore::new(2 * MAX_OPENERS).into(),
             config,
@@ -70,31 +67,13 @@ impl Applier {
         }
     }
 
-    /// The journal alone will not do, since the disk may be an old copy.
-    pub fn hand_over_retractions(&mut self) -> Result<(), Stop> {
-        let found = self.serving.mirror.found.get().filter(|_| self.awaits_mirror);
-        let Some(found) = found else { return Ok(()) };
-        let (whole_after, known) = found.with(&self.serving.mirror.journal.lock())?;
-        self.core.repeat(known, whole_after);
-        self.awaits_mirror = false;
-        Ok(())
-    }
-
     pub fn on_event(&mut self, event: Event) -> Result<(), Stop> {
         match event {
             Event::Head(head) => {
                 self.is_connected = true;
-                self.serving.mirror.on_head(head)?;
                 self.core.on_head(head);
             }
-            Event::Abandoned(ranges) => {
-                if ranges[..] != self.core.context().abandoned[..] {
-                    self.core.account_for(ranges.clone(), self.config.backup.replica);
-                    self.shared.set_serving(None);
-                    self.awaits_mirror = true;
-                }
-                self.core.on_abandoned(ranges);
-            }
+            Event::Abandoned(ranges) => self.core.on_abandoned(ranges),
             Event::Epochs(epochs) => self.core.on_epochs(epochs),
             Event::Batch(_) => unreachable!("batches are merged"),
             Event::Disconnected => self.is_connected = false,
@@ -133,7 +112,7 @@ impl Applier {
     }
 
     pub fn report(&mut self) -> Result<(), Stop> {
-        let Self { core, awaits_mirror, serving, shared, .. } = self;
+        let Self { core, serving, shared, .. } = self;
         let legs = core.missing_legs().map(|CommitOffsets { requested_at, .. }| {
             let last = core.last_request_ahead().unwrap_or(requested_at);
             let awaited = match &core.awaited_under_waiver()[..] {
@@ -150,12 +129,6 @@ impl Applier {
         let waiting_for = match (self.is_connected, core.has_caught_up()) {
             (false, _) => Some("a sequencer"),
             (true, _) if legs.is_some() => legs.as_deref(),
-            (true, false) if core.is_repeating() && *awaits_mirror => Some(
-                "the head of the log, and the object store with its revocations and cancellations",
-            ),
-            (true, false) if core.is_repeating() => Some(
-                "the log to have its parties' revocations and cancellations again, from each replica",
-            ),
             (true, false) => Some("the head of the log"),
             (true, true) if !serving.link.reaches_leader() => Some("the sequencer's leader"),
             (true, true) => None,
@@ -164,10 +137,6 @@ impl Applier {
         shared.set_clock(position, head);
         shared.report(position, waiting_for);
         shared.set_need(Need::of_reader(&serving.store, core.has_caught_up(), position, head));
-        // A store that is being restored would have to fetch each offer.
-        if serving.store.is_whole() {
-            self.vitals.look_for_missed(core, &serving.mirror)?;
-        }
         Ok(self.vitals.take_if_due(core, &serving.link, shared)?)
     }
 }
@@ -217,29 +186,12 @@ fn apply(
     (helpers, announcements): (Option<&Handle>, &Arc<SerialQueue>),
 ) -> Result<bool, Fault> {
     let had_caught_up = core.has_caught_up();
-    if !had_caught_up {
-        core.on_looks_at_twins(std::mem::take(&mut *serving.mirror.looks_at_twins.lock()));
-        let busy = std::mem::take(&mut *serving.mirror.busy_twins.lock());
-        busy.into_iter().for_each(|twin| core.on_busy_twin(twin));
-    }
     if !core.is_pruning()
         && let Some(pruning) = serving.sweeper.take()
     {
         core.prune(pruning);
     }
-    let effects =
-        core.on_batch_with_journal(batch, own_votes, &|it| serving.mirror.write_ahead(it))?;
-    let is_accounted_for = core.has_caught_up() && !core.is_repeating();
-    serving.mirror.note(effects.retractions, core.position().offset, is_accounted_for);
-    if let Some(count) = effects.withdraws_all {
-        let why = "a replica cannot say what was revoked or cancelled in an abandoned history";
-        tracing::error!(
-            code = "CONSENT_WITHDRAWN",
-            count,
-            why,
-            "withdrawing all mandates and instructions"
-        );
-    }
+    let effects = core.on_batch(batch, own_votes)?;
     for Theft { requested_at, committed_at, is_whole } in effects.thefts {
         let code = Alarm::KeysStolen.code();
         tracing::error!(code, %requested_at, %committed_at, is_whole, "somebody else approved a trade");

@@ -67,7 +67,6 @@ pub async fn list_trades_by_id(
     let (party, id) = (caller.reading(&body.party)?, body.trade_id.parse()?);
     let read = move |snapshot: &LedgerSnapshot, _| snapshot.trades_by_id(&party, &id);
     let (offset, found) = shared.read(&caller.account, ReadAt::Latest, read).await?;
-    shared.keep_retractions().await?;
     let trades = found.into_iter().map(|(submitter, trade, instruction)| v1::FoundTrade {
         submitter: submitter.to_string(),
         status: v1::TradeStatus::from(trade).status,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
-use ledger::{InstructionState, InstructionStatus, Party, Problem, TradeKey};
-use participant::{Amend, Cancellation, InstructionQuery, LedgerSnapshot, Retraction, Topic};
+use ledger::{InstructionStatus, Party, Problem, TradeKey};
+use participant::{Amend, Cancellation, InstructionQuery, LedgerSnapshot, Topic};
 
 use crate::places::Purpose;
 use crate::service::changes::{Arrival, reach_for, reach_present};
@@ -35,7 +35,6 @@ pub async fn list_instructions(
     reach(shared, &caller, body.min_offset.max(listed_at)).await?;
     let (offset, (page, next)) =
         caller.while_live(shared.read(&caller.account, ReadAt::Latest, list)).await?;
-    shared.keep_retractions().await?;
     Ok(v1::ListInstructionsResponse {
         offset: offset.0,
         instructions: convert_all(page),
@@ -51,24 +50,7 @@ pub async fn get_instruction(
     let party = caller.reading(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
     reach(shared, &caller, body.min_offset).await?;
-    let mut status =
-        shared.ask(|snapshot| snapshot.instruction(&party, &key, &|it| shared.is_silent(it)))?;
-    // Until format 6, the log does not say.
-    let has_lapsed = status.state.is_final() && status.state != InstructionState::Settled;
-    if has_lapsed && status.obligation.first_cancelled_at.is_none() {
-        let (lost, case) = (shared.lost_retractions().await?, (party, key));
-        let at = match shared.ask(|snapshot| snapshot.offer_behind(&case))? {
-            Some(offer) => lost.cancelled_offers.get(&offer),
-            None => lost.cancelled_instructions.get(&case),
-        };
-        // One that was lost too, and has been given again, owes nothing to that history.
-        status.obligation.first_cancelled_at =
-            at.into_iter().flatten().copied().find(|it| status.filed_at < Some(*it));
-    }
-    if status.state == InstructionState::Cancelled || status.controls.revision > 0 {
-        shared.keep_retractions().await?;
-    }
-    Ok(status)
+    shared.ask(|snapshot| snapshot.instruction(&party, &key, &|it| shared.is_silent(it)))
 }
 
 /// It answers with the revision alone, since the token need not read the party.
@@ -95,10 +77,7 @@ pub async fn cancel_instruction(
     reach_for(Purpose::Retraction, shared, &caller, body.min_offset).await?;
     let_in(shared, &party, &key).await;
     let call = shared.run(&caller.account, Cancellation::new(party.clone(), key.clone()));
-    shared
-        .retract(call, |it| Retraction::of_ended_instruction(it, &party, &key, None))
-        .await
-        .map(|it| caller.shown_instruction(it))
+    call.await.map(|it| caller.shown_instruction(it))
 }
 
 pub async fn amend_instruction(
@@ -119,10 +98,7 @@ pub async fn amend_instruction(
         0,
     ));
     let call = shared.run(&caller.account, command);
-    shared
-        .retract(call, |it| Retraction::of_ended_instruction(it, &party, &key, Some(amendment)))
-        .await
-        .map(|it| caller.shown_instruction(it))
+    call.await.map(|it| caller.shown_instruction(it))
 }
 
 /// Waits for the instruction, if a deferred call has yet to hand it in.

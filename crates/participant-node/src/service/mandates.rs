@@ -30,7 +30,6 @@ pub async fn set_mandates(
     let command = ChangeMandates::new(change).as_of(Some(as_of).filter(|it| *it != Offset::ZERO));
     let command = command.for_call(&arrival.into_call(shared, String::new(), 0));
     let offset = shared.run(&caller.account, command).await?;
-    shared.keep_retractions().await?;
     Ok(v1::SetMandatesResponse { offset: offset.0 })
 }
 
@@ -55,6 +54,5 @@ pub async fn list_mandates(
         grantee => snapshot.mandates(&grantor, grantee.as_ref()),
     };
     let (offset, mandates) = shared.read(&caller.account, ReadAt::Latest, list).await?;
-    shared.keep_retractions().await?;
     Ok(v1::ListMandatesResponse { offset: offset.0, mandates: convert_all(mandates) })
 }

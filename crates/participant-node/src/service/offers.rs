@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
 use ledger::{Code, Offer, OfferStatus, Party, Problem, Reference};
-use participant::{
-    ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, Retraction, Topic, admission,
-};
+use participant::{ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, Topic, admission};
 
 use crate::deferred_calls::Subject;
 use crate::places::Purpose;
@@ -31,7 +29,7 @@ pub async fn make_offer(
     let _deferred = shared.glance(caller.terms(), subject, outline).await?;
     let mut status = shared.run(&caller.account, MakeOffer::new(offer, waits)).await?;
     caller.withhold_progress(&mut status);
-    report(shared, status).await
+    Ok(status)
 }
 
 pub async fn get_offer(
@@ -41,16 +39,7 @@ pub async fn get_offer(
 ) -> Result<OfferStatus, Problem> {
     let (party, reference) = (caller.reading(&body.party)?, body.reference.parse()?);
     reach(shared, &caller, body.min_offset).await?;
-    match shared.ask(|it| it.offer(&party, &reference, &|it| shared.is_silent(it))) {
-        Err(unknown @ Problem { code: Code::UnknownOffer, .. }) => {
-            let lost = shared.lost_retractions().await?;
-            Err(Problem {
-                withheld_at: lost.withheld_offers.get(&(party, reference)).copied(),
-                ..unknown
-            })
-        }
-        status => report(shared, status?).await,
-    }
+    shared.ask(|it| it.offer(&party, &reference, &|it| shared.is_silent(it)))
 }
 
 /// A token that may not read the party gets the revision alone.
@@ -63,7 +52,7 @@ pub async fn get_before_change(
     reach_present(shared, &caller, body.min_offset).await?;
     let status = shared.ask(|it| it.offer(&party, &reference, &|it| shared.is_silent(it)))?;
     if caller.claims.may_read(&party).is_ok() {
-        return Ok(report(shared, status).await?.into());
+        return Ok(status.into());
     }
     Ok(v1::Offer {
         revision: status.controls.revision,
@@ -93,7 +82,6 @@ pub async fn list_offers(
     reach(shared, &caller, body.min_offset.max(listed_at)).await?;
     let (offset, (page, next)) =
         caller.while_live(shared.read(&caller.account, ReadAt::Latest, list)).await?;
-    shared.keep_retractions().await?;
     Ok(v1::ListOffersResponse {
         offset: offset.0,
         offers: convert_all(page),
@@ -113,10 +101,7 @@ pub async fn cancel_offer(
     reach_for(Purpose::Retraction, shared, &caller, body.min_offset).await?;
     let command = command.for_call(arrival.into_call(shared, body.change_id, body.min_offset));
     let call = shared.run(&caller.account, command);
-    shared
-        .retract(call, |it| Retraction::of_ended_offer(it, &party, &reference, None))
-        .await
-        .map(|it| caller.shown_offer(it))
+    call.await.map(|it| caller.shown_offer(it))
 }
 
 pub async fn amend_offer(
@@ -144,18 +129,7 @@ pub async fn amend_offer(
         .await?;
     let command = command.for_call(arrival.into_call(shared, body.change_id, body.min_offset));
     let call = shared.run(&caller.account, command);
-    shared
-        .retract(call, |it| Retraction::of_ended_offer(it, &party, &reference, Some(amendment)))
-        .await
-        .map(|it| caller.shown_offer(it))
-}
-
-/// A client is shown a hold or a cancellation only once the node could repeat it after a lost log.
-async fn report(shared: &Shared, status: OfferStatus) -> Result<OfferStatus, Problem> {
-    if status.controls.revision > 0 {
-        shared.keep_retractions().await?;
-    }
-    Ok(status)
+    call.await.map(|it| caller.shown_offer(it))
 }
 
 fn subject(party: &Party, reference: &Reference) -> Subject {

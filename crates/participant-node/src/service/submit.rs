@@ -171,9 +171,6 @@ async fn run(
         .insert(PendingCommand::new(command.brief_if(caller.is_brief), shared.uptime()));
     let answer = shared.drive(&caller.account, command).await;
     release.into_iter().for_each(|it| it.tell(command.has_sent_rider()));
-    if answer.as_ref().is_err_and(|it| it.code == Code::Cancelled) {
-        Box::pin(shared.keep_retractions()).await?;
-    }
     let answer = answer?;
     let remainder = call.command.take().and_then(|it| it.remainder(&answer, shared.uptime()));
     drop(call);

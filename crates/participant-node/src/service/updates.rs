@@ -8,7 +8,7 @@ use std::time::Duration;
 use api::token::Parties;
 use api::{ReadAt, convert_all, to_status, v1};
 use futures::stream::{BoxStream, StreamExt, try_unfold};
-use ledger::{InstructionState, Obstacle, Offset, Party, Problem};
+use ledger::{Offset, Party, Problem};
 use participant::{CallError, LedgerSnapshot, MergedStream, Subscription, UpdatePage};
 use prost::Message;
 use stream::Abandoned;
@@ -156,17 +156,6 @@ impl Follower {
         self.merged.wake(self.listener.take_parties());
         self.caller.claims.check_live()?;
         let pages = self.read(limit).await?;
-        let mut changes = pages.iter().flat_map(|(_, page)| &page.instructions);
-        let is_hold = |it: &Obstacle| matches!(it, Obstacle::Hold(_));
-        let is_amended =
-            |(_, page): &(_, UpdatePage)| page.offers.iter().any(|it| it.controls.revision > 0);
-        if pages.iter().any(is_amended)
-            || changes.any(|it| {
-                it.state == InstructionState::Cancelled || it.waiting_for.iter().any(is_hold)
-            })
-        {
-            Box::pin(self.shared.keep_retractions()).await?;
-        }
         self.caller.unsent.admit_state(PARTY_BYTES * self.merged.unread_parties())?;
         let offset = self.merged.offset();
         self.is_behind = offset < limit;

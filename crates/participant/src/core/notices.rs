@@ -225,36 +225,15 @@ impl Step<'_> {
                     self.pass_barrier(*nonce)?;
                     self.effects.touched.push(key.clone().map_or(Topic::Barrier, Topic::Trade));
                 }
-                Notice::CancelledEarlier { subject, at }
-                    if delivery.sender == self.context.me() =>
-                {
-                    subject.note_lost_cancellation(&mut self.db, *at)?;
-                }
                 Notice::Announcement(party, announcement) if is_own(party) => {
                     announcements::add(&mut self.db, party, *announcement.clone(), now)?;
                     self.effects.touched.push(Topic::Barrier);
-                }
-                Notice::Account { ends, replica, has_withdrawn }
-                    if delivery.sender == self.context.me() =>
-                {
-                    self.on_account(ends, *replica, *has_withdrawn, delivery.timestamp)?;
-                }
-                Notice::LostChange { party, subject, change }
-                    if delivery.sender == self.context.me() =>
-                {
-                    self.on_lost_change(party, *subject, *change, now)?;
                 }
                 Notice::MetChange { subject, nonce } if delivery.sender == self.context.me() => {
                     subject.note_nonce(&mut self.db, *nonce);
                 }
                 Notice::SideCancelled { key, term, to } if speaks_for(&key.submitter) => {
                     self.on_side_cancelled(key, *term, to, (delivery.sender, now))?;
-                }
-                Notice::CancelledInTime { party, key, at } if is_own(party) => {
-                    self.on_cancelled_in_time(party, key, *at)?;
-                }
-                Notice::OfferCancelledInTime { party, reference, at } if is_own(party) => {
-                    self.on_offer_cancelled_in_time(party, reference, *at)?;
                 }
                 Notice::Netting(notice) => {
                     self.instructions.scheduler.netting.on_notice(notice, delivery, self.context)

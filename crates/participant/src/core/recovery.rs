@@ -1,13 +1,9 @@
 //! What the core does when votes, legs, keys or part of the log have been lost or stolen.
 
-pub(crate) mod deferrals;
 pub(crate) mod key_claims;
-mod lost_changes;
-pub(crate) mod lost_history;
 pub(crate) mod lost_keys;
 pub(crate) mod missing_legs;
 pub(crate) mod mode;
-pub(crate) mod retractions;
 pub(crate) mod retransmit;
 pub(crate) mod theft;
 pub(crate) mod waivers;

@@ -41,7 +41,6 @@ impl Step<'_> {
             let had_agreeing_ends = self.has_agreeing_ends();
             let had_change_log = change_log::is_kept(self.context);
             self.context.keyring = self.context.keyring.with_roster(roster)?.into();
-            // An upgrade lets deferred amendments be made.
             self.instructions.reminders.wake();
             if self.has_standings() && !had_standings {
                 self.rank_earlier_collectors()?;

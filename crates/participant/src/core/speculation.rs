@@ -101,18 +101,8 @@ impl<'a> Step<'a> {
         self.db.begin_draft(earlier);
         self.postponed = Some(Postponed::default());
         let (conclusion, draft) = (work(self), self.db.end_draft(index));
-        let Effects {
-            touched,
-            outcomes,
-            votes,
-            thefts,
-            retractions,
-            withdraws_all,
-            statements,
-            notices,
-            rewinds,
-            adopted: _,
-        } = take(&mut self.effects);
+        let Effects { touched, outcomes, votes, thefts, statements, notices, rewinds, adopted: _ } =
+            take(&mut self.effects);
         let has_strayed = [
             self.funds.1.take(),
             !self.context.decides_as(context),
@@ -120,8 +110,8 @@ impl<'a> Step<'a> {
             self.last_theft.take().is_some(),
             self.gap.take().is_some(),
             !take(&mut self.changed).is_empty(),
-            votes.len() + thefts.len() + retractions.len() + statements.len() + notices.len() > 0,
-            withdraws_all.is_some() || rewinds,
+            votes.len() + thefts.len() + statements.len() + notices.len() > 0,
+            rewinds,
         ];
         let changed_instructions = take(&mut self.changed_instructions);
         if has_strayed.contains(&true) {

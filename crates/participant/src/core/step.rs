@@ -5,7 +5,7 @@
 //! | a request | `confirm.rs`, and from there `authority.rs`, `mandates.rs`, `needs.rs` and `reserve.rs` |
 //! | a verdict, or a deadline without one | `apply.rs`, and `theft.rs` if the node did not approve a commit |
 //! | a notice that is copied to its sender | `mandates.rs` |
-//! | any other notice | `notices.rs`, and from there `instruction/life_cycle.rs`, `contributions.rs`, `allegements.rs`, `reminders.rs` and `lost_history.rs` |
+//! | any other notice | `notices.rs`, and from there `instruction/life_cycle.rs`, `contributions.rs`, `allegements.rs` and `reminders.rs` |
 //! | a notice about an offer | `offer/life_cycle.rs`, and from there `advices.rs` and `parts.rs` |
 //! | the end of an instruction's time | `expiries.rs`, and `shared_expiry.rs` for the others that need it |
 //! | the leader's mark of an overload | `overload.rs`, beside the core |

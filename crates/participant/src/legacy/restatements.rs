@@ -90,9 +90,6 @@ impl Step<'_> {
         let own = OfferChange::standing(record);
         let change = merged(own, other);
         let is_news = change != own && !record.state.is_final();
-        if let Some(retraction) = change.retraction(record).filter(|_| is_news) {
-            self.effects.note_offer_change(&record.offer, retraction, now);
-        }
         change.apply_to(record);
         match case_of(record).filter(|_| is_news) {
             Some(case) => self.on_controls_amended(&case, &change.amendment(), now),

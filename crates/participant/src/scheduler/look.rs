@@ -297,11 +297,6 @@ impl Look {
         let has_other_funds = self.has_turn() && blocked.is_none()
             || found.lack.is_some() && match_state.life.lack.is_none();
         match found.next {
-            Some((_, FollowUp::Release | FollowUp::Assemble))
-                if snapshot.awaits_upgrade(&match_state.case)? =>
-            {
-                Ok(Finding::Nothing)
-            }
             // A turn at the funds is paced by its waitlist, and would be lost by waiting.
             Some((due, follow_up))
                 if due <= now

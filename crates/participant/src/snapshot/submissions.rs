@@ -5,7 +5,6 @@ pub(crate) mod amend;
 pub(crate) mod cancel;
 mod change_log;
 pub(crate) mod dedup;
-mod deferrals;
 pub(crate) mod follow_up;
 pub(crate) mod held_coordinations;
 pub(crate) mod mandates;

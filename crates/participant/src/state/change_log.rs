@@ -97,6 +97,9 @@ impl Changeable {
         context: &Context,
         change: &MadeChange,
     ) -> Result<(), StoreError> {
+        if !is_kept(context) {
+            return Ok(());
+        }
         self.note_change(db, context, change.nonce, change.at);
         if let Some(nonce) = change.nonce {
             self.note_nonce(db, nonce);

@@ -104,17 +104,13 @@ impl Plan {
         }
     }
 
-    fn may_be_cancelled(&self, env: &Environment) -> bool {
-        self.may_be_cancelled || env.witness.withdrawals.may_have_cancelled(&self.key)
-    }
-
     /// Whether a node has a documented reason to show it as it does. Otherwise a
     /// node could get an instruction off its hands by ending it. Only format 4 lets the last attempt fail it.
     fn explains(&self, status: &InstructionStatus, env: &Environment) -> bool {
         let has_had_format_4 = env.scenario.founded_under == Protocol::OLDEST;
         let is_used_up = status.attempts.len() >= MAX_ATTEMPTS as usize;
         match status.state {
-            InstructionState::Cancelled => self.may_be_cancelled(env),
+            InstructionState::Cancelled => self.may_be_cancelled,
             _ if self.mixed_until.is_some() => true,
             InstructionState::Expired | InstructionState::OVERLOADED => {
                 self.settle_by <= status.offset || is_used_up
@@ -470,7 +466,7 @@ impl Clients {
                 }
                 Err(problem)
                     if problem.code == Code::TooLate && matches!(chore.task, Task::Cancel)
-                        || problem.code == Code::Cancelled && plan.may_be_cancelled(env)
+                        || problem.code == Code::Cancelled && plan.may_be_cancelled
                         || problem.code == Code::IdConflict
                             && (plan.mixed_until.is_some()
                                 || chore.is_outlasted(node, &party, &plan.key)?) =>

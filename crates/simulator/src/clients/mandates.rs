@@ -16,7 +16,7 @@ use crate::environment::{Breach, Checked, Environment, narrate, require};
 use crate::nodes::calls::Call;
 use crate::nodes::{HostileNode, Nodes};
 use crate::tally::Group;
-use crate::witness::mandates::{Change, Decided, MandateModel, Retracted, Terms};
+use crate::witness::mandates::{Change, Decided, MandateModel, Terms};
 
 /// A change that is handed in, always under one id, until some node confirms or refuses it.
 struct Request {
@@ -35,7 +35,6 @@ struct Request {
 pub struct Mandates {
     requests: Vec<Request>,
     calls: Vec<(usize, Call<ChangeMandates>)>,
-    retracted: Retracted,
 }
 
 fn full_trust(limit: u64) -> Terms {
@@ -205,7 +204,7 @@ impl Mandates {
         counts_kept_after: Offset,
     ) -> MandateModel<'a> {
         let confirmed = self.requests.iter().filter_map(|it| Some((it.confirmed_at?, &it.change)));
-        MandateModel::new(confirmed.collect(), &self.retracted, trades, counts_kept_after)
+        MandateModel::new(confirmed.collect(), trades, counts_kept_after)
     }
 
     /// Holds the trades, and what every process lists, against the model.
@@ -223,21 +222,6 @@ impl Mandates {
             }
         }
         Ok(())
-    }
-
-    /// The nodes must revoke whatever was revoked or narrowed at these offsets. Call it before [`Self::forget`].
-    pub fn expect_repetitions(&mut self, lost: &std::ops::Range<Offset>) {
-        self.retracted = self.model(Vec::new(), Offset::ZERO).retracted_after(lost);
-    }
-
-    /// A node that has lost its retractions must revoke every mandate of its parties.
-    pub fn expect_withdrawal(&mut self, env: &Environment, since: Offset) {
-        let changes = self.requests.iter().map(|it| &it.change);
-        for change in changes.filter(|it| env.has_withdrawn_all(it.grantor)) {
-            for (grantee, instrument, _) in &change.grant {
-                self.retracted.entry((change.grantor, *grantee, *instrument)).or_insert(since);
-            }
-        }
     }
 
     /// The changes that were confirmed at these offsets have been lost, and no client makes them again.
@@ -326,38 +310,4 @@ fn from_ledger(
         }
     }
     shown
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_lost_revocation_or_narrowing_must_end_a_mandate_and_a_lost_widening_must_not() {
-        let (grantor, pair) = (PartyId(0), (PartyId(1), InstrumentId(0)));
-        let grant = |limit| Change {
-            grantor,
-            revoke: None,
-            grant: vec![(pair.0, pair.1, full_trust(limit))],
-        };
-        let renewal = Change { revoke: Some((pair.0, None)), ..grant(100) };
-        for (lost, stands) in [(renewal, false), (grant(99), false), (grant(101), true)] {
-            let requests = [(10, grant(100)), (20, lost)].map(|(at, change)| Request {
-                change,
-                tempts_the_hostile_member: false,
-                was_handed_in: true,
-                as_of: Offset::ZERO,
-                confirmed_at: Some(Offset(at)),
-                is_refused: false,
-            });
-            let mut mandates = Mandates { requests: requests.into(), ..Mandates::default() };
-            let gap = Offset(15)..Offset(25);
-            mandates.expect_repetitions(&gap);
-            mandates.forget(&gap);
-            let model = mandates.model(Vec::new(), Offset::ZERO);
-            let accepts = |listed| model.judge_listing(grantor, &listed, Offset(30)).is_ok();
-            assert_eq!(accepts(BTreeMap::new()), !stands);
-            assert_eq!(accepts([(pair, (full_trust(100), [0, 0]))].into()), stands);
-        }
-    }
 }

@@ -10,11 +10,10 @@ use backup::{
 };
 use commit::Keyring;
 use envelope::SecretKeys;
-use ledger::{Code, InstructionState, Problem, TradeKey};
+use ledger::{Code, Problem};
 use participant::state::schema::{OFFER_ALLOWANCES, OfferAllowance};
 use participant::{
-    CallError, Context, Fault, InstructionQuery, LedgerSnapshot, Notice, Participant, Reconciler,
-    Sweep, Topic,
+    CallError, Context, Fault, LedgerSnapshot, Notice, Participant, Reconciler, Sweep, Topic,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -30,7 +29,6 @@ use crate::consortium::member_of;
 use crate::dice::millis;
 use crate::environment::{Breach, Checked, Environment, narrate, require};
 use crate::objects::{Bucket, LEDGER, Stall, TradeCommands};
-use crate::scenario::Retractions;
 use crate::schedule::{Life, ProcessId, Step};
 use crate::stage::{notices_in, own_votes};
 use crate::tally::Group;
@@ -657,21 +655,7 @@ impl ParticipantNode {
                 self.restore(env, through);
             }
             Some(Event::Epochs(epochs)) => reading.core.on_epochs(epochs),
-            Some(Event::Abandoned(ranges)) => {
-                if env.scenario.retractions != Retractions::Ignored && !ranges.is_empty() {
-                    let member = member_of(self.node.participant);
-                    let is_last = self.node.participant.0 as usize + 1 == env.scenario.twins.len();
-                    reading.core.account_for(ranges.clone(), self.node.replica);
-                    if env.scenario.retractions == Retractions::LostByOne && is_last {
-                        env.witness.withdrawals.note_lost_retractions(member);
-                        reading.core.repeat(Default::default(), Timestamp::MAX);
-                    } else {
-                        let kept = env.witness.retractions.get(&member);
-                        reading.core.repeat(kept.cloned().unwrap_or_default(), Timestamp::ZERO);
-                    }
-                }
-                reading.core.on_abandoned(ranges)
-            }
+            Some(Event::Abandoned(ranges)) => reading.core.on_abandoned(ranges),
             Some(Event::Broken(StreamError::Abandoned(range))) => {
                 narrate!(env, "{} sets its store aside, for {range:?}", self.name());
                 env.tally.count(Group::Recovery, "stores of an abandoned history set aside");
@@ -718,11 +702,6 @@ impl ParticipantNode {
             narrate!(env, "{member}, held at {held_at:?}, asks or answers with {notice:?}");
             let _ = link.send(env, notice);
         }
-        if effects.withdraws_all.is_some() {
-            let open = open_trades(env, core)?;
-            env.witness.withdrawals.judge(core.context().me(), open, env.now())?;
-            env.tally.count(Group::Recovery, "withdrawals of all consent");
-        }
         if effects.rewinds {
             env.tally.add(Group::Attacks, "holds for missing legs", was_held.into());
             link.subscribe(env, Start::After(core.position()));
@@ -755,11 +734,6 @@ impl ParticipantNode {
             super::merged_streams::check(core, before, &effects.touched)?;
         }
         self.touched.extend(std::collections::BTreeSet::from_iter(effects.touched));
-        env.witness
-            .retractions
-            .entry(member_of(self.node.participant))
-            .or_default()
-            .extend(effects.retractions);
         let now = env.schedule.uptime(self.process);
         core.on_congestion(link.congestion());
         let mut send = |submission, work| {
@@ -849,31 +823,6 @@ impl Process for ParticipantNode {
             Phase::Reading(it) => Ok(it.core.position().offset),
         }
     }
-}
-
-/// The trades for which the node's parties have open instructions. Its own store may not be whole yet.
-fn open_trades(env: &Environment, core: &Participant) -> Checked<Vec<TradeKey>> {
-    let (member, consortium) = (core.context().me(), env.consortium);
-    let afresh = replay(env, member, core.position())?;
-    let (db, mut open) = (afresh.state().snapshot(), Vec::new());
-    for party in consortium.world.party_ids().filter(|it| member_of(consortium.host(*it)) == member)
-    {
-        let query = InstructionQuery {
-            party: consortium.names.party(party),
-            include_finished: false,
-            include_ending: false,
-            first: None,
-            page_size: usize::MAX,
-        };
-        if afresh.context().hosts(&query.party) {
-            let (page, _) = LedgerSnapshot::new(&*db, afresh.context())
-                .and_then(|it| it.instructions(&query, &|_| false))
-                .map_err(|error| Breach(error.to_string()))?;
-            let own = page.into_iter().filter(|it| it.state != InstructionState::Alleged);
-            open.extend(own.map(|it| it.key));
-        }
-    }
-    Ok(open)
 }
 
 /// The offset of the furthest backup that `names` show to be under the keys of `key_epoch`, or to have their

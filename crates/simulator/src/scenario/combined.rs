@@ -63,7 +63,6 @@ impl Scenario {
         if !it.loses_a_majority {
             it.suspensions = dice.pick(&[0, 0, 0, 1, 3]);
         }
-        it.retractions = dice.pick(&[Retractions::Kept, Retractions::Kept, Retractions::LostByOne]);
         it.exceeds_allowances = it.scale.allowances.is_some() && seed % 8 == 2;
         Self { lists_twins: true, ..it }
     }

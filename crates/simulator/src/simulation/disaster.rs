@@ -91,7 +91,6 @@ impl Simulation<'_> {
                     "commits were given up, though no disk was lost"
                 );
                 log.end_the_disaster(self.env.schedule.now);
-                self.clients.expect_withdrawals(&self.env, wreck.head.offset);
                 self.env.tally.count(Group::Recovery, "logs for which only governance could vouch");
                 self.calm_at = self.env.now();
                 return Ok(());
@@ -171,7 +170,6 @@ impl Simulation<'_> {
             // Long enough, in most runs, for the archive to be pruned past the loss.
             self.trade_for(millis(3_000))?;
             self.nodes.start(&mut self.env, straggler)?;
-            self.env.witness.withdrawals.note_return_of_the_twin(self.env.now());
             self.recover(&mut wreck, None)?;
         }
         if self.env.scenario.rotations > 0 {
@@ -199,7 +197,6 @@ impl Simulation<'_> {
 
     /// Call it just before the `victims` lose their disks.
     fn wreck(&mut self, victims: &[ProcessId]) -> Checked<Wreck> {
-        self.clients.desks.record.note_cancellations(&self.env)?;
         if self.env.witness.log.has_had_a_disaster() {
             self.env.witness.log.strays.extend(victims);
         }
@@ -262,7 +259,6 @@ impl Simulation<'_> {
         narrate!(self.env, "disaster: {victims:?} get old disks, and only the {witness:?} knows");
         let wreck = self.wreck(&victims)?;
         self.env.witness.log.expect_loss(victims.clone(), true, wreck.head);
-        self.env.witness.withdrawals.note_disaster(None, self.env.now());
         self.clients.write_off();
         victims.iter().for_each(|it| self.nodes.crash(&mut self.env, *it, Loss::Recent));
         let outage = millis(500);
@@ -369,11 +365,6 @@ impl Simulation<'_> {
         }
         let members = count..count + self.nodes.mediators.len() + self.nodes.participants.len();
         let straggler = self.env.dice.chance(40).then(|| members.end - 1);
-        let absent = straggler.and_then(|it| self.nodes.participant(it));
-        let absent_twin = absent.map(|it| it.node.participant).filter(|it| {
-            self.env.scenario.lists_twins && self.env.consortium.world[*it].replicas > 1
-        });
-        self.env.witness.withdrawals.note_disaster(absent_twin.map(member_of), self.env.now());
         for process in survivors.into_iter().chain(members) {
             if Some(process) == straggler || self.env.dice.chance(40) {
                 let loss = match process < count {

@@ -201,12 +201,6 @@ impl TrueLog {
         self.positions[self.positions.partition_point(|it| it.offset <= then) - 1]
     }
 
-    /// The end of the log as it was before governance's last change.
-    pub fn before_the_last_change(&self) -> Position {
-        let changed_at = self.earlier_rosters.last().map(|it| it.0);
-        self.positions.iter().copied().rfind(|it| Some(it.offset) < changed_at).unwrap_or_default()
-    }
-
     /// The offset after which a disaster has taken commits away, if it has.
     pub fn cut_at(&self) -> Option<Timestamp> {
         self.disaster.as_ref()?.cut_at

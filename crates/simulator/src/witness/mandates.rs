@@ -4,7 +4,6 @@
 //! shares no logic with the nodes, and judges each trade by going through all that came before it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use commit::{Ballot, Reason};
 use ledger::{Code, Offset, Outcome, Right};
@@ -23,14 +22,7 @@ pub struct Terms {
     pub expires_at: Offset,
 }
 
-impl Terms {
-    fn is_narrower_than(&self, old: &Self) -> bool {
-        old.rights.iter().any(|right| !self.rights.contains(right))
-            || self.limit < old.limit
-            || self.expires_at < old.expires_at
-            || self.total_limit.unwrap_or(u64::MAX) < old.total_limit.unwrap_or(u64::MAX)
-    }
-}
+impl Terms {}
 
 /// One call's revocations, and then its grants.
 #[derive(Clone, Debug)]
@@ -63,11 +55,7 @@ pub struct Decided<'a> {
 /// A grantor, a grantee and an instrument.
 type Key = (PartyId, PartyId, InstrumentId);
 
-/// The mandates that the nodes must revoke by themselves, each with the start of the history that was lost.
-pub type Retracted = BTreeMap<Key, Offset>;
-
 pub struct MandateModel<'a> {
-    retracted: &'a Retracted,
     changes: BTreeMap<Offset, &'a Change>,
     trades: Vec<Decided<'a>>,
     /// Until format 6 is in force, a grant without a total ends the count.
@@ -109,37 +97,10 @@ impl<'a> MandateModel<'a> {
     /// Each change comes with the offset at which it was confirmed.
     pub fn new(
         changes: BTreeMap<Offset, &'a Change>,
-        retracted: &'a Retracted,
         trades: Vec<Decided<'a>>,
         counts_kept_after: Offset,
     ) -> Self {
-        Self { retracted, changes, trades, counts_kept_after }
-    }
-
-    /// Adds the mandates that were revoked or narrowed at the `lost` offsets to those of earlier losses.
-    pub fn retracted_after(&self, lost: &Range<Offset>) -> Retracted {
-        let mut retracted = self.retracted.clone();
-        let granted = self
-            .changes
-            .values()
-            .flat_map(|change| change.grant.iter().map(|it| (change.grantor, it.0, it.1)));
-        for key in granted {
-            for (&at, change) in self.changes.iter().filter(|it| lost.contains(it.0)) {
-                if let Some((old, _)) = self.on_file(key, Offset(at.0 - 1))
-                    && at <= old.expires_at
-                    && (change.revokes(key)
-                        || self.on_file(key, at).is_some_and(|(new, _)| new.is_narrower_than(old)))
-                {
-                    retracted.entry(key).or_insert(lost.start);
-                }
-            }
-        }
-        retracted
-    }
-
-    /// The clients grant nothing after a loss, so such a mandate never comes back.
-    fn is_retracted(&self, key: Key, at: Offset) -> bool {
-        self.retracted.get(&key).is_some_and(|since| *since <= at)
+        Self { changes, trades, counts_kept_after }
     }
 
     /// The terms at `at`, expired or not, and the offset from which their total counts.
@@ -209,15 +170,6 @@ impl<'a> MandateModel<'a> {
                         env.consortium.names.instrument(instrument)
                     )
                 };
-                // The issuer's node learns of this only with the repetition, so it may still look at funds.
-                if self.is_retracted(demand.key, at) {
-                    require!(
-                        decided.outcome != Outcome::Committed,
-                        "{id} committed under a mandate from {} that a lost history had retracted",
-                        whose()
-                    );
-                    is_covered = false;
-                }
                 // A trade that commits was in flight or committed from its request on.
                 let certain = |it: &Decided| it.requested_at < at && !it.may_be_instructed;
                 if let Some(lack) = self.lack(&demand, at, certain) {
@@ -266,9 +218,7 @@ impl<'a> MandateModel<'a> {
         let pairs = granted.map(|it| (it.0, it.1)).chain(listed.keys().copied());
         for pair in BTreeSet::from_iter(pairs) {
             let key = (grantor, pair.0, pair.1);
-            let due = self
-                .on_file(key, at)
-                .filter(|(terms, _)| at < terms.expires_at && !self.is_retracted(key, at));
+            let due = self.on_file(key, at).filter(|(terms, _)| at < terms.expires_at);
             let shown = listed.get(&pair);
             require!(
                 shown.map(|it| &it.0) == due.map(|it| it.0),

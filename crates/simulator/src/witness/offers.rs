@@ -10,7 +10,6 @@ use ledger::{
 use participant::{CallError, Holdings, LedgerSnapshot, OfferQuery, Participant, Subscription};
 
 use super::agreement;
-use super::stores::replay;
 use super::wake_ups::{Book, Claim, Waiting};
 use crate::clients::{Desk, UNISSUED};
 use crate::consortium::member_of;
@@ -32,10 +31,6 @@ pub struct Record {
     pub too_late: BTreeSet<Reference>,
     /// The settlement date that the offers of each quantity were given.
     dates: BTreeMap<u64, Offset>,
-    /// The offers that the log showed as cancelled when a disaster struck, each with the offset of that.
-    cancelled: BTreeMap<Reference, Offset>,
-    /// Those of them whose cancellation was lost with the log.
-    lost_cancellations: BTreeSet<Reference>,
 }
 
 /// One party's stream, from a replay of the whole log.
@@ -71,31 +66,6 @@ impl Record {
         self.dates.get(&offer.terms.quantity.get()).copied()
     }
 
-    /// Call it while the log still has all that a disaster may take.
-    pub fn note_cancellations(&mut self, env: &Environment) -> Checked {
-        for desk in Desk::all(env.scenario) {
-            let (member, log) = (member_of(desk.host(env.scenario)), &env.witness.log);
-            let mut core = replay(env, member, log.head())?;
-            // A node reads no further than a rotation of its keys until the log has its claim of them.
-            if core.position() != log.head() {
-                core = replay(env, member, log.before_the_last_change())?;
-            }
-            let history = History::of(&core, &desk.party())?;
-            let ends = history
-                .changes
-                .values()
-                .map(|it| last(it))
-                .filter(|it| it.state == State::Cancelled);
-            self.cancelled.extend(ends.filter_map(|it| Some((it.reference.clone()?, it.offset))));
-        }
-        Ok(())
-    }
-
-    pub fn note_loss(&mut self, lost: &std::ops::Range<Offset>) {
-        let cancelled = std::mem::take(&mut self.cancelled).into_iter();
-        self.lost_cancellations.extend(cancelled.filter(|it| lost.contains(&it.1)).map(|it| it.0));
-    }
-
     pub fn any_offer(&self, dice: &mut Dice) -> Option<(Desk, Offer)> {
         let (desk, status) = (!self.answers.is_empty()).then(|| dice.pick(&self.answers))?;
         Some((desk, Offer::new(status.reference?, status.terms, status.settle_by)))
@@ -129,7 +99,7 @@ impl Record {
             );
         }
         for life in &lives {
-            check_against_the_other_side(life, &lives, &self.lost_cancellations)?;
+            check_against_the_other_side(life, &lives)?;
             count(env, life);
             let end = last(life);
             for at in end.settlements.iter().map(|key| self.requests[key]) {
@@ -277,13 +247,8 @@ fn check_life(life: &[OfferStatus], commits: &BTreeMap<TradeKey, Update>) -> Che
     Ok(())
 }
 
-/// Twins pair one to one, and nobody gets out of a match alone. But a cancellation survives the loss
-/// of the log, even if the resumed one has matched the offer.
-fn check_against_the_other_side(
-    life: &[OfferStatus],
-    lives: &[Vec<OfferStatus>],
-    lost_cancellations: &BTreeSet<Reference>,
-) -> Checked {
+/// Twins pair one to one, and nobody gets out of a match alone.
+fn check_against_the_other_side(life: &[OfferStatus], lives: &[Vec<OfferStatus>]) -> Checked {
     let end = last(life);
     if end.terms.counterparty == HostileNode::party() {
         return Ok(());
@@ -304,24 +269,14 @@ fn check_against_the_other_side(
         "{end:?} has expired early"
     );
     let has_asked = |it: &[OfferStatus]| it.iter().any(|it| it.is_cancel_requested);
-    let was_cancelled = |it: &[OfferStatus]| {
-        it[0].reference.as_ref().is_some_and(|it| lost_cancellations.contains(it))
-    };
     let is_undone = |it: &[OfferStatus]| {
         let mut after_match =
             it.iter().skip_while(|it| it.state != State::Pending || it.terms.delivers());
         after_match.any(|it| matches!(it.state, State::Unmatched | State::Cancelled))
     };
     let is_agreed = |it: &[OfferStatus]| has_asked(it) && others.iter().any(|it| has_asked(it));
-    let is_left = |it: &[OfferStatus]| is_undone(it) && !is_agreed(it) && !was_cancelled(it);
-    // Each lost cancellation of the other side frees one offer at most.
-    let alike = lives.iter().filter(|it| {
-        (&it[0].terms.party, it[0].terms.quantity) == (&end.terms.party, end.terms.quantity)
-    });
     require!(
-        !is_left(life)
-            || alike.filter(|it| is_left(it)).count()
-                <= others.iter().filter(|it| was_cancelled(it)).count(),
+        !is_undone(life) || is_agreed(life),
         "a match was undone though only one side asked: {life:?}"
     );
     Ok(())

@@ -86,7 +86,8 @@ impl Step<'_> {
                 (amendment.hold == Some(true), amendment.settle_by.is_some());
             let change =
                 MadeChange { at: now, revision, nonce, holds, sets_deadline, leaves_held: is_held };
-            self.record_change(&case.0, Changeable::instruction(&case.0, &case.1), change)?;
+            let subject = Changeable::instruction(&case.0, &case.1);
+            subject.note_amendment(&mut self.db, self.context, &change)?;
         }
         nonce.map_or(Ok(()), |it| self.pass_barrier(it))
     }
@@ -109,9 +110,6 @@ impl Step<'_> {
             return Ok(());
         };
         let (old, old_end) = (life.controls(), life.term.end());
-        let restriction = amendment.restriction(old, old_end).unwrap_or_default();
-        let if_revision = Some(amendment.apply(old).revision);
-        self.effects.note_restriction(case, Amendment { if_revision, ..restriction }, now);
         if amendment.settle_by.is_some() {
             cut_deadlines::take(&mut self.db, &Subject::Instruction(case))?;
         }

@@ -346,9 +346,6 @@ impl Step<'_> {
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
         let now = delivery.timestamp;
-        if self.context.hosts(from) {
-            self.effects.note_cancellation(from, key, now);
-        }
         self.amend(&(from.clone(), key.clone()), now, |life| {
             life.is_cancelling |= now <= life.term.end()
         })?;

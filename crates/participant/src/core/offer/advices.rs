@@ -16,12 +16,11 @@ use store::StoreError;
 
 use crate::core::Step;
 use crate::core::offer::life_cycle::timer;
-use crate::core::recovery::retractions::Asker;
 use crate::state::book::{Book, BookEntry, MatchingField};
 use crate::state::schema::{
     ALLEGED_OFFER_SERIALS, ALLEGED_OFFERS, Advice, AllegedOffer, Disclosure, INSTRUCTION_RECORDS,
     InstructionKey, OFFER_ALLOWANCES, OFFER_LINKS, OPEN_OFFERS, OfferAllowance, OfferKey,
-    OfferRecord, Pairing, Stance, TRADES, Timer,
+    OfferRecord, Pairing, TRADES, Timer,
 };
 
 const MAX_KEPT: Bound = Bound::allowance(16_384, 1);
@@ -164,11 +163,6 @@ impl Step<'_> {
                 step.withdraw(case, &record.offer.terms, until, now)?;
             }
             if let Some(pairing) = pairing.filter(|it| it.their_stance.0 <= advice.revision) {
-                if (pairing.their_stance.1, advice.disclosure.stance)
-                    == (Stance::AsksToCancel, Stance::Firm)
-                {
-                    step.effects.note_withdrawn_request(&record.offer, Asker::Counterparty, now);
-                }
                 pairing.their_stance = (advice.revision, advice.disclosure.stance);
                 pairing.their_min_partial = pairing.their_min_partial.or(advice.min_partial);
                 if still_offers {

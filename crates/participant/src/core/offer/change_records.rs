@@ -1,10 +1,9 @@
-//! What is kept of an offer's change: in the store for later calls, and among the retractions for a loss of the log.
+//! What is kept of an offer's change for later calls.
 
-use ledger::{Amendment, Offset};
+use ledger::Offset;
 use store::StoreError;
 
 use crate::core::Step;
-use crate::core::recovery::retractions::Asker;
 use crate::offer_notice::OfferChange;
 use crate::state::change_log::{Changeable, ONLY_TO_CANCEL};
 use crate::state::schema::{MadeChange, OfferRecord};
@@ -21,7 +20,7 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let subject = Changeable::offer(&offer.terms.party, &offer.reference);
         let (revision, is_held) = (change.controls.revision, change.controls.is_held);
-        let (restriction, cancels) = change.retraction(record).unwrap_or_default();
+        let cancels = change.is_cancel_requested && !record.is_cancel_requested;
         let withdraws = record.is_cancel_requested && !change.is_cancel_requested;
 
         let is_only_to_cancel = nonce.take_if(|it| *it == ONLY_TO_CANCEL).is_some();
@@ -34,18 +33,9 @@ impl Step<'_> {
             subject.note_held_to_cancel(&mut self.db, self.context, revision);
         }
 
-        // If that repetition is lost in turn, so is the account, and its original is made again.
-        if !is_only_to_cancel {
-            let hold = if is_held { restriction.hold } else { Some(false) };
-            let kept = Amendment { hold, if_revision: Some(revision), ..restriction };
-            self.effects.note_offer_change(offer, (kept, cancels), now);
-        }
-        if withdraws {
-            self.effects.note_withdrawn_request(offer, Asker::Party, now);
-        }
         let holds = is_held && !withdraws;
         let made =
             MadeChange { at: now, revision, nonce, holds, sets_deadline, leaves_held: is_held };
-        self.record_change(&offer.terms.party, subject, made)
+        subject.note_amendment(&mut self.db, self.context, &made)
     }
 }

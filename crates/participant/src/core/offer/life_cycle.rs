@@ -483,12 +483,7 @@ impl Step<'_> {
         }
         match (before.is_some_and(|it| !it.state.is_final()), !record.state.is_final()) {
             (false, true) => OPEN_OFFERS.insert(&mut self.db, key, &()),
-            (true, false) => {
-                OPEN_OFFERS.delete(&mut self.db, key);
-                if record.state == InstructionState::Cancelled {
-                    self.effects.note_cancelled_offer(&record.offer, now);
-                }
-            }
+            (true, false) => OPEN_OFFERS.delete(&mut self.db, key),
             _ => {}
         }
         let (old, new) = (before.and_then(next_timer), next_timer(&record));

@@ -140,7 +140,7 @@ impl Participant {
         (self.head, self.pruning) = (old.head, old.pruning);
         self.mode = Mode::SeekingLegs(hold.into());
         self.findings = Findings { doubts_key_fates: false, ..old.findings };
-        (self.retransmitter, self.repetitions) = (old.retransmitter, old.repetitions);
+        self.retransmitter = old.retransmitter;
         self.context.abandoned = old.context.abandoned;
         Ok(())
     }

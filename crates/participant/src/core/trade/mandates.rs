@@ -76,8 +76,7 @@ impl Step<'_> {
         for Revocation { grantee, instruments } in revoke {
             for instrument in instruments {
                 let key = (grantor.clone(), grantee.clone(), instrument.clone());
-                if let Some(old) = self.funds.cache.mandates.get(&self.db, &key)? {
-                    self.effects.note_mandate(&key, (Some(old), None), now);
+                if self.funds.cache.mandates.get(&self.db, &key)?.is_some() {
                     self.funds.cache.mandates.set(&mut self.db, &key, None);
                     self.owe_revocation(key);
                 }
@@ -217,10 +216,6 @@ impl Step<'_> {
                     && self.needs_fresh_budget(&key, new)?
                 {
                     BUDGETS.put(&mut self.db, &key, &Budget { since: now, ..Budget::default() });
-                }
-                if self.context.hosts(grantor) {
-                    let old = self.funds.cache.mandates.get(&self.db, &key)?;
-                    self.effects.note_mandate(&key, (old, terms), now);
                 }
                 self.funds.cache.mandates.set(&mut self.db, &key, terms);
                 let untold = (recipient, key);

@@ -163,7 +163,6 @@ impl LedgerSnapshot<'_> {
         status.filed_at = Some(match_state.life.filed_at);
         status.controls =
             Controls { netting: match_state.life.allows_netting(), ..match_state.life.controls() };
-        status.controls.is_held |= self.has_deferred_hold(&case)?;
         status.is_failing =
             !status.state.is_final() && match_state.is_failing(self.context, self.offset);
         status.obligation = self.obligation(&match_state)?;

@@ -1,7 +1,7 @@
 //! What a party owed under an instruction, and when, for the statements of days that have closed.
 
 use base::version::Feature;
-use ledger::{InstructionState, Leg, Obligation, Party, Reference, TradeState};
+use ledger::{InstructionState, Leg, Obligation, TradeState};
 
 use crate::matching::{MatchState, offer_link};
 use crate::snapshot::{Answer, LedgerSnapshot};
@@ -12,13 +12,6 @@ use crate::state::schema::{
 };
 
 impl LedgerSnapshot<'_> {
-    /// The offer that has filed an instruction, if any.
-    pub fn offer_behind(&self, case: &InstructionKey) -> Answer<Option<(Party, Reference)>> {
-        let Some(link) = offer_link(self.db, case)? else { return Ok(None) };
-        let record = OFFERS.get(self.db, &(case.0.clone(), link.serial))?;
-        Ok(record.map(|it| (it.offer.terms.party, it.offer.reference)))
-    }
-
     pub(super) fn obligation(
         &self,
         MatchState { case, life, heard, .. }: &MatchState,

@@ -22,19 +22,6 @@ impl LedgerSnapshot<'_> {
         Ok(match_state)
     }
 
-    /// Makes a hold or an earlier deadline again that the log has lost. It is `None` if the instruction ends anyway.
-    pub(crate) fn restriction(
-        &self,
-        party: &Party,
-        key: &TradeKey,
-        owed: &Amendment,
-    ) -> Answer<Option<Withdrawal>> {
-        let match_state = self.amendable(party, key)?;
-        (!self.is_ending(&match_state))
-            .then(|| self.amendment(&match_state, owed, None))
-            .transpose()
-    }
-
     /// Whether the instruction is over, or will be with the attempt that is in flight.
     pub(crate) fn is_ending(&self, MatchState { life, .. }: &MatchState) -> bool {
         life.is_cancelling

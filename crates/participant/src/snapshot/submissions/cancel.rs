@@ -54,18 +54,6 @@ impl LedgerSnapshot<'_> {
         Ok(self.note_to_self(notice, &("barrier", nonce, self.offset), Offset::MAX)?)
     }
 
-    pub(crate) fn account(
-        &self,
-        ends: Vec<Offset>,
-        replica: Option<u8>,
-        has_withdrawn: bool,
-    ) -> Answer<Submission> {
-        let subject = ("account", ends.clone(), replica);
-        Ok(self
-            .note_to_self(Notice::Account { ends, replica, has_withdrawn }, &subject, Offset::MAX)?
-            .urgent())
-    }
-
     pub(crate) fn has_passed_barrier(&self, nonce: u64) -> Answer<bool> {
         Ok(BARRIERS.get(self.db, &())?.is_some_and(|nonces| nonces.contains(&nonce)))
     }

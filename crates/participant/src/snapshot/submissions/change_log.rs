@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use ledger::{Amendment, Mandate, Offer, Offset, Party};
+use ledger::{Amendment, Mandate, Offer, Offset};
 use serde::Serialize;
 use stream::Submission;
 
-use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
+use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::change_log::{Changeable, is_kept, nonce_of};
-use crate::state::schema::{BUDGETS, MANDATE_CHANGES, MANDATES, MadeChange};
+use crate::state::schema::{BUDGETS, MANDATE_CHANGES, MANDATES};
 use crate::{MandateChange, Notice};
 
 /// Until format 6 a nonce may be forgotten before its call looks, and is then sent again after this long.
@@ -48,23 +48,6 @@ impl LedgerSnapshot<'_> {
         };
         let until = self.offset.plus(RECEIPT_LIFETIME);
         Ok(self.note_to_self(notice, &("met", nonce, self.offset), until)?.urgent())
-    }
-
-    /// The notice that enters a lost change in the resumed log. `None` once that has it, or if it cannot.
-    pub(crate) fn lost_change(
-        &self,
-        party: &Party,
-        subject: Changeable,
-        change: MadeChange,
-    ) -> Answer<Option<Withdrawal>> {
-        let known = subject.lost_changes(self.db)?;
-        if !is_kept(self.context) || known.clone().with_lost(&change) == known {
-            return Ok(None);
-        }
-        let notice = Notice::LostChange { party: party.clone(), subject, change };
-        let whole =
-            self.note_to_self(notice, &("lost change", subject, change), Offset::MAX)?.urgent();
-        Ok(Some(Withdrawal { whole, alone: None }))
     }
 
     /// Whether this repeats a lost change, and would undo one that has followed that.

@@ -1,7 +1,7 @@
 //! The messages that make an offer, change it, tell its counterparty of it and release a part of it.
 
 use base::version::Feature;
-use ledger::{Amendment, Code, Offer, Offset, Party, Problem, Reference, Term};
+use ledger::{Code, Offer, Offset, Party, Problem, Reference, Term};
 use rand::CryptoRng;
 use stream::{DedupKey, MemberId, Submission};
 
@@ -9,7 +9,6 @@ use crate::Notice;
 use crate::matching::{MatchState, deliverable, may_release_at_once};
 use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
-use crate::state::change_log::{ONLY_TO_CANCEL, is_kept};
 use crate::state::schema::{OFFERS, OfferId, OfferKey, OfferName, OfferRecord, Timing};
 
 impl LedgerSnapshot<'_> {
@@ -120,38 +119,6 @@ impl LedgerSnapshot<'_> {
             as_of: Offset::MAX,
         };
         self.allegement_notices(side, found, Term::SettleBy(*settle_by), Some(timing))
-    }
-
-    /// Makes a change again that the log has lost. It is `None` if there is nothing left to take back.
-    /// Unless the party `may_ask`, a request to cancel is made as a hold.
-    pub(crate) fn offer_retraction(
-        &self,
-        party: &Party,
-        reference: &Reference,
-        (lost, cancels): (Amendment, bool),
-        may_ask: bool,
-    ) -> Answer<Option<Withdrawal>> {
-        let is_open = |it: &OfferRecord| !it.state.is_final() && self.offset < it.offer.settle_by;
-        let found = self.find_offer(party, reference)?.filter(|(_, record)| is_open(record));
-        let Some((key, record)) = found else { return Ok(None) };
-        let controls = record.offer.controls;
-        let mut owed = lost.restriction(controls, record.offer.settle_by).unwrap_or_default();
-        owed.hold = owed.hold.or(cancels.then_some(true));
-        let was_only_to_cancel = self.is_held_only_to_cancel(&record.offer)?;
-        // It left no hold, or only that of its request. A build of format 5 does not keep every hold.
-        let is_no_hold = lost.hold == Some(cancels) && lost.if_revision.is_some();
-        let owes_revision = lost
-            .if_revision
-            .is_some_and(|it| controls.revision < it || was_only_to_cancel && !is_no_hold);
-        let is_only_to_cancel = is_no_hold && (was_only_to_cancel || !controls.is_held);
-        let nonce = (is_only_to_cancel && is_kept(self.context)).then_some(ONLY_TO_CANCEL);
-        OfferChange::new(&record, &owed, cancels && may_ask)
-            .or_else(|| owes_revision.then(|| OfferChange::standing(&record)))
-            .map(|it| {
-                let nonce = nonce.filter(|_| it.controls.is_held);
-                self.offer_change(&key, &record, it, owed.settle_by.is_some(), true, nonce)
-            })
-            .transpose()
     }
 
     pub(crate) fn owed_advice(&self, key: &OfferKey) -> Answer<Option<Submission>> {

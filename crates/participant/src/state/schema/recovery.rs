@@ -43,11 +43,6 @@ pub struct Deferral {
 }
 
 impl Deferral {
-    /// Whether it rules out an attempt at that offset.
-    pub(crate) fn stops(&self, at: Offset) -> bool {
-        at < self.until && (self.is_held || self.settle_by < at)
-    }
-
     pub(crate) fn amendment(&self) -> Amendment {
         let (hold, settle_by) = (self.is_held.then_some(true), Some(self.settle_by));
         Amendment { hold, settle_by, ..Amendment::default() }
