@@ -17,7 +17,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def scenario():
-    c = Cluster({"central-bank": 1, "registrar": 1, "bank-a": 1, "bank-b": 1}, "[quotas.bank-a]\nbytes_per_s = 2000\nburst_bytes = 50000", sequencers=4)
+    c = Cluster({"central-bank": 1, "registrar": 1, "bank-a": 1, "bank-b": 1}, "[quotas.bank-a]\nbytes_per_s = 2000\nburst_bytes = 4244304", sequencers=4)
     c.up()
     key, terms = {"party": "bank-a", "coordinator": "bank-b", "trade_id": "t1"}, {"reference": "r", "instrument": "XS1", "quantity": 5, "settle_by": FAR}
     c.call("bank-a", "instruct", legs=[leg("bank-a", "bank-b", 100)], settle_by=FAR, **key)

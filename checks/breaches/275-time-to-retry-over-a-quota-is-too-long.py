@@ -13,7 +13,7 @@ def scenario():
         return json.load(link.getresponse()).get("error", {})
 
     c.up()
-    c.cli("govern", "set-quota", "central-bank", "--bytes-per-s", "1000", "--burst-bytes", "10000")
+    c.cli("govern", "set-quota", "central-bank", "--bytes-per-s", "1000", "--burst-bytes", "4204304")
     assert until(lambda: submit().get("code") == "QUOTA_EXCEEDED", 20), "the quota was never used up"
     longest = max(int(submit().get("retry_after_ms", 0)) for _ in range(20))
     assert longest > 9000, "the member's debt was too small"

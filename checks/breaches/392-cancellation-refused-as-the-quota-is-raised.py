@@ -27,7 +27,7 @@ def scenario():
 
     for _ in range(6):
         if not os.environ.get("CONTROL"):
-            c.cli("govern", "set-quota", "bank-a", "--bytes-per-s", "1000", "--burst-bytes", "10000")
+            c.cli("govern", "set-quota", "bank-a", "--bytes-per-s", "1000", "--burst-bytes", "4204304")
         over, raised_at = threading.Event(), time.time() + 4
         threads = [threading.Thread(target=repeat, args=(path,), daemon=True) for path in [*bodies] * 3]
         [thread.start() for thread in threads]

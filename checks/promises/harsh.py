@@ -163,7 +163,7 @@ def the_cash_issuer_is_over_its_quota_and_loses_its_disks(f):
             f._await(lambda: f.trading.api.call(node, "party-cash", "GetBalances", party="party-cash", at=at)[0], 30)
         f.record.add("quota_put_back", node="central")
 
-    f.govern("set-quota", "central", "--bytes-per-s", "1000", "--burst-bytes", "10000")
+    f.govern("set-quota", "central", "--bytes-per-s", "1000", "--burst-bytes", "4204304")
     f.did("quota lowered", ["central"], put_back)
     time.sleep(4)
     f.kill(*REPLICAS["central"], disk="empty")

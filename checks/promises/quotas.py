@@ -30,7 +30,7 @@ def _refused(f):
 
 
 def lower(f):
-    f.govern("set-quota", NODE, "--bytes-per-s", "1000", "--burst-bytes", "10000")
+    f.govern("set-quota", NODE, "--bytes-per-s", "1000", "--burst-bytes", "4204304")
     f.did("quota lowered", [NODE], lambda: _put_back(f))
     f.expects("Q1", "gamma's new trades get QUOTA_EXCEEDED", lambda: _refused(f))
 

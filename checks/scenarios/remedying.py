@@ -241,7 +241,7 @@ def alarms_about_a_member_are_cleared():
                 c.cli("govern", "release-archive", named), clears(c, "PRUNING_HELD")
             edit(c, "bank-b", "interval_ms = 3600000", "interval_ms = 500"), c.kill("bank-b"), c.up("bank-b"), clears(c, "PRUNING_HELD")
     c.cli("govern", "release-archive", named, "--undo")
-    c.cli("govern", "set-quota", "central-bank", "--bytes-per-s", "10000", "--burst-bytes", "2000000")
+    c.cli("govern", "set-quota", "central-bank", "--bytes-per-s", "10000", "--burst-bytes", "6194304")
     legs = [leg("central-bank", "central-bank", 1, kind="KIND_ISSUE", memo="x" * 4000)] * 16
     must(until(lambda: outcome(cash.pay(*legs)) == "error QUOTA_EXCEEDED", 60), "no QUOTA_EXCEEDED")
     named = re.search(r"member-\d+", raises(c, SEQUENCERS, "QUOTA_LOW"))[0]

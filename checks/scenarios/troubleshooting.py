@@ -210,7 +210,7 @@ def a_flooders_quota_is_lowered():
     for node in SEQUENCERS:
         link.carry(node, "objects-0"), restart(c, node)
     legs = [leg("central-bank", "central-bank", 1, kind="KIND_ISSUE", memo="x" * 4000)] * 16
-    lower = lambda name: c.cli("govern", "set-quota", name, "--bytes-per-s", "20000", "--burst-bytes", "500000")
+    lower = lambda name: c.cli("govern", "set-quota", name, "--bytes-per-s", "20000", "--burst-bytes", "4694304")
 
     def is_held_to_it(since):
         must(until(lambda: outcome(answer := cash.pay(*legs)) == "error QUOTA_EXCEEDED" and "quota" in answer["error"]["message"], 30), "no QUOTA_EXCEEDED", told)
@@ -281,7 +281,7 @@ def uncompared_books_are_compared_again():
     legs = [leg("bank-a", "bank-b", 10**6, memo="x" * 4000)] * 4
 
     def use_up_its_quota():
-        c.cli("govern", "set-quota", "bank-a", "--bytes-per-s", "1", "--burst-bytes", "20000")
+        c.cli("govern", "set-quota", "bank-a", "--bytes-per-s", "1", "--burst-bytes", "4214304")
         assert until(lambda: outcome(a.pay(*legs)) == "error QUOTA_EXCEEDED", 20)
 
     causes = {

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use shell::ObjectStoreConfig;
 use stream::{MemberId, Quota};
 
+pub(crate) use self::checks::check_quota;
 pub use self::endpoint::{Address, Endpoint};
 pub use self::fleet::Fleet;
 pub(crate) use self::loopback::Loopback;
@@ -302,8 +303,9 @@ impl Consortium {
         }
     }
 
-    pub(crate) fn quota_of(&self, participant: &str) -> Quota {
-        self.quotas.get(participant).copied().unwrap_or(self.quota)
+    pub(crate) fn quota_of(&self, participant: &str) -> Result<Quota, ClusterError> {
+        let quota = self.quotas.get(participant).copied().unwrap_or(self.quota);
+        check_quota(participant, quota).map(|()| quota)
     }
 
     pub(crate) fn sequencer_addresses(&self) -> Vec<String> {

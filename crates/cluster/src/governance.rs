@@ -18,10 +18,10 @@ mod orders;
 mod proposal;
 mod rekeying;
 mod rotation;
+mod quotas;
 mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -219,21 +219,6 @@ impl Governance {
         Ok(Change::DecisionTimeout(Duration::from_millis(timeout.as_millis() as u64)).into())
     }
 
-    /// What is not given is as the consortium's default has it.
-    pub fn set_quota(
-        &self,
-        member: &str,
-        bytes_per_s: Option<NonZero<u64>>,
-        burst_bytes: Option<NonZero<u64>>,
-    ) -> Result<Motion, ClusterError> {
-        let default = || self.consortium().map(|it| it.quota);
-        let quota = Quota {
-            bytes_per_s: bytes_per_s.map_or_else(|| default().map(|it| it.bytes_per_s), Ok)?,
-            burst_bytes: burst_bytes.map_or_else(|| default().map(|it| it.burst_bytes), Ok)?,
-        };
-        Ok(Change::SetQuota { name: self.name_of(member)?, quota }.into())
-    }
-
     /// With this governor's signature alone, which must be a quorum.
     pub async fn enact(&mut self, motion: Motion) -> Result<Made, ClusterError> {
         let credentials = Credentials::load(&self.cluster, &self.credentials.folder)?;
@@ -305,7 +290,9 @@ impl Governance {
             (Change::Add(rows), _) if rows.parties.is_empty() => {
                 self.make(&change, approve).await?
             }
-            (Change::Upgrade(protocol), _) => self.enact_upgrade(*protocol, approve).await?,
+            (Change::Upgrade(protocol), _) => {
+ self.recording_quotas(async |it| it.enact_upgrade(*protocol, approve).await).await?
+}
             _ => self.enact_and_record(&change, approve).await?,
         };
         Ok(Made { what: outcome_in_words(&change), ..made })

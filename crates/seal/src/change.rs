@@ -223,6 +223,9 @@ impl Change {
             }
             Self::Upgrade(protocol) => {
                 protocol.version().check("The upgrade").map_err(crate::version_problem)?;
+                for (name, quota) in upgraded_quotas(roster, *protocol) {
+                    terms(roster, &name)?.quota = quota;
+                }
                 roster.charter.protocol = roster.protocol().max(*protocol);
             }
         }
@@ -320,6 +323,18 @@ pub(crate) fn seat(
     Ok(Council { threshold, governors })
 }
 
+/// The participants to which putting `protocol` in force gives other quotas, and those quotas.
+pub fn upgraded_quotas(roster: &Roster, protocol: Protocol) -> Vec<(String, Quota)> {
+    if roster.protocol().allows(Feature::LiveRules) || !protocol.allows(Feature::LiveRules) {
+        return Vec::new();
+    }
+    let changed = roster.members.range(MemberId::FIRST_PARTICIPANT..).filter_map(|(id, member)| {
+        let quota = roster.terms_of(*id).quota;
+        (quota.upgraded() != quota).then(|| (member.name.clone(), quota.upgraded()))
+    });
+    changed.collect()
+}
+
 fn admit(
     roster: &mut Roster,
     name: &str,
@@ -338,7 +353,7 @@ fn admit(
         return Err(refused("There is no room for another member"));
     }
     roster.members.insert(member, Member { name: name.to_owned(), keys: *keys });
-    if quota != Quota::default() {
+    if quota != Quota::UNNAMED {
         terms(roster, name)?.quota = quota;
     }
     Ok(member)

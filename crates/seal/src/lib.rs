@@ -36,7 +36,7 @@ pub use additions::{Additions, NewInstrument, NewParty};
 pub use batch::{
     BatchDraft, BatchPlace, BatchRelease, BatchTrade, BatchView, OpenedBatch, PlacedView,
 };
-pub use change::{Change, Nominee, Subject};
+pub use change::{Change, Nominee, Subject, upgraded_quotas};
 pub use directory_key::DirectoryKey;
 pub use envelope::Channels;
 pub use eras::{ConsortiumKeys, Era};

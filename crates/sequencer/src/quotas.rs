@@ -6,7 +6,6 @@
 //!
 //! The last of a burst is the [overdraft](Quota::overdraft), which only urgent submissions may use, and which has
 //! a bucket of its own. They count against the quota too, so the member repays them before it sends anything else.
-//! Only under a burst that is too small to hold the overdraft can they go beyond the quota, by that much at most.
 //! Half of the overdraft is kept for those that it sends to itself alone, which no other member can prompt.
 //!
 //! The sequencer cannot tell a vote from anything else that goes to the mediator alone. So each request
@@ -183,7 +182,7 @@ mod tests {
     /// Bug 743.
     #[test]
     fn what_is_urgent_keeps_within_the_quota_and_has_room_there() {
-        for burst_bytes in [8 << 20, 100 << 20] {
+        for burst_bytes in [(4 << 20) + 1, 6 << 20, 8 << 20, 100 << 20] {
             let [ordinary, urgent] = flood(Quota::new(10, burst_bytes));
             assert!(ordinary + urgent <= burst_bytes + 10 * DAY_S + ONE_SUBMISSION_BYTES);
             assert!(urgent >= 4 << 20 && ordinary >= burst_bytes - (4 << 20));
@@ -191,26 +190,18 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue 890")]
-    fn what_is_urgent_keeps_within_a_small_quota_too() {
-        let sent: u64 = flood(Quota::new(10, 10_000)).iter().sum();
-        assert!(sent <= 10_000 + 10 * DAY_S + ONE_SUBMISSION_BYTES, "known issue 890: {sent}");
+    fn a_small_quota_from_before_the_upgrade_keeps_its_room_and_then_binds_what_is_urgent_too() {
+        let quota = Quota::new(10, 10_000).upgraded();
+        let [ordinary, urgent] = flood(quota);
+        assert!(ordinary + urgent <= quota.burst_bytes.get() + 10 * DAY_S + ONE_SUBMISSION_BYTES);
+        assert!(urgent >= 4 << 20 && ordinary >= 10_000);
     }
 
-    /// Bug 743.
     #[test]
-    #[should_panic(expected = "known issue 4540")]
     fn by_default_one_member_writes_no_more_in_a_day_than_the_whole_market_is_sized_for() {
         // What docs/operate/sizing.md gives for all participants together.
         const MARKETS_DAY_BYTES: u64 = 210_000_000_000;
         let sent: u64 = flood_in_pieces_of(1 << 20, Quota::default()).iter().sum();
-        assert!(sent <= MARKETS_DAY_BYTES, "known issue 4540: {sent}");
-    }
-
-    #[test]
-    fn a_smaller_quota_is_exceeded_by_one_overdraft_however_long_the_flood() {
-        let [ordinary, urgent] = flood(Quota::new(10, 10_000));
-        assert!(ordinary + urgent <= 10_000 + (4 << 20) + 10 * DAY_S + ONE_SUBMISSION_BYTES);
-        assert!(urgent >= 4 << 20 && ordinary >= 10_000);
+        assert!(sent <= MARKETS_DAY_BYTES, "{sent}");
     }
 }

@@ -550,7 +550,7 @@ impl Scenario {
             attacks,
             has_flood: dice.chance(15),
             holds_the_archive: false,
-            quota: Quota::default(),
+            quota: Quota::UNNAMED,
             fault_count: dice.between(2, 6 + calm_at.as_secs() as usize),
             strands_a_mediator: false,
             loses_a_majority: false,
@@ -808,7 +808,7 @@ impl Scenario {
             ..self.retention
         };
         Self {
-            quota: Quota::new(dice.pick(&[20_000, 100_000]), dice.pick(&[4_000, 50_000])),
+            quota: Quota::new(dice.pick(&[20_000, 100_000]), dice.pick(&[4_000, 50_000])).plus_overdraft(),
             attacks: Attack::ALL.to_vec(),
             has_flood: true,
             holds_the_archive: true,

@@ -27,7 +27,7 @@ pub struct Policy {
 }
 
 /// On what terms a member uses the log. They bind participants only.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberPolicy {
     pub quota: Quota,
     /// The archive is pruned without waiting for this member's backups.
@@ -37,6 +37,18 @@ pub struct MemberPolicy {
     pub waived_request: Option<Timestamp>,
     /// Every request that it would have to confirm is aborted. It still reads, and votes on earlier ones.
     pub is_suspended: bool,
+}
+
+/// Those of a member for which the log names none.
+impl Default for MemberPolicy {
+    fn default() -> Self {
+        Self {
+            quota: Quota::UNNAMED,
+            is_archive_released: false,
+            waived_request: None,
+            is_suspended: false,
+        }
+    }
 }
 
 impl Policy {

@@ -14,9 +14,6 @@ use crate::{Submission, Timestamp};
 /// short, and for the votes that answer it.
 pub const LEAST_ENVELOPE_BYTES: u64 = 512;
 
-/// Some 8,000 cancellations that a member sends to itself alone.
-const OVERDRAFT_BYTES: u64 = 4 << 20;
-
 const MICROS_PER_S: u128 = 1_000_000;
 
 /// In any span of time, at most `burst_bytes` and `bytes_per_s` for each second.
@@ -27,33 +24,56 @@ pub struct Quota {
     pub burst_bytes: NonZero<u64>,
 }
 
-/// A member's. The rate is for a third of 4,000 trades a second without end, and the burst is for a
-/// third of 50,000 over more than ten minutes.
+/// A member's: 500 trades a second without end, and four million more in a burst. That is 198 GB in a day.
 impl Default for Quota {
     fn default() -> Self {
-        Self::new(8 << 20, 64 << 30)
+        Self::new(2 << 20, 16 << 30)
     }
 }
 
 impl Quota {
+    /// The last of a member's burst. It holds some 8,000 cancellations that the member sends to itself alone.
+    pub const OVERDRAFT_BYTES: u64 = 4 << 20;
+    /// That of a member for which the log names none. It was the default before format 7.
+    pub const UNNAMED: Self = Self::new(8 << 20, 64 << 30);
+
     /// Zero is taken for one.
-    pub fn new(bytes_per_s: u64, burst_bytes: u64) -> Self {
-        let [bytes_per_s, burst_bytes] =
-            [bytes_per_s, burst_bytes].map(|it| NonZero::new(it).unwrap_or(NonZero::<u64>::MIN));
-        Self { bytes_per_s, burst_bytes }
+    pub const fn new(bytes_per_s: u64, burst_bytes: u64) -> Self {
+        const fn at_least_one(bytes: u64) -> NonZero<u64> {
+            NonZero::<u64>::MIN.saturating_add(bytes.saturating_sub(1))
+        }
+        Self { bytes_per_s: at_least_one(bytes_per_s), burst_bytes: at_least_one(burst_bytes) }
     }
 
-    /// What any submission may use. The rest of the burst is kept for the [overdraft](Self::overdraft),
-    /// as far as that leaves at least as much again.
+    /// What any submission may use. The rest of the burst is kept for the [overdraft](Self::overdraft).
     pub fn less_overdraft(self) -> Self {
-        let burst_bytes = self.burst_bytes.get();
-        let kept_bytes = burst_bytes.saturating_sub(OVERDRAFT_BYTES).min(OVERDRAFT_BYTES);
-        Self::new(self.bytes_per_s.get(), burst_bytes - kept_bytes)
+        let burst_bytes = self.burst_bytes.get().saturating_sub(Self::OVERDRAFT_BYTES);
+        Self::new(self.bytes_per_s.get(), burst_bytes)
+    }
+
+    /// The quota that leaves this much to any submission.
+    pub fn plus_overdraft(self) -> Self {
+        let burst_bytes = self.burst_bytes.get().saturating_add(Self::OVERDRAFT_BYTES);
+        Self::new(self.bytes_per_s.get(), burst_bytes)
     }
 
     /// How much further [urgent](crate::Class::Urgent) submissions may go once that is used up.
     pub fn overdraft(self) -> Self {
-        Self::new(self.bytes_per_s.get(), OVERDRAFT_BYTES)
+        Self::new(self.bytes_per_s.get(), Self::OVERDRAFT_BYTES)
+    }
+
+    /// No member is given a quota that does not, since it could then either not revoke or not be held to it.
+    pub fn holds_overdraft(self) -> bool {
+        self.burst_bytes.get() > Self::OVERDRAFT_BYTES
+    }
+
+    /// What the upgrade to format 7 makes of a member's quota.
+    pub fn upgraded(self) -> Self {
+        match self {
+            Self::UNNAMED => Self::default(),
+            _ if self.holds_overdraft() => self,
+            _ => self.plus_overdraft(),
+        }
     }
 }
 

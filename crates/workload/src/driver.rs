@@ -20,6 +20,7 @@ pub mod names;
 mod opening;
 mod play;
 mod progress;
+mod quotas;
 mod reads;
 mod scribe;
 mod send;
@@ -123,7 +124,7 @@ pub async fn replay(
     let starting = progress::spinner("starting");
     let mut testbed = match &venue {
         Venue::Own { binary, sequencers, history_seconds, sites } => {
-            Testbed::init(&trace.world, *sequencers, *history_seconds, *sites, &dir, binary)?
+            Testbed::init(&trace, *sequencers, *history_seconds, *sites, &dir, binary)?
         }
         Venue::Running { file } => Testbed::borrow(&mut trace.world, file).await?,
     };

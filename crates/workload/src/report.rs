@@ -93,6 +93,8 @@ pub struct Report {
     pub cpu_ms_per_trade_by_role: BTreeMap<&'static str, f64>,
     /// Per trade offered, over the same time.
     pub sequenced_bytes_per_trade: Option<f64>,
+    /// Of the members that the driver gave more than the default. `None` on somebody else's cluster.
+    pub quotas: Option<BTreeMap<String, cluster::Quota>>,
     /// By all nodes and per trade offered, from the start of the clock until the books were closed.
     pub disk_written_bytes_per_trade: Option<f64>,
     pub disk_written_bytes_per_trade_by_role: BTreeMap<&'static str, f64>,
@@ -198,6 +200,7 @@ pub struct Driver {
 pub(crate) struct Costs {
     pub nodes_cpu_ms: Option<u64>,
     pub sequenced_bytes: Option<u64>,
+    pub quotas: Option<BTreeMap<String, cluster::Quota>>,
     /// By place.
     pub left_bytes: Option<BTreeMap<String, i64>>,
     pub rss_kib_max: Vec<(String, u64)>,

@@ -11,6 +11,19 @@ use stream::MemberId;
 use super::{Consortium, Endpoint, InstrumentPlan, ParticipantPlan};
 use crate::{ClusterError, Node};
 
+/// Not part of a file's own checks, since the records of an older ledger may name a smaller burst.
+pub(crate) fn check_quota(member: &str, quota: stream::Quota) -> Result<(), ClusterError> {
+    if quota.holds_overdraft() {
+        return Ok(());
+    }
+    Err(ClusterError::config(format!(
+        "the burst of `{member}` is {} bytes, and the last {} of a burst are kept for cancellations and \
+         revocations. Give more than that.",
+        quota.burst_bytes,
+        stream::Quota::OVERDRAFT_BYTES
+    )))
+}
+
 impl Consortium {
     /// Fills in the addresses that follow from the machines, and checks everything that the file's
     /// shape alone does not guarantee.

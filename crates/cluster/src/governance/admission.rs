@@ -145,7 +145,7 @@ impl Governance {
             None if self.has_admitted(&application)? => {}
             None => _ = self.with_participant(&application.applicant)?,
         }
-        let change = application.admission(self.consortium()?.quota_of(name))?;
+        let change = application.admission(self.consortium()?.quota_of(name)?)?;
         Ok(Motion { change, paperwork: Some(Paperwork::Application(application)) })
     }
 
@@ -215,7 +215,7 @@ impl Governance {
         approve: Approve<'_>,
     ) -> Result<Made, ClusterError> {
         let (name, consortium) = (&application.plan().name, self.consortium()?);
-        if application.admission(consortium.quota_of(name))? != *change {
+        if application.admission(consortium.quota_of(name)?)? != *change {
             return Err(super::altered());
         }
         let is_recorded = consortium.participants.iter().any(|plan| plan.name == *name);

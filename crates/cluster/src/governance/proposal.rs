@@ -506,11 +506,16 @@ fn motion_in_words(
             let whole = format!("Replace the calendar with one of {} business days.", days.len());
             std::iter::once(whole).chain(days).collect()
         }
-        Change::Upgrade(protocol) => vec![
-            format!("Put format version {} in force for good.", protocol.version()),
-            "A node whose build lacks it stops there, and no such build can be put back."
-                .to_owned(),
-        ],
+        Change::Upgrade(protocol) => {
+            let quotas = seal::upgraded_quotas(governor.roster(), *protocol).into_iter();
+            let lines = [
+                format!("Put format version {} in force for good.", protocol.version()),
+                "A node whose build lacks it stops there, and no such build can be put back."
+                    .to_owned(),
+            ];
+            let quotas = quotas.map(|(name, it)| format!("Let {name} send {}.", quota_in_words(&it)));
+            lines.into_iter().chain(quotas).collect()
+        }
     };
     if let Change::RotateKeys { name, lost, .. } = change {
         lines.extend(lost.iter().map(|keys| {

@@ -59,7 +59,7 @@ pub(super) fn all_nodes(
         certificates.insert(id, public.pins());
         members.insert(id, Member { name: plan.name.clone(), keys: public.keys });
         let own =
-            MemberPolicy { quota: consortium.quota_of(&plan.name), ..MemberPolicy::default() };
+            MemberPolicy { quota: consortium.quota_of(&plan.name)?, ..MemberPolicy::default() };
         terms.extend((own != MemberPolicy::default()).then_some((id, own)));
         directory.parties.extend(plan.parsed_parties()?.into_iter().map(|party| (party, id)));
     }

@@ -75,7 +75,7 @@ async fn a_member_that_has_used_up_its_quota_takes_all_back() {
     let test = TestCluster::start().await;
     let client = test.client("bank-b").await;
     let open = open_both(&client, "bank-b").await;
-    let words = "govern set-quota custodian --bytes-per-s 2000 --burst-bytes 50000";
+    let words = "govern set-quota custodian --bytes-per-s 2000 --burst-bytes 4244304";
     success(harbourline().env("HARBOURLINE_DIR", test.dir()).args(words.split(' ')));
     use_up_quota(&client).await;
     shorten_to_a_date(&test);

@@ -209,7 +209,7 @@ async fn nor_does_what_a_thief_has_opened_or_said_before_that_outlast_it() {
 async fn a_member_cannot_have_its_stream_sent_again_without_end() {
     const MIB: usize = 1 << 20;
     let market = market().await;
-    let words = "govern set-quota bank-a --bytes-per-s 1 --burst-bytes 10000 --dir";
+    let words = "govern set-quota bank-a --bytes-per-s 1 --burst-bytes 4204304 --dir";
     success(harbourline().args(words.split(' ')).arg(market.dir()));
     let (sender, _unread) = crate::flood::link(&market, "bank-c");
     let parts = vec![(member(&market, "bank-a"), vec![0; MIB].into())];

@@ -34,7 +34,7 @@ fn junk(class: Class, bytes: usize, recipients: &[MemberId]) -> Submission {
 async fn a_flood_gets_no_further_than_its_quota_even_as_votes() {
     const JUNK_BYTES: u64 = 3_000;
     let quota = Quota::new(20_000, 300_000);
-    let quotas = [("bank-c".to_owned(), quota)].into();
+    let quotas = [("bank-c".to_owned(), quota.plus_overdraft())].into();
     let market = market_of(&Consortium { quotas, ..support::consortium(3) }).await;
     market.nodes.stop("bank-c").await.unwrap();
     let (hostile, (_reader, mut events)) = (member(&market, "bank-c"), link(&market, "mediator-0"));
@@ -68,7 +68,7 @@ async fn a_flood_gets_no_further_than_its_quota_even_as_votes() {
 async fn a_member_over_its_quota_tells_its_clients_and_still_confirms_until_it_is_given_more() {
     let market = market_of(&support::consortium(3)).await;
     trust(market.cluster(), "bank-a", "bank-b", &["EUR"]).await;
-    success(&mut govern(&market, "set-quota bank-a --bytes-per-s 1 --burst-bytes 10000"));
+    success(&mut govern(&market, "set-quota bank-a --bytes-per-s 1 --burst-bytes 4204304"));
     let client = market.client("bank-a").await;
     let (mut paid, began) = (0, Instant::now());
     let refusal: Problem = loop {
@@ -86,6 +86,8 @@ async fn a_member_over_its_quota_tells_its_clients_and_still_confirms_until_it_i
     let collection = trade("bank-b", "collection", vec![leg("bank-a", "bank-b", "EUR", 1)]);
     support::trading::commit(market.cluster(), collection).await;
     assert_eq!(failure(&mut govern(&market, "set-quota nobody --burst-bytes 1")).0, "BAD_CONFIG");
+    let (code, why) = failure(&mut govern(&market, "set-quota bank-a --burst-bytes 4194304"));
+    assert!(code == "BAD_CONFIG" && why.contains("kept for cancellations"), "{why}");
     success(&mut govern(&market, &format!("set-quota {}", member(&market, "bank-a"))));
     let update = pay(&market, &format!("t{paid}")).await;
     assert_eq!(balance(market.cluster(), "bank-b", "EUR", update.offset).await, paid + 2);
@@ -102,7 +104,7 @@ async fn a_member_over_its_quota_still_cancels_and_revokes() {
     eventually("it is instructed", async || client.instruct(&side, term, Wait::No).await.ok())
         .await;
     let expiry = client.now().await.unwrap().plus(Duration::from_secs(600));
-    success(&mut govern(&market, "set-quota bank-a --bytes-per-s 1 --burst-bytes 10000"));
+    success(&mut govern(&market, "set-quota bank-a --bytes-per-s 1 --burst-bytes 4204304"));
     let is_refused = async || {
         let id = format!("t{}", rand::random::<u64>());
         let trade = trade("bank-a", &id, vec![leg("bank-a", "bank-b", "EUR", 1); 20]);

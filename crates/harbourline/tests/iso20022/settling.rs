@@ -264,7 +264,7 @@ async fn a_hold_passes_instructions_that_wait_for_a_quota() {
     let mut seller = Bank::start(&test, "bank-b", "");
     seller.send(SELL);
     seller.expect("sese.024", &[]).await;
-    run(&test, "govern set-quota custodian --bytes-per-s 1 --burst-bytes 10000");
+    run(&test, "govern set-quota custodian --bytes-per-s 1 --burst-bytes 4204304");
     (0..4000).for_each(|it| seller.send(&with(SELL, &[("TxId", &it.to_string())])));
     seller.send(&modification("urgent", "S/204", HOLD));
     seller.expect("sese.031", &["<Cmpltd>"]).await;
@@ -275,7 +275,7 @@ async fn sale_of_a_member_at_its_quota() -> (crate::support::TestCluster, Bank) 
     let mut seller = Bank::start(&test, "bank-b", "");
     seller.send(SELL);
     seller.expect("sese.024", &[]).await;
-    run(&test, "govern set-quota custodian --bytes-per-s 1 --burst-bytes 10000");
+    run(&test, "govern set-quota custodian --bytes-per-s 1 --burst-bytes 4204304");
     let offer =
         "offer deliver 1 XS0001 --to bank-a --settle-within 1h --as pension-fund --timeout 5s";
     let mut numbers = 0..;

@@ -12,7 +12,7 @@
 //!
 //! A reader that has shown itself to be fast earns a larger allowance of requests, which lasts it for
 //! [`UNREAD_SPAN`]. Otherwise no one sender could give it more than [`MAX_UNREAD`] in a round trip. Its own
-//! node may use all of that, and so may a member whose quota governance has raised. Any other sender may
+//! node may use all of that, and so may a member whose quota is above 8 MiB a second. Any other sender may
 //! only be [`MAX_UNREAD`] ahead of all the rest together, besides what is on its way, so that a flood gains nothing by it.
 //!
 //! On a slow machine, a full allowance of requests is more work than a reader can do before it passes
@@ -144,7 +144,7 @@ impl Line {
 #[derive(Default)]
 struct Reader {
     member: Option<MemberId>,
-    /// The members whose quotas governance has raised.
+    /// The members whose quotas are above 8 MiB a second.
     large_senders: Arc<BTreeSet<MemberId>>,
     lines: [Line; 2],
     through: Timestamp,
@@ -276,7 +276,7 @@ impl FlowControl {
     }
 
     pub fn set_policy(&mut self, policy: &Policy) {
-        let usual = Quota::default().bytes_per_s;
+        let usual = Quota::UNNAMED.bytes_per_s;
         let large = policy.terms.iter().filter(|(_, terms)| terms.quota.bytes_per_s > usual);
         self.large_senders = Arc::new(large.map(|(member, _)| *member).collect());
         for reader in self.readers.iter_mut().flatten() {

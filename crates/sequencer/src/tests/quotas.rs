@@ -53,7 +53,7 @@ fn a_cold_start_waits_for_an_absent_member_unless_it_has_left() {
 
 pub fn with_a_small_quota() -> World {
     let mut world = World::new(3, SMALL, 0);
-    let quota = Quota::new(BYTES_PER_S, BURST_BYTES);
+    let quota = Quota::new(BYTES_PER_S, BURST_BYTES).plus_overdraft();
     govern(&mut world, MemberPolicy { quota, ..MemberPolicy::default() });
     world
 }

@@ -323,7 +323,7 @@ impl Clients {
                 return Ok(());
             }
             Err(problem) if problem.code == Code::QuotaExceeded => {
-                let is_small = env.scenario.quota != stream::Quota::default();
+                let is_small = env.scenario.quota != stream::Quota::UNNAMED;
                 require!(is_small, "under the default quota, {} was told: {problem}", trade.id);
                 env.tally.count(Group::Calls, "turned away for the quota");
                 return Ok(());

@@ -6,8 +6,8 @@ use super::TrueLog;
 use crate::environment::{Checked, require};
 
 /// Looks at every span between two of a member's submissions, and counts only their payloads. What may
-/// be votes is left out for as long as the envelopes that the member was sent make up for it. A span that
-/// ends in an urgent submission may also have the quota's overdraft.
+/// be votes is left out for as long as the envelopes that the member was sent make up for it. Only a span
+/// that ends in an urgent submission may have the quota's overdraft.
 ///
 /// Returns whether the member came close to its quota.
 pub fn check_quota(log: &TrueLog, member: MemberId, quota: Quota) -> Checked<bool> {
@@ -19,10 +19,10 @@ pub fn check_quota(log: &TrueLog, member: MemberId, quota: Quota) -> Checked<boo
                 credit -= bytes;
                 continue;
             }
-            let overdraft = (it.submission.class == Class::Urgent).then(|| quota.overdraft());
-            let burst_bytes =
-                quota.burst_bytes.get() + overdraft.map_or(0, |it| it.burst_bytes.get());
-            let (bytes_per_s, mut total) = (overdraft.unwrap_or(quota).bytes_per_s.get(), 0);
+            let is_urgent = it.submission.class == Class::Urgent;
+            let room = if is_urgent { quota } else { quota.less_overdraft() };
+            let (burst_bytes, bytes_per_s) = (room.burst_bytes.get(), room.bytes_per_s.get());
+            let mut total = 0;
             for (since, bytes) in sent.iter().rev() {
                 total += bytes;
                 let span_s = it.timestamp.since(*since).as_secs_f64();

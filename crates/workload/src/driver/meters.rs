@@ -67,6 +67,7 @@ impl Meters {
             nodes_cpu_ms: nodes.iter().map(|node| node.cpu_ms).sum(),
             nodes,
             sequenced_bytes,
+            quotas: testbed.quotas.clone(),
             left_bytes: disks.growth_since(disks_before),
             rss_kib_max: (0..testbed.cluster.nodes.len()).map(rss_kib).collect(),
         }

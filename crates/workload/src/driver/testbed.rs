@@ -1,5 +1,6 @@
 //! The cluster that a trace is replayed against, seen as processes rather than through its API.
 
+use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -16,7 +17,7 @@ use super::ReplayError;
 use super::sites::{self, Sites};
 use super::usage::Usage;
 use crate::audit::Auditor;
-use crate::trace::{InstrumentKind, World};
+use crate::trace::{InstrumentKind, Trace, World};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A node on another machine that dies takes up to this much of its time to the grave.
@@ -27,8 +28,9 @@ pub const STALL_PATIENCE: Duration = Duration::from_secs(60);
 /// A place in [`Cluster::nodes`].
 pub type NodeIndex = usize;
 
-/// A cluster on this machine with the members, parties and instruments of a trace.
-pub fn consortium(world: &World, sequencers: usize) -> Result<Consortium, ReplayError> {
+/// A cluster on this machine with the members, parties and instruments of a trace, and the quotas that it needs.
+pub fn consortium(trace: &Trace, sequencers: usize) -> Result<Consortium, ReplayError> {
+    let (world, quotas) = (&trace.world, super::quotas::needed_by(trace));
     let mut participants: Vec<_> = (world.participants().iter())
         .map(|participant| LocalParticipant {
             name: participant.name.clone(),
@@ -49,11 +51,13 @@ pub fn consortium(world: &World, sequencers: usize) -> Result<Consortium, Replay
         InstrumentPlan::new(&instrument.name, kind, &world[instrument.issuer].name)
     });
     let netting_agent = world.netting_agent.map(|it| world[it].name.clone());
-    Ok(Consortium { netting_agent, ..Consortium::local(sequencers, participants, instruments)? })
+    Ok(Consortium { netting_agent, quotas, ..Consortium::local(sequencers, participants, instruments)? })
 }
 
 pub struct Testbed {
     pub cluster: Cluster,
+    /// Those that the driver has named. It is `None` if the cluster is somebody else's.
+    pub quotas: Option<BTreeMap<String, cluster::Quota>>,
     /// Is shown whatever the nodes show the driver.
     pub auditor: Option<Auditor>,
     /// Each node's site. This is empty unless the driver has laid the cluster out in sites.
@@ -72,19 +76,19 @@ enum Keeper {
 impl Testbed {
     /// Makes a cluster in `dir`, and does not start it yet.
     pub fn init(
-        world: &World,
+        trace: &Trace,
         sequencers: usize,
         history_seconds: Option<NonZero<u32>>,
         sites: Option<Sites>,
         dir: &Path,
         binary: &Path,
     ) -> Result<Self, ReplayError> {
-        let mut consortium = consortium(world, sequencers)?;
+        let mut consortium = consortium(trace, sequencers)?;
         consortium.history_seconds = history_seconds.unwrap_or(consortium.history_seconds);
         consortium.add_local_mediators(sites.map_or(1, |it| it.count.get().into()))?;
         let cluster = cluster::init(&consortium, dir)?;
         let keeper = Keeper::Driver(Box::new(Supervisor::new(binary, cluster.clone())));
-        let mut testbed = Self::new(cluster, keeper);
+        let mut testbed = Self { quotas: Some(consortium.quotas), ..Self::new(cluster, keeper) };
         if let Some(sites) = sites {
             testbed.sites = sites.deal(&testbed.cluster);
             testbed.round_trip_between_sites = sites.round_trip;
@@ -120,7 +124,7 @@ impl Testbed {
     fn new(cluster: Cluster, keeper: Keeper) -> Self {
         let usage = Mutex::new(vec![Usage::default(); cluster.nodes.len()]);
         let (sites, round_trip_between_sites) = Default::default();
-        Self { cluster, auditor: None, sites, round_trip_between_sites, keeper, usage }
+        Self { cluster, quotas: None, auditor: None, sites, round_trip_between_sites, keeper, usage }
     }
 
     /// `None` if the cluster is somebody else's.

@@ -94,6 +94,7 @@ pub fn report(run: &Run) -> Report {
             .and_then(|cpu_ms| ratio(cpu_ms as f64, trades.committed)),
         cpu_ms_per_trade_by_role: footprint::by_role(&costs.nodes, trades.offered, |it| it.cpu_ms),
         sequenced_bytes_per_trade: per_offered(costs.sequenced_bytes),
+        quotas: costs.quotas.clone(),
         disk_written_bytes_per_trade: per_offered(
             costs.nodes.iter().map(|it| it.written_bytes).sum(),
         ),

@@ -37,6 +37,13 @@ impl fmt::Display for Report {
         {
             writeln!(f, "per trade offered: {cpu_ms:.2} ms of CPU, {bytes:.0} bytes sequenced")?;
         }
+        if let Some(quotas) = &self.quotas {
+            let rates = quotas.iter().map(|(name, it)| {
+                format!("{name} has {} MiB a second, ", it.bytes_per_s.get() >> 20)
+            });
+            let rest = if quotas.is_empty() { "all" } else { "and the rest" };
+            writeln!(f, "quotas: {}{rest} have the default", String::from_iter(rates))?;
+        }
         self.describe_nodes(f)?;
         if let Some((written, left)) =
             self.disk_written_bytes_per_trade.zip(self.disk_left_bytes_per_trade)

@@ -211,7 +211,7 @@ enum Action {
         /// How much it may send each second, for ever [default: the consortium's]
         #[arg(long, value_name = "BYTES")]
         bytes_per_s: Option<NonZero<u64>>,
-        /// How far it may run ahead of that rate [default: the consortium's]
+        /// How far it may run ahead of that rate: more than 4 MiB [default: the consortium's]
         #[arg(long, value_name = "BYTES")]
         burst_bytes: Option<NonZero<u64>>,
         #[command(flatten)]
@@ -285,6 +285,9 @@ enum Action {
     /// Until then the previous release can be put back. Afterwards a node with an older build stops,
     /// and catches up once it has been replaced. Read docs/operate/upgrade.md first.
     Upgrade {
+        /// Give the present default quota to each member that still has the one from before format 7
+        #[arg(long)]
+        lower_quotas: bool,
         #[command(flatten)]
         governed: Governed,
     },
@@ -436,7 +439,12 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             let add = add.iter().map(|it| Candidate::load(it)).collect::<Result<_, _>>()?;
             governed.change(output, |it| it.set_governors(add, remove, threshold))
         }
-        Action::Upgrade { governed } => governed.change(output, |it| Ok(it.upgrade())),
+        Action::Upgrade { lower_quotas, governed } => governed.change_after(output, async |it| {
+            if !lower_quotas {
+                it.check_quotas_are_chosen().await?;
+            }
+            Ok(it.upgrade())
+        }),
         Action::RetireSequencer { node, governed } => governed
             .order(output, async |cluster, key| {
                 cluster::retirement(cluster, key, &node, true).await

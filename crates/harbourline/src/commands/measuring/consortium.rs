@@ -28,7 +28,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let fleet = arguments.machines.as_deref().map(Fleet::load).transpose()?;
     let trace = Trace::load(&arguments.trace, &Scratch::default())?;
     let usual = fleet.as_ref().map_or(Consortium::DEFAULT_SEQUENCERS, Fleet::sequencer_count);
-    let mut consortium = driver::consortium(&trace.world, arguments.sequencers.unwrap_or(usual))?;
+    let mut consortium = driver::consortium(&trace, arguments.sequencers.unwrap_or(usual))?;
     if let Some(fleet) = fleet {
         let legs = legs_by_participant(&trace);
         let traffic =

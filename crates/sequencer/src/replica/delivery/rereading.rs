@@ -83,11 +83,11 @@ mod tests {
 
     /// Bug 425.
     #[test]
-    fn a_member_reads_again_at_its_own_quota_which_by_default_is_8_mib_a_second() {
+    fn a_member_reads_again_at_its_own_quota_which_by_default_is_2_mib_a_second() {
         let member = MemberId::FIRST_PARTICIPANT;
         let quotas = [
-            (Quota::default(), Quota::new(8 << 20, 64 << 30)),
-            (Quota::new(2 << 20, 1 << 30), Quota::new(2 << 20, 1 << 30)),
+            (Quota::default(), Quota::new(2 << 20, 16 << 30)),
+            (Quota::new(8 << 20, 1 << 30), Quota::new(8 << 20, 1 << 30)),
             (Quota::new(1, 10_000), Quota::new(1 << 20, 16 << 20)),
         ];
         for (given, expected) in quotas {
