@@ -10,6 +10,10 @@
 
 **What was rejected.** One topic for all reference data would have unrelated files void each other. A topic for each name would tell the sequencer which changes share names, and have every member keep millions.
 
-**Which test shows it.** `an_overtaken_correction_that_lists_several_names_undoes_nothing`. It checks the directory at a node and at a governor. `nor_does_an_overtaken_correction_that_lists_several_names` asks the log to refuse the whole entry, and is still expected to fail, so that part is open.
+**What that left.** The entry's other names still took effect, so half of an abandoned correction could stand. From format 7, readers drop all of an entry's corrections if one is overtaken.
+The names that it adds still count, with their own reference data: a later piece may have been signed in advance, and list an instrument whose issuer this one adds.
+The log itself cannot refuse the entry, as it cannot read names. So the test that asked for that was replaced by one of what readers have.
 
-**What it cost.** A correction is up to twice as long. The entry's other names do take effect, as the quorum signed them. So does one that was changed and then changed back.
+**Which test shows it.** `an_overtaken_correction_that_lists_several_names_corrects_none` checks the directory at a node and at a governor.
+
+**What it cost.** A correction is up to twice as long. A name that was changed and then changed back does not count as overtaken.

@@ -100,6 +100,9 @@ pub struct Delta {
     /// From format 6: what the names in `details` had when this was drafted. It is encoded after the whole change.
     #[serde(skip)]
     pub replaced: Option<Details>,
+    /// From format 7: its corrections take effect together or not at all.
+    #[serde(skip)]
+    pub corrects_whole: bool,
 }
 
 impl Delta {
@@ -107,12 +110,32 @@ impl Delta {
         Self { is_unnumbered: true, ..Self::default() }
     }
 
-    /// Compare and swap: a name keeps reference data that it has been given since this was drafted.
+    /// Compare and swap: a name keeps reference data that it has been given since this was drafted, and then
+    /// no other is corrected. The names that it adds still count, as a later entry may rest on them.
     fn drop_overtaken(&mut self, present: &Details) {
         let Some(Details { bics, instruments, .. }) = &self.replaced else { return };
-        self.details.bics.retain(|it, _| present.bics.get(it) == bics.get(it));
-        self.details.instruments.retain(|it, _| present.instruments.get(it) == instruments.get(it));
+        let is_overtaken = drop_changed(&mut self.details.bics, bics, &present.bics)
+            | drop_changed(&mut self.details.instruments, instruments, &present.instruments);
+        if is_overtaken && self.corrects_whole {
+            keep_added(&mut self.details.bics, &self.parties);
+            keep_added(&mut self.details.instruments, &self.instruments);
+        }
     }
+}
+
+/// Drops what is `wanted` for the names that have changed. Returns whether any has changed to something else.
+fn drop_changed<K: Ord, V: PartialEq>(
+    wanted: &mut BTreeMap<K, V>,
+    drafted: &BTreeMap<K, V>,
+    present: &BTreeMap<K, V>,
+) -> bool {
+    let changed = wanted.extract_if(.., |name, _| present.get(name) != drafted.get(name));
+    changed.filter(|(name, value)| present.get(name) != Some(value)).count() > 0
+}
+
+fn keep_added<K: Ord, V, T>(wanted: &mut BTreeMap<K, V>, added: &[(K, T)]) {
+    let added = BTreeSet::from_iter(added.iter().map(|(name, _)| name));
+    wanted.retain(|name, _| added.contains(name));
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -206,6 +229,7 @@ impl Directory {
             calendar: (self.calendar != earlier.calendar).then(|| self.calendar.clone()),
             is_unnumbered: false,
             replaced: None,
+            corrects_whole: false,
         }
     }
 

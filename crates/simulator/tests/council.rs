@@ -351,30 +351,31 @@ fn correction_of_bics(rows: &[(&str, &str)]) -> Change {
     Change::Add(seal::Additions { corrects: true, parties, instruments: vec![] })
 }
 
-/// Hands in a correction of two names, after a later one of the second.
-fn overtaken_correction_counts(stage: &mut Stage) -> bool {
-    let [abandoned, later] = [&[("a", "BNPAFRPP"), ("b", "DEUTDEFF")][..], &[("b", "COBADEFF")]]
-        .map(|it| signed(stage, &correction_of_bics(it), &["x", "y"]));
-    assert!(counts_now(stage, &later));
-    counts_now(stage, &abandoned)
-}
-
-#[test]
-#[should_panic(expected = "known issue 3732")]
-fn nor_does_an_overtaken_correction_that_lists_several_names() {
-    assert!(!overtaken_correction_counts(&mut with_founder_seated()), "known issue 3732");
-}
-
-/// Bug 3732.
-#[test]
-fn an_overtaken_correction_that_lists_several_names_undoes_nothing() {
+/// Hands in a correction of two names after one of the second, and checks what a node and a governor then have.
+fn overtake(meanwhile: &str, expected: &[(&str, &str)]) {
     let mut stage = with_founder_seated();
-    overtaken_correction_counts(&mut stage);
+    let first = [("a", "ABNANL2A"), ("b", "INGBNL2A")];
+    let first = signed(&stage, &correction_of_bics(&first), &["x", "y"]);
+    assert!(counts_now(&mut stage, &first));
+    let [abandoned, later] = [&[("a", "BNPAFRPP"), ("b", "DEUTDEFF")][..], &[("b", meanwhile)]]
+        .map(|it| signed(&stage, &correction_of_bics(it), &["x", "y"]));
+    assert!(counts_now(&mut stage, &later));
+    counts_now(&mut stage, &abandoned);
     let at_node = stage.ask(&party("b"), |snapshot| snapshot.registry()).unwrap();
-    let wanted = correction_of_bics(&[("a", "BNPAFRPP"), ("b", "COBADEFF")]);
+    let wanted = correction_of_bics(expected);
     for registry in [at_node, stage.governor().registry_for(&wanted)] {
         assert_eq!(wanted.applied_to(&registry).unwrap(), registry);
     }
+}
+
+#[test]
+fn an_overtaken_correction_that_lists_several_names_corrects_none() {
+    overtake("COBADEFF", &[("a", "ABNANL2A"), ("b", "COBADEFF")]);
+}
+
+#[test]
+fn a_correction_is_not_overtaken_by_one_that_agrees_with_it() {
+    overtake("DEUTDEFF", &[("a", "BNPAFRPP"), ("b", "DEUTDEFF")]);
 }
 
 #[test]
@@ -397,4 +398,19 @@ fn a_governor_can_sign_every_piece_in_advance_even_if_the_first_brings_a_new_key
         assert!(counts_now(&mut stage, &submission));
     }
     assert!(stage.context("a").hosts(&party("p5999")));
+}
+
+#[test]
+fn the_upgrade_lowers_the_quotas_that_nobody_chose_and_makes_a_small_burst_hold_its_overdraft() {
+    use base::version::{Protocol, Version};
+    use stream::Quota;
+    let mut registry = two_of_three().registry;
+    registry.roster.charter.protocol = Protocol::of(Version(6));
+    let (busy, small) = (Quota::new(50 << 20, 64 << 30), Quota::new(1_000, 10_000));
+    for (name, quota) in [("a", busy), ("b", small)] {
+        registry = Change::SetQuota { name: name.into(), quota }.applied_to(&registry).unwrap();
+    }
+    let roster = Change::Upgrade(Protocol::default()).applied_to(&registry).unwrap().roster;
+    let quotas = ["a", "b", "c"].map(|it| roster.terms_of(roster.named(it).unwrap()).quota);
+    assert_eq!(quotas, [busy, Quota::new(1_000, 10_000 + (4 << 20)), Quota::new(2 << 20, 16 << 30)]);
 }
