@@ -16,9 +16,9 @@ mod growing;
 mod moving;
 mod orders;
 mod proposal;
+mod quotas;
 mod rekeying;
 mod rotation;
-mod quotas;
 mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -291,8 +291,8 @@ impl Governance {
                 self.make(&change, approve).await?
             }
             (Change::Upgrade(protocol), _) => {
- self.recording_quotas(async |it| it.enact_upgrade(*protocol, approve).await).await?
-}
+                self.recording_quotas(async |it| it.enact_upgrade(*protocol, approve).await).await?
+            }
             _ => self.enact_and_record(&change, approve).await?,
         };
         Ok(Made { what: outcome_in_words(&change), ..made })

@@ -66,7 +66,7 @@ impl OpenChange {
             let mut change: Self = commit::codec::take(&mut rest)?;
             change.delta.replaced = (!rest.is_empty()).then(|| decode(rest)).transpose()?;
             change.delta.corrects_whole =
- version.is_some_and(|it| Protocol::of(it).allows(Feature::LiveRules));
+                version.is_some_and(|it| Protocol::of(it).allows(Feature::LiveRules));
             return Ok(change);
         }
         v4::OpenChange::decode(version.unwrap_or(Version::OLDEST), bytes).ok_or(Malformed)

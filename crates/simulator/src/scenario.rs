@@ -808,7 +808,8 @@ impl Scenario {
             ..self.retention
         };
         Self {
-            quota: Quota::new(dice.pick(&[20_000, 100_000]), dice.pick(&[4_000, 50_000])).plus_overdraft(),
+            quota: Quota::new(dice.pick(&[20_000, 100_000]), dice.pick(&[4_000, 50_000]))
+                .plus_overdraft(),
             attacks: Attack::ALL.to_vec(),
             has_flood: true,
             holds_the_archive: true,

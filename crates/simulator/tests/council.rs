@@ -412,5 +412,8 @@ fn the_upgrade_lowers_the_quotas_that_nobody_chose_and_makes_a_small_burst_hold_
     }
     let roster = Change::Upgrade(Protocol::default()).applied_to(&registry).unwrap().roster;
     let quotas = ["a", "b", "c"].map(|it| roster.terms_of(roster.named(it).unwrap()).quota);
-    assert_eq!(quotas, [busy, Quota::new(1_000, 10_000 + (4 << 20)), Quota::new(2 << 20, 16 << 30)]);
+    assert_eq!(
+        quotas,
+        [busy, Quota::new(1_000, 10_000 + (4 << 20)), Quota::new(2 << 20, 16 << 30)]
+    );
 }

@@ -513,7 +513,8 @@ fn motion_in_words(
                 "A node whose build lacks it stops there, and no such build can be put back."
                     .to_owned(),
             ];
-            let quotas = quotas.map(|(name, it)| format!("Let {name} send {}.", quota_in_words(&it)));
+            let quotas =
+                quotas.map(|(name, it)| format!("Let {name} send {}.", quota_in_words(&it)));
             lines.into_iter().chain(quotas).collect()
         }
     };

@@ -727,7 +727,10 @@ fn work_that_waits_for_a_strangers_quota_makes_no_overload_of_a_slow_leader() {
         policy.terms.extend((2..stranger.0).map(|id| (MemberId(id), MemberPolicy::default())));
         policy.terms.insert(
             stranger,
-            MemberPolicy { quota: Quota::new(1, 10_000).plus_overdraft(), ..MemberPolicy::default() },
+            MemberPolicy {
+                quota: Quota::new(1, 10_000).plus_overdraft(),
+                ..MemberPolicy::default()
+            },
         );
         let mut change = submission(Class::Registry, "terms", &[]);
         change.parts.push((MemberId::SEQUENCER, postcard::to_stdvec(&policy).unwrap().into()));

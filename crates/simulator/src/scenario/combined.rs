@@ -56,7 +56,8 @@ impl Scenario {
         }
         it.has_thieves = dice.chance(15);
         if dice.chance(15) {
-            it.quota = Quota::new(dice.pick(&[20_000, 100_000]), dice.pick(&[4_000, 50_000])).plus_overdraft();
+            it.quota = Quota::new(dice.pick(&[20_000, 100_000]), dice.pick(&[4_000, 50_000]))
+                .plus_overdraft();
         }
         it.has_a_council = dice.chance(20);
         // Nobody here would end a suspension again, if a disaster had undone that.

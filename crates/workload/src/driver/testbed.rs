@@ -51,7 +51,11 @@ pub fn consortium(trace: &Trace, sequencers: usize) -> Result<Consortium, Replay
         InstrumentPlan::new(&instrument.name, kind, &world[instrument.issuer].name)
     });
     let netting_agent = world.netting_agent.map(|it| world[it].name.clone());
-    Ok(Consortium { netting_agent, quotas, ..Consortium::local(sequencers, participants, instruments)? })
+    Ok(Consortium {
+        netting_agent,
+        quotas,
+        ..Consortium::local(sequencers, participants, instruments)?
+    })
 }
 
 pub struct Testbed {
@@ -124,7 +128,15 @@ impl Testbed {
     fn new(cluster: Cluster, keeper: Keeper) -> Self {
         let usage = Mutex::new(vec![Usage::default(); cluster.nodes.len()]);
         let (sites, round_trip_between_sites) = Default::default();
-        Self { cluster, quotas: None, auditor: None, sites, round_trip_between_sites, keeper, usage }
+        Self {
+            cluster,
+            quotas: None,
+            auditor: None,
+            sites,
+            round_trip_between_sites,
+            keeper,
+            usage,
+        }
     }
 
     /// `None` if the cluster is somebody else's.
