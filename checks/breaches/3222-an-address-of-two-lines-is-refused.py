@@ -25,7 +25,7 @@ def imported(text):
     c.cli("govern", "add-parties", c.root + "/parties.csv")
     Path(c.root + "/positions.csv").write_bytes(text.encode())
     for words in ["--consent", "--profile", c.dir + "/clients/participants/bank-a.toml"], ["--as", "registrar"]:
-        said = c.cli("import", c.root + "/positions.csv", *words, check=False)
+        said = c.cli("import", c.root + "/positions.csv", "--rows", "1", *words, check=False)
         if "error[" in said:
             assert "INVALID_REQUEST" in said, said
             return said.split("positions.csv")[1].splitlines()[0], None

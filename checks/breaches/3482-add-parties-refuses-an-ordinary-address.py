@@ -19,7 +19,7 @@ def scenario():
     c.up()
     town = "Boston MA" if CONTROL else "Boston, MA"
     Path(c.root + "/parties.csv").write_text(f'name,host,address\na-fund,bank-a,"1 High Street\n{town}\nUSA"\n')
-    said = c.cli("govern", "add-parties", c.root + "/parties.csv", check=False)
+    said = c.cli("govern", "add-parties", c.root + "/parties.csv", "--rows", "1", check=False)
     if "error[" in said:
         raise Broken("a sound file is refused" + said.split("parties.csv")[1].splitlines()[0])
     return "the party was added"

@@ -23,7 +23,7 @@ def scenario():
     file = Path(c.root + "/positions.csv")
     file.write_text(f'owner,instrument,amount,address,currency,value\nbank-a,XS1,100,"{address}",EUR,9950\n')
     for words in ["--consent", "--as", "bank-a"], ["--as", "registrar"]:
-        said = c.cli("import", str(file), *words, check=False)
+        said = c.cli("import", str(file), "--rows", "1", *words, check=False)
         if "error[" in said:
             raise Broken("a sound file is refused" + said.split("positions.csv")[1].splitlines()[0])
     return "the position was imported"

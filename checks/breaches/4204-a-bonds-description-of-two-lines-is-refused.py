@@ -20,8 +20,8 @@ def scenario():
     file, word = Path(c.root, "positions.csv"), "annual" if CONTROL else "EUR"
     file.write_text(f'owner,description,instrument,units\nbank-a,"Bund 2031, {word}, fixed rate\nsenior unsecured",XS1,5\n')
     c.grant("bank-a", "registrar", "XS1")
-    said = c.cli("import", file, "--as", "registrar", check=False)
-    if "a quote runs over" in said:
+    said = c.cli("import", file, "--rows", "1", "--as", "registrar", check=False)
+    if "error[" in said:
         raise Broken("a sound file was refused: " + " ".join(said.split()))
     assert c.call("registrar", "balances", party="registrar", as_issuer=True)["balances"], said
     return "the position was imported"

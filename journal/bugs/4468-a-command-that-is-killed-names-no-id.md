@@ -4,6 +4,12 @@
 
 **How it showed.** A command without `--id` that is ended by SIGKILL or SIGHUP names no id, although its trade may commit.
 
-**Why it stays.** SIGKILL cannot be caught, so the id would have to be printed first. That breaks scripts which take all of either stream for JSON. A handler for SIGHUP would end a command under `nohup` (argued). No fix has been attempted.
+**Fix.** The id is printed before the trade is sent. For people it is a note on standard error. With `--json` it is the first field of the result, which is flushed before the send, and the other fields follow on the same line.
 
-**Which test shows it.** Its script, which is expected to fail.
+| option | what it breaks |
+| --- | --- |
+| A line on standard error | Scripts that take all of standard error for the error's JSON, and those that merge the streams. The second kind would fail only after the trade has committed |
+| `--json` needs `--id`, as the study proposed | Every script that gives no id, although before anything is sent |
+| **The result's first field** | Standard output has `{"trade_id":...}` after a failure, where it was empty |
+
+**Test.** `an_interrupted_command_names_the_id_that_it_has_made_up` now sends SIGKILL too, with and without `--json`. Its script holds.

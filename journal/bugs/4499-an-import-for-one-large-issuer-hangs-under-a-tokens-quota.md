@@ -6,6 +6,6 @@
 
 **The cause.** The import begins again at the issuer's first page whenever the quota refuses one.
 
-**This bug is open.** No further fix has been tried.
+**Fix.** The library's stream of balance pages goes on after a refusal for load, with the page that was refused. The import waits for room for each page, and no longer for the listing.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** Its script.

@@ -6,6 +6,6 @@
 
 **The cause.** That line reads as a row with an instrument and an amount.
 
-**This bug is open.** No further fix has been tried.
+**Fix.** The reader no longer guesses: see [rows are counted](../rows-are-counted.md).
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** Its script, and `a_cell_of_several_lines_is_read_only_if_the_count_of_rows_agrees`.

@@ -90,6 +90,7 @@ impl Client {
     }
 
     /// The same in pages, each fetched when it is wanted. All are as of one offset.
+    /// After `OVERLOADED` or `QUOTA_EXCEEDED` the stream goes on, with the page that was refused.
     pub fn balance_pages(&self, holdings: &Holdings) -> BalancePages {
         self.pages_of(self.balances_request(holdings))
     }
@@ -130,18 +131,31 @@ impl Client {
 
     fn pages_of(&self, request: v1::GetBalancesRequest) -> BalancePages {
         let first = Some((self.clone(), v1::GetBalancesRequest { page_size: 10_000, ..request }));
-        let pages = stream::try_unfold(first, |next| async move {
-            let Some((client, request)) = next else { return Ok(None) };
-            let v1::GetBalancesResponse { offset, balances, next_page_token: page_token } =
-                client.call(request.clone(), rpc!(get_balances)).await?;
-            let page = AsOf { offset: client.observe(offset), value: try_convert_all(balances)? };
-            let has_more = !page_token.is_empty();
-            Ok(Some((
-                page,
-                has_more.then_some((client, v1::GetBalancesRequest { page_token, ..request })),
-            )))
+        let pages = stream::unfold(first, |next| async move {
+            let (client, request) = next?;
+            Some(match client.balance_page(request.clone()).await {
+                Ok((page, page_token)) => {
+                    let has_more = !page_token.is_empty();
+                    let next = v1::GetBalancesRequest { page_token, ..request };
+                    (Ok(page), has_more.then_some((client, next)))
+                }
+                Err(problem) => {
+                    let lacks_room = matches!(problem.code, Code::Overloaded | Code::QuotaExceeded);
+                    (Err(problem), lacks_room.then_some((client, request)))
+                }
+            })
         });
         pages.boxed()
+    }
+
+    async fn balance_page(
+        &self,
+        request: v1::GetBalancesRequest,
+    ) -> Result<(AsOf<Vec<Balance>>, Bytes), Problem> {
+        let v1::GetBalancesResponse { offset, balances, next_page_token } =
+            self.call(request, rpc!(get_balances)).await?;
+        let value = try_convert_all(balances)?;
+        Ok((AsOf { offset: self.observe(offset), value }, next_page_token))
     }
 
     /// Which of the node's parties the token may read, and for which it may act.

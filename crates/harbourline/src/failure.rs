@@ -41,8 +41,8 @@ impl Failure {
         Self { code: code.to_owned(), ..self }
     }
 
-    pub fn under_own_id(self, own_id: Option<TradeId>) -> Self {
-        Self { own_id, ..self }
+    pub fn under_own_id(self, id: TradeId) -> Self {
+        Self { own_id: Some(id), ..self }
     }
 
     /// Begins the message with a sentence on what the command had done by then.

@@ -2,10 +2,17 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use comfy_table::{Table, presets};
+use ledger::TradeId;
+use serde_json::json;
 
 use crate::failure::Failure;
+
+const TRADE_ID: &str = "trade_id";
+/// Standard output has the beginning of a JSON object, which the result continues.
+static IS_BEGUN: AtomicBool = AtomicBool::new(false);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Output {
@@ -33,6 +40,27 @@ impl Output {
         if self.write(text, json)? { Ok(()) } else { std::process::exit(0) }
     }
 
+    /// Names an id that the command has made up before `send` runs, so that a command which is killed has told it.
+    /// In JSON it is the result's first field, and standard output still gets one object.
+    pub async fn naming_trade(
+        self,
+        id: &TradeId,
+        send: impl Future<Output = Result<(), Failure>>,
+    ) -> Result<(), Failure> {
+        if self == Self::Text {
+            let _ = writeln!(io::stderr(), "note: sending it with --id {id}");
+            return send.await;
+        }
+        print_part(format_args!(r#"{{"{TRADE_ID}":{}"#, json!(id)))?;
+        printed(io::stdout().flush())?;
+        IS_BEGUN.store(true, Ordering::Relaxed);
+        let sent = send.await;
+        if IS_BEGUN.swap(false, Ordering::Relaxed) {
+            let _ = print_part("}\n");
+        }
+        sent
+    }
+
     /// A column that is not read may be a misspelling of one that would be.
     pub fn note_unused_columns(self, headings: &[String]) {
         // A script may take all of standard error for JSON.
@@ -45,6 +73,11 @@ impl Output {
     fn write(self, text: impl Display, json: serde_json::Value) -> Result<bool, Failure> {
         match self {
             Self::Text => print_part(format_args!("{text}\n")),
+            Self::Json if IS_BEGUN.swap(false, Ordering::Relaxed) => {
+                let rest = json.as_object().into_iter().flatten().filter(|it| it.0 != TRADE_ID);
+                let fields = rest.map(|(name, value)| format!(",{}:{value}", json!(name)));
+                print_part(String::from_iter(fields) + "}\n")
+            }
             Self::Json => print_part(format_args!("{json}\n")),
         }
     }
@@ -52,7 +85,11 @@ impl Output {
 
 /// Prints a part of a result that is too long to hold, and returns whether there is still a reader.
 pub fn print_part(part: impl Display) -> Result<bool, Failure> {
-    match write!(io::stdout().lock(), "{part}") {
+    printed(write!(io::stdout().lock(), "{part}"))
+}
+
+fn printed(written: io::Result<()>) -> Result<bool, Failure> {
+    match written {
         Ok(()) => Ok(true),
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
         Err(error) => Err(Failure::new(

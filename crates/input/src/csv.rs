@@ -4,7 +4,10 @@
 //! Titles above it, empty rows, spaces around cells and other columns are passed over.
 //!
 //! A comma between two digits, outside quotes, never parts a number from a column that is passed over.
-//! It may as well be within the number, so the row is refused. So is one in which a stray quote may have swallowed others.
+//! It may as well be within the number, so the row is refused.
+//!
+//! Nothing in the text tells a cell of several lines from rows that stray quotes have joined. So a file with
+//! such a cell is read only if its user says how many rows it has.
 
 mod rows;
 
@@ -61,20 +64,13 @@ pub struct Shape {
     pub least_headings: usize,
     /// Whether a line may be a row. Each required column has a single word.
     pub may_be_row: fn(Line) -> bool,
-    /// Whether a line within quotes could be taken as a row, which tells it from a line of an address.
-    pub could_be_taken: Box<dyn Fn(Line) -> bool + Send>,
-    /// Whether any column of a line names something that exists. It is shown only what stands within the quotes.
-    pub names_something: Box<dyn Fn(Line) -> bool + Send>,
+    /// How many rows the user says there are below the header, without the empty ones.
+    pub rows: Option<u64>,
 }
 
 impl Shape {
-    pub fn new(names_something: impl Fn(Line) -> bool + Clone + Send + 'static) -> Self {
-        Self {
-            least_headings: 1,
-            may_be_row: |_| true,
-            could_be_taken: Box::new(names_something.clone()),
-            names_something: Box::new(names_something),
-        }
+    pub fn with_rows(rows: Option<u64>) -> Self {
+        Self { least_headings: 1, may_be_row: |_| true, rows }
     }
 }
 
@@ -87,6 +83,7 @@ pub struct CsvFile {
     header_line: u64,
     delimiter: u8,
     row: Row,
+    rows_read: u64,
 }
 
 fn text_of(cell: &[u8]) -> String {
@@ -139,8 +136,9 @@ impl CsvFile {
         let rest: Box<dyn BufRead + Send> =
             Box::new(Cursor::new(head.split_off(start)).chain(text));
         let (path, reader) = (path.to_owned(), Rows::new(rest, delimiter));
+        let row = Row::default();
         let mut this =
-            Self { shape, path, reader, header, header_line, delimiter, row: Row::default() };
+            Self { shape, path, reader, header, header_line, delimiter, row, rows_read: 0 };
         let mut onwards = &head[..];
         for (line, title) in (1..).zip(head.split_inclusive(|it| *it == b'\n')) {
             // A quote that the line leaves open may be a stray one, or be closed on a later line.
@@ -155,7 +153,7 @@ impl CsvFile {
             onwards = &onwards[title.len()..];
         }
         // The header's quotes are checked like those of any row.
-        this.advance()?;
+        this.read_row()?;
         Ok(this)
     }
 
@@ -181,56 +179,35 @@ impl CsvFile {
         self.header.get(place).is_none_or(|(_, column)| column.is_none())
     }
 
-    fn judge<'a>(&self, cells: impl Iterator<Item = &'a [u8]>, by: impl Fn(Line) -> bool) -> bool {
+    fn may_be_row<'a>(&self, cells: impl Iterator<Item = &'a [u8]>) -> bool {
         let cells = Vec::from_iter(cells.take(self.header.len()));
-        by(&|column| {
+        let text = |column| {
             let cell = self.place_of(column).and_then(|it| cells.get(it));
             cell.map(|it| text_of(it)).unwrap_or_default()
-        })
-    }
-
-    fn may_be_row<'a>(&self, cells: impl Iterator<Item = &'a [u8]>) -> bool {
-        self.judge(cells, |text| {
-            let columns = self.header.iter().filter_map(|(_, column)| *column);
-            let mut required = columns.filter(|it| matches!(it, Column::Required(_)));
-            required.all(|it| text(it).split_whitespace().count() == 1)
-                && (self.shape.may_be_row)(text)
-        })
-    }
-
-    /// Whether these `pieces` of a quoted cell name something that exists, if they begin in the column at `place`.
-    fn hides_a_name(&self, place: usize, pieces: &[&[u8]]) -> bool {
-        let cells = std::iter::repeat_n(&[][..], place).chain(pieces.iter().copied());
-        self.judge(cells, &self.shape.names_something)
-    }
-
-    /// Whether the quoted `cell` at `place` would be several rows without its quotes.
-    fn may_hide_rows<'a>(&'a self, place: usize, cell: &'a [u8]) -> bool {
-        let pieces = |line: &'a [u8]| Vec::from_iter(line.split(|it| *it == self.delimiter));
-        let mut lines = cell.split(|it| *it == b'\n');
-        let (Some(first), Some(last)) = (lines.next(), lines.next_back()) else { return false };
-        let (first, last, cells) = (pieces(first), pieces(last), Vec::from_iter(self.row.cells()));
-        let (before, after) = (&cells[..place], &cells[place + 1..]);
-        let last_used = self.header.iter().rposition(|(_, it)| it.is_some()).unwrap_or_default();
-        // The cell that a stray quote belongs to may have separators, so each length of it is tried.
-        let mut beginnings = (0..first.len()).map(|at| &first[at..]);
-        let needs_last_line = self.may_be_row(self.row.cells())
-            && !beginnings.clone().any(|it| self.may_be_row(before.iter().chain(it).copied()));
-        let is_row = |within: &[&[u8]], after: &[&[u8]], is_needed: bool| {
-            let line = || within.iter().chain(after).copied();
-            self.may_be_row(line())
-                && (self.hides_a_name(0, within)
-                    || !is_needed && self.judge(line(), &self.shape.could_be_taken))
         };
-        let widths = last_used + 1..=self.header.len();
-        beginnings.any(|it| {
-            widths.contains(&(place + it.len())) && self.hides_a_name(place + 1, &it[1..])
-        }) || (1..=last.len()).any(|length| is_row(&last[..length], after, needs_last_line))
-            || lines.any(|it| is_row(&pieces(it), &[], false))
+        let columns = self.header.iter().filter_map(|(_, column)| *column);
+        let mut required = columns.filter(|it| matches!(it, Column::Required(_)));
+        required.all(|it| text(it).split_whitespace().count() == 1)
+            && (self.shape.may_be_row)(&text)
     }
 
     /// Moves on to the next row that is not empty. Returns false at the end of the file.
     pub fn advance(&mut self) -> Result<bool, CsvError> {
+        let has_row = self.read_row()?;
+        self.rows_read += u64::from(has_row);
+        match self.shape.rows {
+            Some(rows) if !has_row && rows != self.rows_read => {
+                let why = format!(
+                    "--rows says {rows}, and it has {}. Look for stray quotes that join rows",
+                    self.rows_read
+                );
+                Err(CsvError::new(&self.path, why))
+            }
+            _ => Ok(has_row),
+        }
+    }
+
+    fn read_row(&mut self) -> Result<bool, CsvError> {
         loop {
             let read = self.reader.read(&mut self.row);
             if !read.map_err(|error| self.error(error))? {
@@ -242,8 +219,8 @@ impl CsvFile {
             if self.row.has_text_after_closing_quote() {
                 return Err(self.error("a quote is not closed where its cell ends. Close it, and double any quote within the cell"));
             }
-            if self.row.cells().enumerate().any(|(place, cell)| self.may_hide_rows(place, cell)) {
-                return Err(self.error("a quote runs over a line that may be a row of its own. Close it, or take the line break out of the cell"));
+            if self.shape.rows.is_none() && self.row.cells().any(|it| it.contains(&b'\n')) {
+                return Err(self.error("a quote encloses a line break, so it may hide rows. If the cell is meant so, give --rows with the number of rows that you expect below the header"));
             }
             let cells = self.row.cells().enumerate();
             let mut filled = cells.filter(|(_, it)| !it.trim_ascii().is_empty()).peekable();
@@ -343,10 +320,14 @@ mod tests {
     const COUNT: Column = Column::Required(&["count"]);
 
     fn read(text: &str) -> Result<Vec<(u64, String, u8)>, String> {
+        read_expecting(None, text)
+    }
+
+    fn read_expecting(count: Option<u64>, text: &str) -> Result<Vec<(u64, String, u8)>, String> {
         let saved = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&saved, text).unwrap();
         let rows = || {
-            let shape = Shape::new(|text| text(NAME).len() == 1);
+            let shape = Shape::with_rows(count);
             let (mut file, mut rows) =
                 (CsvFile::open(saved.path(), &[NAME, COUNT], shape)?, Vec::new());
             while file.advance()? {
@@ -367,7 +348,8 @@ mod tests {
             "\n\"Booking\nnote\";name;count\nx;a;1\n\n;b;2",
             "\n\nname\tcount\tnote\na\t1\t\"two\nlines\"\nb\t2\n",
         ] {
-            assert_eq!(read(text), Ok(vec![(4, "a".into(), 1), (6, "b".into(), 2)]), "{text:?}");
+            let read = read_expecting(Some(2), text);
+            assert_eq!(read, Ok(vec![(4, "a".into(), 1), (6, "b".into(), 2)]), "{text:?}");
         }
     }
 
@@ -417,7 +399,7 @@ mod tests {
             }
         }
         assert!(read("name,count,note\na,\"1\"2,5").unwrap_err().starts_with(", line 2: a quote"));
-        for note in ["\"a \"\"b\"\"\" ", "a 3.5\" disk", "\"\"", "\"Fund\n1 High Street, Leeds\""] {
+        for note in ["\"a \"\"b\"\"\" ", "a 3.5\" disk", "\"\""] {
             let text = format!("name,count,note\r\na,1,{note}\r\n");
             assert_eq!(read(&text), Ok(vec![(2, "a".into(), 1)]), "{note}");
         }
@@ -491,15 +473,20 @@ mod tests {
     }
 
     #[test]
-    fn an_address_of_several_lines_is_read_wherever_it_stands() {
+    fn a_cell_of_several_lines_is_read_only_if_the_count_of_rows_agrees() {
         for text in [
             "name,count,address,city,code,land\na,1,\"Fund House\nHeadrow\",Leeds,LS1,UK",
             "name,count,address\na,1,\"Fund\nFloor 2, 1 High Street, Leeds\nUK\"",
             "name,count,address\na,1,\"1 High Street\nBoston, MA\nUSA\"",
             "address,name,count\n\"Fund\nHeadrow\",a,1",
             "name,address,count\na,\"Floor 2, Fund House\nHeadrow, Leeds\",1",
+            "name,count,note\na,1,\"Fund\n1 High Street, Leeds\"\n\n,,\n",
+            "name,note,count\na,\"North,1\nb,Smith\",1",
         ] {
-            assert_eq!(read(text), Ok(vec![(2, "a".into(), 1)]), "{text:?}");
+            assert_eq!(read_expecting(Some(1), text), Ok(vec![(2, "a".into(), 1)]), "{text:?}");
+            let (without, other) = (read(text).unwrap_err(), read_expecting(Some(2), text));
+            assert!(without.starts_with(", line 2: a quote") && without.contains("--rows"));
+            assert!(other.unwrap_err().starts_with(": --rows says 2, and it has 1"), "{text:?}");
         }
     }
 

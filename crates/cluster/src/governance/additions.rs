@@ -1,10 +1,8 @@
 //! Adding many parties or instruments with one change: their CSV files, and what governors are shown of them.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use input::csv::{Column, CsvError, CsvFile, Line, Shape};
-use ledger::{InstrumentKind, Party};
+use input::csv::{Column, CsvError, CsvFile, Shape};
 use seal::{Additions, Change, NewInstrument, NewParty};
 
 use super::{Governance, Motion};
@@ -34,28 +32,16 @@ impl From<CsvError> for ClusterError {
 }
 
 impl NamesFile {
-    pub fn of_parties(path: &Path, governance: &Governance) -> Result<Self, ClusterError> {
-        let hosts = BTreeSet::from_iter(
-            governance.governor.roster().members.values().map(|it| it.name.clone()),
-        );
-        Self::of_parties_at(path, hosts)
-    }
-
-    fn of_parties_at(path: &Path, hosts: BTreeSet<String>) -> Result<Self, ClusterError> {
-        let has_host = move |text: Line| hosts.contains(&text(HOST));
-        let mut shape = Shape::new(has_host.clone());
-        shape.could_be_taken =
-            Box::new(move |text| has_host(text) && text(PARTY).parse::<Party>().is_ok());
-        Self::read(path, &[PARTY, HOST, BIC], shape, |file, rows| {
+    pub fn of_parties(path: &Path, expected_rows: Option<u64>) -> Result<Self, ClusterError> {
+        Self::read(path, &[PARTY, HOST, BIC], expected_rows, |file, rows| {
             let (name, host) = (file.required(PARTY)?, file.required(HOST)?);
             rows.parties.push(NewParty { name, host, bic: file.optional(BIC)? });
             Ok(())
         })
     }
 
-    pub fn of_instruments(path: &Path) -> Result<Self, ClusterError> {
-        let shape = Shape::new(|text| text(KIND).parse::<InstrumentKind>().is_ok());
-        Self::read(path, &[INSTRUMENT, KIND, ISSUER, DECIMALS, ISIN], shape, |file, rows| {
+    pub fn of_instruments(path: &Path, expected_rows: Option<u64>) -> Result<Self, ClusterError> {
+        Self::read(path, &[INSTRUMENT, KIND, ISSUER, DECIMALS, ISIN], expected_rows, |file, rows| {
             rows.instruments.push(NewInstrument {
                 name: file.required(INSTRUMENT)?,
                 kind: file.required(KIND)?,
@@ -70,11 +56,11 @@ impl NamesFile {
     fn read(
         path: &Path,
         columns: &[Column],
-        shape: Shape,
+        expected_rows: Option<u64>,
         add: impl Fn(&CsvFile, &mut Additions) -> Result<(), CsvError>,
     ) -> Result<Self, ClusterError> {
         let (mut file, mut rows, mut lines) =
-            (CsvFile::open(path, columns, shape)?, Additions::default(), Vec::new());
+            (CsvFile::open(path, columns, Shape::with_rows(expected_rows))?, Additions::default(), Vec::new());
         while file.advance()? {
             if lines.len() == Additions::MAX_ROWS {
                 let why = format!("one change adds at most {} names. Split the file", lines.len());
@@ -129,23 +115,5 @@ pub(super) fn outcome_in_words(Additions { parties, instruments, .. }: &Addition
         ([only], []) => format!("{} hosts {}", only.host, only.name),
         ([], [only]) => format!("{} issues {}", only.issuer, only.name),
         _ => format!("The registry has all {} names", parties.len() + instruments.len()),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_address_before_a_host_is_told_from_two_rows_that_quotes_have_joined() {
-        let is_read = |rows: &str| {
-            let saved = tempfile::NamedTempFile::new().unwrap();
-            std::fs::write(&saved, format!("name,address,host\n{rows}\n")).unwrap();
-            NamesFile::of_parties_at(saved.path(), ["a".into(), "b".into()].into()).is_ok()
-        };
-        assert!(is_read("f1,\"Suite 5, Broadway\nBoston, MA\",a"));
-        for within in ["North,a\nf2,Smith", "North,typo\nf2,Smith", "North,a\nF2,Smith"] {
-            assert!(!is_read(&format!("f1,\"{within}\",b")), "{within}");
-        }
     }
 }

@@ -132,7 +132,11 @@ impl WholeTrade {
         let trade = Trade { key: TradeKey { submitter: connection.party()?.clone(), id }, legs };
         let order = if self.plain { Order::Plain(trade) } else { Order::Sealed(trade) };
         let order = if net_funding { Order::net_funded(order) } else { order };
-        self.sending.send(order, connection, output).await.map_err(|it| it.under_own_id(own_id))
+        let send = self.sending.send(order, connection, output);
+        match own_id {
+            Some(id) => output.naming_trade(&id, send).await.map_err(|it| it.under_own_id(id)),
+            None => send.await,
+        }
     }
 }
 

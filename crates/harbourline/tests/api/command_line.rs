@@ -286,7 +286,8 @@ async fn an_interrupted_command_names_the_id_that_it_has_made_up() {
 
     use crate::stand_in::{exchanged, save_endpoint, stand_in};
 
-    for signal in [Signal::SIGINT, Signal::SIGTERM] {
+    let signals = [Signal::SIGINT, Signal::SIGTERM, Signal::SIGKILL];
+    for (signal, is_json) in signals.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let test = TestCluster::init(&crate::support::consortium(3));
         let (tell, ids) = std::sync::mpsc::channel();
         let undecided = stand_in(&test, move |_, request| {
@@ -300,11 +301,21 @@ async fn an_interrupted_command_names_the_id_that_it_has_made_up() {
         save_endpoint(&test, &undecided);
         let mut pay =
             command(&test, "submit --plain --as bank-a", &["1 EUR from bank-a to bank-b"]);
+        let pay = pay.args(is_json.then_some("--json")).stdout(std::process::Stdio::piped());
         let paying = pay.stderr(std::process::Stdio::piped()).spawn().unwrap();
         let id = ids.recv_timeout(PATIENCE).unwrap();
         kill(nix::unistd::Pid::from_raw(paying.id() as i32), signal).unwrap();
-        let said = String::from_utf8(paying.wait_with_output().unwrap().stderr).unwrap();
-        assert!(said.contains(&format!("--id {id} --expires-at")), "{said}");
+        let ended = paying.wait_with_output().unwrap();
+        let [result, said] = [ended.stdout, ended.stderr].map(|it| String::from_utf8(it).unwrap());
+        let is_killed = signal == Signal::SIGKILL;
+        assert!(is_killed || said.contains(&format!("--id {id} --expires-at")), "{said}");
+        match is_json {
+            true => {
+                let end = if is_killed { "" } else { "}\n" };
+                assert_eq!(result, format!(r#"{{"trade_id":"{id}"{end}"#));
+            }
+            false => assert!(said.contains(&format!("--id {id}")), "{said}"),
+        }
     }
 }
 

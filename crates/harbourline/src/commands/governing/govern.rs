@@ -104,6 +104,9 @@ enum Action {
     AddParties {
         /// With the columns name and host, and perhaps bic
         file: PathBuf,
+        /// How many rows the file has below its header. It is needed if a cell has several lines
+        #[arg(long, value_name = "COUNT")]
+        rows: Option<u64>,
         #[command(flatten)]
         correction: Correction,
         #[command(flatten)]
@@ -113,6 +116,9 @@ enum Action {
     AddInstruments {
         /// With the columns name, kind and issuer, and perhaps decimals and isin
         file: PathBuf,
+        /// How many rows the file has below its header. It is needed if a cell has several lines
+        #[arg(long, value_name = "COUNT")]
+        rows: Option<u64>,
         #[command(flatten)]
         correction: Correction,
         #[command(flatten)]
@@ -391,11 +397,11 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             let rows = Additions { corrects: correction.correct, parties: Vec::new(), instruments };
             governed.change(output, |_| Ok(Change::Add(rows).into()))
         }
-        Action::AddParties { file, correction, governed } => {
-            governed.add_names(|it| NamesFile::of_parties(&file, it), &correction, output)
+        Action::AddParties { file, rows, correction, governed } => {
+            governed.add_names(NamesFile::of_parties(&file, rows)?, &correction, output)
         }
-        Action::AddInstruments { file, correction, governed } => {
-            governed.add_names(|_| NamesFile::of_instruments(&file), &correction, output)
+        Action::AddInstruments { file, rows, correction, governed } => {
+            governed.add_names(NamesFile::of_instruments(&file, rows)?, &correction, output)
         }
         Action::VoidProposals { governed } => governed.change(output, |it| Ok(it.void_proposals())),
         Action::RotateKeys { member, to, overlap, trust_file, governed } => {
@@ -515,15 +521,12 @@ impl Governor {
 impl Governed {
     fn add_names(
         self,
-        read: impl FnOnce(&Governance) -> Result<NamesFile, ClusterError>,
+        file: NamesFile,
         correction: &Correction,
         output: Output,
     ) -> Result<ExitCode, Failure> {
-        self.change(output, |it| {
-            let file = read(it)?;
-            output.note_unused_columns(&file.unused_headings);
-            it.add_names(file, correction.correct)
-        })
+        output.note_unused_columns(&file.unused_headings);
+        self.change(output, |it| it.add_names(file, correction.correct))
     }
 
     fn change(

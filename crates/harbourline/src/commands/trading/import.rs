@@ -39,6 +39,9 @@ Examples:
   harbourline import positions.csv --as registrar")]
 pub struct Arguments {
     file: PathBuf,
+    /// How many rows the file has below its header. It is needed if a cell has several lines
+    #[arg(long, value_name = "COUNT")]
+    rows: Option<u64>,
     /// As the holders, let each issuer issue their positions to them, within 7 days
     #[arg(long)]
     consent: bool,
@@ -68,7 +71,7 @@ impl From<CsvError> for Failure {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let Arguments { file, consent, check, skip_existing, decimal_mark, caller } = arguments;
+    let Arguments { file, rows, consent, check, skip_existing, decimal_mark, caller } = arguments;
     let mark = decimal_mark.map(|it| match it {
         Mark::Point => DecimalMark::Point,
         Mark::Comma => DecimalMark::Comma,
@@ -79,7 +82,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             Ok(party) => BTreeSet::from([party.clone()]),
             Err(_) => client.access().await?.act,
         };
-        let mut positions = Positions::read(&file, mark, client, output).await?;
+        let mut positions = Positions::read(&file, rows, mark, client, output).await?;
         let in_file = positions.rows.len();
         positions.rows.retain(|it| ours.contains(if consent { &it.owner } else { &it.issuer }));
         let (count, role) = (positions.rows.len(), if consent { "owner" } else { "issuer" });

@@ -122,21 +122,16 @@ fn leg_of(Position { issuer, owner, instrument, amount, .. }: &Position) -> Leg 
 async fn accounts(rows: &[Position], client: &Client) -> Result<Vec<Account>, Problem> {
     let mut accounts = vec![Account::Unused; rows.len()];
     for issuer in issuers(rows) {
-        let read = async || {
-            let mut pages = client.accounts_ever_used(&Holdings::issued_by(issuer));
-            while let Some(page) = pages.try_next().await? {
-                for held in page.value {
-                    let key = (issuer, &held.owner, &held.instrument);
-                    if let Ok(place) = rows.binary_search_by(|it| it.key().cmp(&key)) {
-                        let is_same = (held.amount, held.lots) == (rows[place].amount.get(), 0);
-                        accounts[place] =
-                            if is_same { Account::Done } else { Account::HoldsAnother };
-                    }
+        let mut pages = client.accounts_ever_used(&Holdings::issued_by(issuer));
+        while let Some(page) = once_there_is_room(async || pages.try_next().await).await? {
+            for held in page.value {
+                let key = (issuer, &held.owner, &held.instrument);
+                if let Ok(place) = rows.binary_search_by(|it| it.key().cmp(&key)) {
+                    let is_same = (held.amount, held.lots) == (rows[place].amount.get(), 0);
+                    accounts[place] = if is_same { Account::Done } else { Account::HoldsAnother };
                 }
             }
-            Ok(())
-        };
-        once_there_is_room(read).await?;
+        }
     }
     Ok(accounts)
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use client::Client;
-use input::csv::{Column, CsvError, CsvFile, Line, Shape};
+use input::csv::{Column, CsvError, CsvFile, Shape};
 use input::number::{self, BadNumber, DecimalMark};
 use ledger::{Amount, Instrument, Isin, Party};
 use seal::Directory;
@@ -18,25 +18,9 @@ const ISIN: Column = Column::Optional(&["isin"]);
 const AMOUNT: Column = Column::Optional(&["amount", "quantity"]);
 const UNITS: Column = Column::Optional(&["units"]);
 
-fn may_be_number(text: &str) -> bool {
-    text.contains(|it: char| it.is_ascii_digit())
-        && !text.contains(|it: char| it.is_alphabetic() || "%-/".contains(it))
-}
-
-fn shape(directory: &Directory) -> Shape {
-    let (parties, instruments) = (directory.parties.clone(), directory.instruments.clone());
-    let has_owner =
-        move |text: Line| text(OWNER).parse().is_ok_and(|it: Party| parties.get(&it).is_some());
+fn shape(rows: Option<u64>) -> Shape {
     Shape {
-        could_be_taken: Box::new(has_owner.clone()),
-        names_something: Box::new(move |text| {
-            let has_instrument =
-                text(INSTRUMENT).parse().is_ok_and(|it: Instrument| instruments.get(&it).is_some())
-                    || [INSTRUMENT, ISIN].into_iter().any(|it| text(it).parse::<Isin>().is_ok());
-            // A description may well name a currency or an ISIN.
-            has_owner(text)
-                || has_instrument && [AMOUNT, UNITS].into_iter().any(|it| may_be_number(&text(it)))
-        }),
+        rows,
         least_headings: 2,
         may_be_row: |text| {
             !(text(INSTRUMENT) + &text(ISIN)).is_empty()
@@ -77,6 +61,7 @@ struct Row {
 impl Positions {
     pub async fn read(
         path: &Path,
+        expected_rows: Option<u64>,
         mark: Option<DecimalMark>,
         client: &Client,
         output: Output,
@@ -84,7 +69,7 @@ impl Positions {
         // A look-up by name would tell the node who holds what in the rows that are not its own.
         let directory = &client.refresh_registry().await?.directory;
         let mut file =
-            CsvFile::open(path, &[OWNER, INSTRUMENT, ISIN, AMOUNT, UNITS], shape(directory))?;
+            CsvFile::open(path, &[OWNER, INSTRUMENT, ISIN, AMOUNT, UNITS], shape(expected_rows))?;
         if file.has(AMOUNT) == file.has(UNITS) || !(file.has(INSTRUMENT) || file.has(ISIN)) {
             let why = "this is taken for the header, and not for a title. It needs a column `instrument` or `isin`, and either `amount` or `units`";
             return Err(CsvError::at(path, file.header_line(), why).into());
