@@ -151,6 +151,7 @@ export const Badge = ({ tone, children }) => html`<span class="badge ${tone}">${
 const STATUSES = {
   STATUS_UNKNOWN: ["quiet"],
   STATUS_PENDING: ["busy", "In flight"],
+  STATUS_ANNOUNCED: ["warning", "Announced, not received"],
   STATUS_COMMITTED: ["good"],
   STATE_ALLEGED: ["warning", "Awaits you"],
   STATE_UNMATCHED: ["warning"],

@@ -2,6 +2,7 @@
 // the send may use up its id without settling. Neither can be undone.
 
 import * as format from "../format.js";
+import { link } from "../parts.js";
 import { contains, deliveryOf, duplicates, movement } from "./duplicates.js";
 import { awaitsParty, isOpen } from "./instructions.js";
 import { instructionOrNothing } from "./lookup.js";
@@ -13,6 +14,7 @@ import { findAlleged, withReference } from "./offers.js";
  * @typedef {object} Caution
  * @property {string} text
  * @property {Reference[]} [trades] The trades that the text speaks of.
+ * @property {{text: string, address: string}} [better] A way to enter the deal that has no such risk.
  * @property {string} [waiver] What the user can confirm to send all the same. Without it, nobody can.
  */
 /**
@@ -91,6 +93,30 @@ function omissions(party, { coordinator, sides, legs, namesSides, isCoordinated,
   return cautions;
 }
 
+/**
+ * A side with a mandate from the party can submit the deal too. Nothing pairs two such trades, and neither node
+ * hears of the other's in time.
+ *
+ * @param {Api} api
+ * @param {string} party
+ * @param {Draft} draft
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Caution[]>}
+ */
+async function rivalSubmitters(api, party, { sides }, signal) {
+  /** @param {string} grantee */
+  const ifTrusted = async (grantee) =>
+    (await api.call("mandates", { grantor: party, grantee }, signal)).mandates.length ? [grantee] : [];
+  const rivals = (await Promise.all(sides.filter((it) => it !== party).map(ifTrusted))).flat();
+  if (!rivals.length) return [];
+  const names = format.list(rivals);
+  const text =
+    `${names} may submit this deal too, under ${party}'s mandate. Both would then settle, with no warning. ` +
+    "An offer pairs with one of the counterparty's, and so settles once.";
+  const better = { text: "Enter it as an offer", address: link("offer") };
+  return [{ text, better, waiver: `${names} will not submit it` }];
+}
+
 /** @type {(party: string, draft: Draft) => Draft & {submitter: string}} */
 export const dealOf = (party, draft) => ({
   ...draft,
@@ -108,7 +134,8 @@ export const dealOf = (party, draft) => ({
  */
 export async function examine(api, party, draft, isRepeat, rivals, signal) {
   const { cautions, gap } = await duplicates(api, party, { ...dealOf(party, draft), rivals }, isRepeat, signal);
-  if (draft.way === "mandates") return { cautions, gap };
+  if (draft.way === "mandates")
+    return { cautions: [...cautions, ...(await rivalSubmitters(api, party, draft, signal))], gap };
   if (draft.isMatch) cautions.push(...omissions(party, draft));
 
   const onFile = await instructionOrNothing(api, party, draft.coordinator, draft.id, signal);
@@ -159,14 +186,11 @@ export function offerDuplicates(api, offer, alleged, isRepeat, rivals, signal) {
   const { party, reference, counterparty } = offer;
   // If both sides have entered the deal and one has slipped, each finds the other's offer alleged.
   /** @param {Offer} it */
-  const resembles = (it) => {
-    const shared = [
-      it.instrument === offer.instrument,
-      it.quantity === offer.quantity,
-      it.currency && it.cash_amount === offer.cash_amount,
-    ];
-    const needed = it.state === "STATE_UNMATCHED" ? 1 : 2;
-    return !!alleged && it.counterparty === counterparty && shared.filter(Boolean).length >= needed;
-  };
+  const resembles = (it) =>
+    !!alleged &&
+    it.counterparty === counterparty &&
+    (it.instrument === offer.instrument ||
+      it.quantity === offer.quantity ||
+      (!!it.currency && it.cash_amount === offer.cash_amount));
   return duplicates(api, party, { id: reference, legs: deliveryOf(offer), resembles, rivals }, isRepeat, signal);
 }

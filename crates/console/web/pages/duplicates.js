@@ -3,7 +3,7 @@
 import * as format from "../format.js";
 import { legsOf } from "./instructions.js";
 import { tradesById } from "./lookup.js";
-import { legsOf as legsOfOffer } from "./offers.js";
+import { legsOf as legsOfOffer, withReference } from "./offers.js";
 
 /** @import { Api, Instruction, Leg, Offer, Reference } from "../types.js" */
 /** @import { Report } from "./cautions.js" */
@@ -22,7 +22,7 @@ const THIS_TAB = crypto.getRandomValues(new Uint32Array(1))[0];
 const PAGE_SIZE = 1000;
 const MOST_PAGES = 5;
 const HAS_SETTLED = /_(COMMITTED|SETTLED)$/;
-const MAY_SETTLE = /_(COMMITTED|SETTLED|IN_FLIGHT|PENDING|ALLEGED|UNMATCHED|MISMATCHED)$/;
+const MAY_SETTLE = /_(COMMITTED|SETTLED|IN_FLIGHT|PENDING|ANNOUNCED|ALLEGED|UNMATCHED|MISMATCHED)$/;
 
 /** @type {(leg: Leg) => string} */
 export const movement = (leg) => JSON.stringify([leg.sender, leg.receiver, leg.instrument, leg.amount]);
@@ -74,11 +74,7 @@ const hashOf = (leg) =>
 export async function announce(api, party, { id, legs, submitter = "" }) {
   const own = { author: THIS_TAB, submitter, id, leg_hashes: legs.map(hashOf) };
   /** @type {{announcements: Announcement[]}} */
-  const { announcements } = await api.call("announce-entry", { party, announcement: own }).catch((problem) => {
-    // A twin of format 5 has no such call.
-    if (problem.code === "INVALID_REQUEST") return { announcements: [] };
-    throw problem;
-  });
+  const { announcements } = await api.call("announce-entry", { party, announcement: own });
   /** @type {(it: Announcement) => boolean} */
   const hasSameId = (it) => it.submitter === submitter && it.id === id;
   const place = announcements.findIndex(
@@ -90,7 +86,7 @@ export async function announce(api, party, { id, legs, submitter = "" }) {
 }
 
 /**
- * An announced entry counts as pending until the node shows what has become of it.
+ * What the node has under an announced entry. If that is nothing, its send may be on its way, or may never come.
  *
  * @param {Api} api
  * @param {string} party
@@ -99,9 +95,11 @@ export async function announce(api, party, { id, legs, submitter = "" }) {
  * @returns {Promise<Reference>}
  */
 async function referenceTo(api, party, { submitter, id }, signal) {
-  const pending = { submitter, trade_id: id, status: "STATUS_PENDING", isOffer: !submitter };
-  if (!submitter) return pending;
-  return (await tradesById(api, party, id, signal)).trades.find((it) => it.submitter === submitter) ?? pending;
+  const announced = { submitter, trade_id: id, status: "STATUS_ANNOUNCED", isOffer: !submitter };
+  if (submitter)
+    return (await tradesById(api, party, id, signal)).trades.find((it) => it.submitter === submitter) ?? announced;
+  const [offer] = await withReference(api, party, id, signal);
+  return offer ? { ...announced, status: offer.state } : announced;
 }
 
 /**
@@ -129,6 +127,21 @@ async function allOpen(api, path, party, signal) {
   }
   const compared = format.amount(rows.length);
   return { rows, gap: `Only the first ${compared} open ${path} were searched for the same amounts.` };
+}
+
+/**
+ * What can still be done about these other entries.
+ *
+ * @param {Reference[]} trades
+ * @param {string} instead What to do with one's own entry, if another has settled.
+ * @returns {string}
+ */
+export function remedy(trades, instead) {
+  if (trades.some((it) => HAS_SETTLED.test(it.status)))
+    return `What has settled is final. If it is this deal, ${instead}.`;
+  if (trades.every((it) => it.status === "STATUS_ANNOUNCED"))
+    return "Somebody was about to send it, but the node has not received it, and may never.";
+  return "To settle it once, keep one entry and have any other cancelled.";
 }
 
 /**
@@ -186,8 +199,8 @@ export async function duplicates(api, party, deal, isRepeat, signal) {
   );
 
   const text =
-    "This deal may have been entered already, and would then settle twice. To settle it once, keep " +
-    "one entry and have any other cancelled. These have the same id, or much the same terms:";
+    `This deal may have been entered already, and would then settle twice. ${remedy(trades, "do not send it again")} ` +
+    "These have the same id, or much the same terms:";
   return {
     cautions: trades.length ? [{ text, trades, waiver: "It will not settle twice" }] : [],
     gap: [instructed.gap, offered.gap].filter(Boolean).join(" "),

@@ -386,7 +386,7 @@ export function Instruct({ api, party, mayAct, route: [coordinator, trade_id] })
   return html`
     <${Heading}
       title=${trade_id ? "Match an instruction" : "New trade"}
-      note="All of its legs settle together, or none does."
+      note="All of its legs settle together, or none does. For securities against one payment, choose New offer."
     />
     ${
       mayAct

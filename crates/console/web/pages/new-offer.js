@@ -12,7 +12,7 @@ import { examineOffer, offerDuplicates } from "./cautions.js";
 import { announce, deliveryOf } from "./duplicates.js";
 import { Unconfirmed } from "./instruct.js";
 import { CALENDAR_EVERY_MS, PriorityOptions, Terms } from "./offer.js";
-import { findAlleged } from "./offers.js";
+import { OwnOffers, findAlleged } from "./offers.js";
 import { useCautions } from "./warnings.js";
 
 /** @import { Api, BusinessDay, Offer, OfferRequest, PageProps, TypedAmount } from "../types.js" */
@@ -235,6 +235,7 @@ function Review({ api, background: latest, draft, onBack }) {
           <span class="quiet">Once it has matched, cancelling takes both sides.</span>
         </footer>
       <//>
+      <${OwnOffers} ...${{ api, party: request.party, counterparty: request.counterparty }} calendar=${background.calendar} />
     </div>
   `;
 }

@@ -16,6 +16,7 @@ import {
   html,
   link,
   useFollowed,
+  usePolled,
 } from "../parts.js";
 import { useState } from "../vendor/hooks.js";
 
@@ -23,6 +24,7 @@ import { useState } from "../vendor/hooks.js";
 /** @typedef {{reference?: string, counterparty?: string, state?: string, date?: string, page_token?: string}} Search */
 /** @typedef {{offers: Offer[], next_page_token?: string}} OfferPage */
 
+const OWN_OFFERS_SHOWN = 20;
 const STATES = ["ALLEGED", "UNMATCHED", "PENDING", "SETTLED", "FAILED", "CANCELLED", "EXPIRED"];
 
 /** @param {Pick<Offer, "party" | "direction" | "counterparty" | "instrument" | "quantity" | "currency" | "cash_amount">} offer */
@@ -150,6 +152,36 @@ function Listing({ mayAct, offers, calendar }) {
   ];
   const rowKey = (/** @type {Offer} */ it) => it.number;
   return html`<${Table} columns=${columns} rows=${offers} rowKey=${rowKey} />`;
+}
+
+/**
+ * What the party itself has with one counterparty, for a user who is about to add to it.
+ *
+ * @param {{api: Api, party: string, counterparty: string, calendar: BusinessDay[]}} props
+ */
+export function OwnOffers({ api, party, counterparty, calendar }) {
+  /** @param {AbortSignal} signal */
+  const load = async (signal) => {
+    const request = { party, counterparty, page_size: OWN_OFFERS_SHOWN };
+    /** @type {OfferPage[]} */
+    const pages = [
+      await api.call("offers", request, signal),
+      await api.call("offers", { ...request, include_finished: true }, signal),
+    ];
+    const own = pages.flatMap((it) => it.offers).filter((it) => it.reference);
+    const offers = [...new Map(own.map((it) => [it.reference, it])).values()];
+    return { offers, hasMore: pages.some((it) => it.next_page_token) };
+  };
+  /** @param {{offers: Offer[], hasMore: boolean}} found */
+  const show = ({ offers, hasMore }) => html`
+    ${offers.length > 0 && html`<${Listing} ...${{ mayAct: false, offers, calendar }} />`}
+    ${(hasMore || !offers.length) && html`<footer class="quiet">${hasMore ? "Offers has the older ones." : "None."}</footer>`}
+  `;
+  return html`
+    <${Card} title="Your open and recent offers with ${counterparty}">
+      <${Loaded} result=${usePolled(load, [party, counterparty])} what="your offers">${show}<//>
+    <//>
+  `;
 }
 
 /** @param {{onSearch: (search: Search) => void}} props */

@@ -2,6 +2,7 @@
 
 import { Loaded, html, usePolled } from "../parts.js";
 import { useEffect, useMemo, useState } from "../vendor/hooks.js";
+import { remedy } from "./duplicates.js";
 import { References } from "./lookup.js";
 
 /** @import { Reference } from "../types.js" */
@@ -19,10 +20,11 @@ const identity = ({ text, waiver, trades }) =>
   JSON.stringify([text, waiver, trades?.map(nameOf).sort()]);
 
 /** @param {{caution: Caution, isWaived: boolean, onToggle: () => void}} props */
-const Warning = ({ caution: { text, trades, waiver }, isWaived, onToggle }) => html`
+const Warning = ({ caution: { text, trades, better, waiver }, isWaived, onToggle }) => html`
   <div class="caution" role="status">
     <p>${text}</p>
     ${trades && html`<${References} trades=${trades} />`}
+    ${better && html`<p><a class="button" href=${better.address}>${better.text}</a></p>`}
     ${
       waiver &&
       html`
@@ -49,7 +51,7 @@ const Crossed = ({ trades, address }) => html`
         ${
           trades
             ? "Your entry stands. These were made at the same moment, with much the same terms, so the " +
-              "deal may settle twice. To settle it once, keep one entry and have any other cancelled:"
+              `deal may settle twice. ${remedy(trades, "cancel yours, or agree an opposite trade if yours has settled too")}`
             : "Your entry stands. The search for another that was made at the same moment has failed."
         }
       </p>

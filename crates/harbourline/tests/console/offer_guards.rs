@@ -6,6 +6,7 @@ use crate::browser::Browser;
 use crate::entering::{BONDS, CASH, command, instruct, is_held_back, market, review_purchase};
 use crate::offers::fill;
 use crate::participant::signed_in;
+use crate::support::trading::trust;
 use crate::support::{TestCluster, eventually, harbourline, success};
 
 fn offer(test: &TestCluster, party: &str, terms: &str, price: &str) {
@@ -316,4 +317,58 @@ async fn of_two_users_who_send_one_deal_at_once_only_the_first_enters_it() {
     offering.press("It will not settle twice").await;
     offering.press("Make offer").await;
     offering.sees("Progress", &["0 of 10 XS0001"]).await;
+}
+
+#[tokio::test]
+async fn an_entry_that_was_announced_and_never_arrived_is_not_called_in_flight() {
+    let test = market().await;
+    let (first, second) = (signed_in(&test, "bank-a").await, signed_in(&test, "bank-a").await);
+    let lose_send = "const real = fetch;
+        window.fetch = (url, options) =>
+            /instruct$/.test(url) ? Promise.reject(new TypeError('lost')) : real(url, options)";
+    review_purchase(&first, "t1", "").await;
+    first.run(lose_send).await;
+    first.press("Confirm and send").await;
+    first.sees(".review", &["Not confirmed"]).await;
+
+    review_purchase(&second, "t2", "").await;
+    second.press("Confirm and send").await;
+    is_held_back(&second, &["has not received it", "t1 by bank-a Announced, not received"]).await;
+    let shown = second.sees(".review", &[]).await;
+    assert!(!shown.contains("In flight") && !shown.contains("any other cancelled"), "{shown}");
+}
+
+#[tokio::test]
+async fn a_deal_that_both_banks_could_submit_is_led_to_an_offer() {
+    let test = market().await;
+    for (grantor, grantee) in [("bank-a", "bank-b"), ("bank-b", "bank-a")] {
+        trust(test.cluster(), grantor, grantee, &["EUR", "XS0001"]).await;
+    }
+    let buyer = signed_in(&test, "bank-a").await;
+    review_purchase(&buyer, "ours", "").await;
+    buyer.press("Edit").await;
+    buyer.press("Under mandates").await;
+    buyer.press("Review").await;
+    is_held_back(&buyer, &["bank-b may submit this deal too"]).await;
+
+    command(&test, "bank-b", "submit --id theirs", &[CASH, BONDS]);
+    is_held_back(&buyer, &["theirs by bank-b Committed", "What has settled is final"]).await;
+    let shown = buyer.sees(".review", &[]).await;
+    assert!(!shown.contains("any other cancelled"), "{shown}");
+    buyer.press("Enter it as an offer").await;
+    buyer.sees("h1", &["New offer"]).await;
+}
+
+#[tokio::test]
+async fn a_bank_that_answers_an_allegement_sees_its_own_offers_with_that_counterparty() {
+    let test = market().await;
+    offer(&test, "bank-b", "deliver 10 XS0001 --to bank-a --reference S", "995 EUR");
+    offer(&test, "bank-a", "receive 9 XS0001 --from bank-b --reference slip", "900 EUR");
+    offer(&test, "bank-b", "deliver 9 XS0001 --to bank-a --reference matched", "900 EUR");
+    let settled = async || (shown(&test, "slip")["state"] == "STATE_SETTLED").then_some(());
+    eventually("the slip has settled", settled).await;
+    let buyer = signed_in(&test, "bank-a").await;
+    review_match(&buyer, "again").await;
+    is_held_back(&buyer, &["settle twice", "Offer slip"]).await;
+    buyer.sees("Your open and recent offers with bank-b", &["slip", "900", "Settled"]).await;
 }
