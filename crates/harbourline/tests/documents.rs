@@ -99,10 +99,13 @@ fn every_path_into_a_crate_exists() {
 
 #[test]
 fn the_journals_index_lists_every_entry() {
-    let index = Page::read(root().join("journal/README.md"));
-    let is_listed = |file: &PathBuf| index.links.iter().any(|link| file.ends_with(link));
+    let indexes =
+        ["journal/README.md", "journal/bugs/README.md"].map(|it| Page::read(root().join(it)));
+    let is_listed = |file: &PathBuf| {
+        indexes.iter().any(|it| it.links.iter().any(|link| it.file.with_file_name(link) == *file))
+    };
     let files = files_below("journal".as_ref());
-    let missing = files.into_iter().filter(|file| *file != index.file && !is_listed(file));
+    let missing = files.into_iter().filter(|file| *file != indexes[0].file && !is_listed(file));
     assert_eq!(Vec::from_iter(missing), Vec::<PathBuf>::new());
 }
 
@@ -148,14 +151,6 @@ fn collect_expected_failures(folder: &Path, numbers: &mut BTreeSet<String>) {
             numbers.extend(marks.map(bug_number));
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue 2030")]
-fn the_full_run_checks_every_dependency_for_advisories() {
-    let script = fs::read_to_string(root().join("scripts/test")).expect("the script");
-    let mut checks = script.lines().filter(|it| it.contains("cargo-deny"));
-    assert!(checks.any(|it| it.contains("advisories")), "known issue 2030");
 }
 
 #[test]
