@@ -227,10 +227,15 @@ async fn a_reader_that_has_gone_changes_no_exit_code() {
 async fn a_command_that_has_made_up_its_id_invites_no_second_payment() {
     let test = market().await;
     let pay = || command(&test, "submit --as bank-a", &["1 EUR from bank-a to bank-b"]);
-    let full_disk = std::fs::File::options().write(true).open("/dev/full").unwrap();
-    let (code, message) = failure(pay().stdout(full_disk));
-    assert_eq!(code, "OUTPUT_FAILED");
-    assert!(message.starts_with("Trade t-") && message.contains(" committed at "), "{message}");
+    let full_disk = || std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let updates = || success(&mut command(&test, "updates --as bank-a", &[]))["updates"].clone();
+    // With --json the id is printed where the result is, so nothing is sent if that fails.
+    let before = updates();
+    assert_eq!(failure(pay().stdout(full_disk())).0, "OUTPUT_FAILED");
+    assert_eq!(updates(), before);
+    let said = String::from_utf8(pay().stdout(full_disk()).output().unwrap().stderr).unwrap();
+    assert!(said.contains("[OUTPUT_FAILED]: Trade t-") && said.contains(" committed at "), "{said}");
+    assert_ne!(updates(), before);
 
     test.nodes.kill_all();
     let last_line = |command: &mut Command| {
