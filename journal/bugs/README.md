@@ -3,7 +3,7 @@
 `scripts/journal-index` writes this page. A bug's mechanism is in [mechanisms.toml](mechanisms.toml), where a model has sorted the titles by their words, so some could as well stand elsewhere.
 Those that are marked as open are among the [known issues](../../docs/known-issues.md).
 
-## The tests and the simulator (31)
+## The tests and the simulator (32)
 
 - [294: a replay metered a process that had ended](294-replay-meters-a-process-that-has-ended.md)
 - [501: the simulator judged only what a replica had applied](501-the-simulator-judges-the-commit-index.md)
@@ -36,6 +36,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [2068: changes with no test of their own](2068-changes-with-no-test-of-their-own.md)
 - [2069: R12 wanted a fail for a cancelled instruction](2069-r12-wanted-a-fail-for-a-cancelled-instruction.md)
 - [2070: the simulator crossed no bound, and kept features apart from faults](2070-the-simulator-crossed-no-bound.md)
+- [4420: new seeds of the simulator fail](4420-new-seeds-of-the-simulator-fail.md) **(open)**
 
 ## The console (23)
 
@@ -814,7 +815,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [2106: a slow uplink was taken for silence](2106-a-slow-uplink-was-taken-for-silence.md)
 - [2459: streams that had been read used up a token's budget](2459-streams-that-had-been-read-used-up-a-budget.md)
 - [3682: a burst waited for idle entries](3682-a-burst-waited-for-idle-entries.md)
-- [4540: the default quota lets a member fill others' disks](4540-the-default-quota-lets-a-member-fill-others-disks.md) **(open)**
+- [4540: the default quota let a member fill others' disks](4540-the-default-quota-lets-a-member-fill-others-disks.md) **(open)**
 
 ## Elections, time and links (45)
 
