@@ -41,16 +41,21 @@ impl NamesFile {
     }
 
     pub fn of_instruments(path: &Path, expected_rows: Option<u64>) -> Result<Self, ClusterError> {
-        Self::read(path, &[INSTRUMENT, KIND, ISSUER, DECIMALS, ISIN], expected_rows, |file, rows| {
-            rows.instruments.push(NewInstrument {
-                name: file.required(INSTRUMENT)?,
-                kind: file.required(KIND)?,
-                issuer: file.required(ISSUER)?,
-                decimals: file.optional_number(DECIMALS)?,
-                isin: file.optional(ISIN)?,
-            });
-            Ok(())
-        })
+        Self::read(
+            path,
+            &[INSTRUMENT, KIND, ISSUER, DECIMALS, ISIN],
+            expected_rows,
+            |file, rows| {
+                rows.instruments.push(NewInstrument {
+                    name: file.required(INSTRUMENT)?,
+                    kind: file.required(KIND)?,
+                    issuer: file.required(ISSUER)?,
+                    decimals: file.optional_number(DECIMALS)?,
+                    isin: file.optional(ISIN)?,
+                });
+                Ok(())
+            },
+        )
     }
 
     fn read(
@@ -59,8 +64,11 @@ impl NamesFile {
         expected_rows: Option<u64>,
         add: impl Fn(&CsvFile, &mut Additions) -> Result<(), CsvError>,
     ) -> Result<Self, ClusterError> {
-        let (mut file, mut rows, mut lines) =
-            (CsvFile::open(path, columns, Shape::with_rows(expected_rows))?, Additions::default(), Vec::new());
+        let (mut file, mut rows, mut lines) = (
+            CsvFile::open(path, columns, Shape::with_rows(expected_rows))?,
+            Additions::default(),
+            Vec::new(),
+        );
         while file.advance()? {
             if lines.len() == Additions::MAX_ROWS {
                 let why = format!("one change adds at most {} names. Split the file", lines.len());

@@ -234,7 +234,10 @@ async fn a_command_that_has_made_up_its_id_invites_no_second_payment() {
     assert_eq!(failure(pay().stdout(full_disk())).0, "OUTPUT_FAILED");
     assert_eq!(updates(), before);
     let said = String::from_utf8(pay().stdout(full_disk()).output().unwrap().stderr).unwrap();
-    assert!(said.contains("[OUTPUT_FAILED]: Trade t-") && said.contains(" committed at "), "{said}");
+    assert!(
+        said.contains("[OUTPUT_FAILED]: Trade t-") && said.contains(" committed at "),
+        "{said}"
+    );
     assert_ne!(updates(), before);
 
     test.nodes.kill_all();
