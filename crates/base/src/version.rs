@@ -2,7 +2,7 @@
 //!
 //! A reader takes the version from the object itself, and decodes an old form through its [`Frozen`]
 //! type. A writer uses the version of the [`Protocol`] in force, so the previous release can be put
-//! back until governance has raised that. The two ends of a link use the newest version that both speak.
+//! back until governance has raised that. Nothing trades meanwhile, and the two ends of a link have the same version.
 //!
 //! | what | where its version is |
 //! | --- | --- |
@@ -54,8 +54,6 @@ pub struct Mismatch {
 impl Version {
     /// The oldest format whose stored data this build reads. It never goes up.
     pub const OLDEST: Self = Self(4);
-    /// The oldest format that this build speaks on a link.
-    const OLDEST_ON_LINKS: Self = Self(5);
     /// The format of this release. `tests/formats` says when it must go up.
     pub const CURRENT: Self = Self(7);
     /// The format that last changed a sealed trade. A client seals in an earlier form for a ledger that is still older.
@@ -75,8 +73,9 @@ impl Version {
         Self(Self::CURRENT.0 + u32::from(cfg!(debug_assertions) && *IS_NEXT))
     }
 
+    /// A build speaks only its own format.
     pub fn on_links() -> RangeInclusive<Self> {
-        Self::OLDEST_ON_LINKS..=Self::newest()
+        Self::newest()..=Self::newest()
     }
 
     pub fn mark(self) -> [u8; 5] {

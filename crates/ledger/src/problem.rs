@@ -63,6 +63,7 @@ codes! {
     VersionMismatch "VERSION_MISMATCH" false "Use a build of the same format version. `harbourline --version` shows it.",
     // This send did not go out, or its fate is not known.
     NotReady "NOT_READY" true "Try again after the delay given.",
+    UpgradePending "UPGRADE_PENDING" true "The ledger takes no changes until its governors have run `harbourline govern upgrade`. Send it again under the same id.",
     Overloaded "OVERLOADED" true "Send it again under the same id, after the delay given.",
     QuotaExceeded "QUOTA_EXCEEDED" true "Send it again under the same id, after the delay given. If it keeps happening, send less or ask for a larger quota.",
     NodeSilent "NODE_SILENT" true "Send it again under the same id, after the delay given. Trades with others go on.",

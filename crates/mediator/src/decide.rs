@@ -174,7 +174,10 @@ impl Mediator {
             let run;
             (run, rest) = rest.split_at(rest.iter().take_while(has_same_keys).count());
             // A replica that may have missed a vote must reach no verdict, lest it reach another than its twin.
-            match self.keyring.lacks_keys_at(first.timestamp) {
+            // Nor is there any under an earlier format, as it could be sequenced after the upgrade has aborted its request.
+            match self.keyring.lacks_keys_at(first.timestamp)
+                || !self.keyring.protocol().is_current()
+            {
                 true => self.undecided.clear(),
                 false => self.read(run, batch.through.epoch, meanwhile),
             }

@@ -82,6 +82,11 @@ pub trait Command {
     /// Whether something that it has sent is in the log, or may yet get there.
     fn was_sent(&self) -> bool;
 
+    /// Only a call that changes nothing is taken while the ledger awaits its upgrade.
+    fn is_change(&self) -> bool {
+        true
+    }
+
     /// Whether the core is sure to touch the topic when the call can end, even by the passing of time.
     fn is_watched(&self) -> bool {
         false
@@ -119,11 +124,13 @@ pub struct PendingCommand<C> {
     stepped_at: Duration,
     /// Set once no client is listening: when it may next take a step.
     retry_at: Option<Duration>,
+    may_begin: bool,
 }
 
 impl<C: Command> PendingCommand<C> {
     pub fn new(command: C, now: Duration) -> Self {
-        Self { command, began: now, reached: (Offset::ZERO, now), stepped_at: now, retry_at: None }
+        let (reached, may_begin) = ((Offset::ZERO, now), !command.is_change());
+        Self { command, began: now, reached, stepped_at: now, retry_at: None, may_begin }
     }
 
     pub fn topic(&self) -> Topic {
@@ -156,6 +163,10 @@ impl<C: Command> PendingCommand<C> {
         now: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Poll<C::Answer>, Problem> {
+        if !self.may_begin {
+            node.ask(|it| Ok(it.context().check_takes_changes()?))?;
+            self.may_begin = true;
+        }
         let age = now - self.began;
         let gap = now.saturating_sub(std::mem::replace(&mut self.stepped_at, now));
         if gap > MAX_GAP {
@@ -225,6 +236,10 @@ mod tests {
 
         fn was_sent(&self) -> bool {
             true
+        }
+
+        fn is_change(&self) -> bool {
+            false
         }
 
         fn step(

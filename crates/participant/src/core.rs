@@ -398,8 +398,11 @@ impl Participant {
         Ok(self.instructions.scheduler.hand_out(&self.state, &self.context, now)?)
     }
 
+    /// Whether it may send something of its own accord.
     fn is_current(&self) -> bool {
-        !self.is_reading_ahead() && self.head.is_some_and(|head| head <= self.position.offset)
+        self.context.protocol().is_current()
+            && !self.is_reading_ahead()
+            && self.head.is_some_and(|head| head <= self.position.offset)
     }
 
     /// Call this after each batch. It offers `send` whatever the node's instructions need next, and
@@ -413,7 +416,8 @@ impl Participant {
         // What rests on a failed look-up is dropped, and this call then fails.
         let mut send = |it, work| context.check_directory().map_or(Ok(()), |()| send(it, work));
         // An overloaded node may be seconds behind the head, and its report cannot wait for that.
-        if self.has_caught_up && self.instructions.scheduler.reporter.is_due() {
+        let may_report = self.has_caught_up && context.protocol().is_current();
+        if may_report && self.instructions.scheduler.reporter.is_due() {
             self.instructions.scheduler.report_overload(
                 &*self.state.snapshot(),
                 &self.context,

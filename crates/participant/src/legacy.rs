@@ -48,6 +48,10 @@ impl Step<'_> {
         if begins(Feature::StableOffers) {
             self.take_census(now)?;
         }
+        // So nothing that was approved under one format commits under another.
+        if protocol > before && self.context.is_live() {
+            self.abort_undecided(now)?;
+        }
         if begins(Feature::LiveRules) {
             self.make_deferred_amendments(now)?;
         }

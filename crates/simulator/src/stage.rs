@@ -13,6 +13,7 @@
 mod business;
 mod doors;
 mod offers;
+mod recorded;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -5,13 +5,11 @@
 
 use std::time::Duration;
 
-use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, member, offer, party, trade};
 use ledger::InstructionState::{self, Alleged, Expired, InFlight, Pending, Settled, Unmatched};
 use ledger::{Amendment, Amount, Code, Offer, Offset, Term};
 use participant::state::schema::CHARGES;
 use participant::{InstructionQuery, Notice};
-use seal::Change;
 use stream::{DedupKey, Submission};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -140,34 +138,28 @@ fn a_cancellation_ends_its_allegement_however_much_its_member_has_stored() {
 }
 
 #[test]
-fn withdrawals_leave_a_members_allegements_their_room_even_those_from_before_the_upgrade() {
-    for protocol in [Protocol::default(), Protocol::of(Version(5))] {
-        let mut stage = Stage::founded_under(protocol);
-        let (author, until) = (stage.keyring(member("a")), stage.now().plus(5 * SECOND));
-        let withdrawal = |number| {
-            let (from, key, term) =
-                (party("a"), key(&format!("b/{number}")), Term::SettleBy(until));
-            let notice = Notice::Cancellation { from, key, term, to: [party("b")].into() };
-            let sent =
-                Notice::submission([(member("b"), notice)], DedupKey([0; 16]), until, &author);
-            Submission { once: None, ..sent.unwrap() }
-        };
-        stage.send_all(member("a"), (0..8200).map(withdrawal));
-        stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
-        let query = InstructionQuery {
-            party: party("b"),
-            include_finished: false,
-            include_ending: false,
-            first: None,
-            page_size: 9,
-        };
-        for (name, count) in [("c/beside", 1), ("c/later", 2)] {
-            instruct(&mut stage, "a", name, HOUR);
-            pass(&mut stage, 3 * SECOND);
-            let (page, _) =
-                stage.ask(&query.party, |it| it.instructions(&query, &|_| false)).unwrap();
-            assert_eq!(page.len(), count);
-        }
+fn withdrawals_leave_a_members_allegements_their_room() {
+    let mut stage = Stage::default();
+    let (author, until) = (stage.keyring(member("a")), stage.now().plus(5 * SECOND));
+    let withdrawal = |number| {
+        let (from, key, term) = (party("a"), key(&format!("b/{number}")), Term::SettleBy(until));
+        let notice = Notice::Cancellation { from, key, term, to: [party("b")].into() };
+        let sent = Notice::submission([(member("b"), notice)], DedupKey([0; 16]), until, &author);
+        Submission { once: None, ..sent.unwrap() }
+    };
+    stage.send_all(member("a"), (0..8200).map(withdrawal));
+    let query = InstructionQuery {
+        party: party("b"),
+        include_finished: false,
+        include_ending: false,
+        first: None,
+        page_size: 9,
+    };
+    for (name, count) in [("c/beside", 1), ("c/later", 2)] {
+        instruct(&mut stage, "a", name, HOUR);
+        pass(&mut stage, 3 * SECOND);
+        let (page, _) = stage.ask(&query.party, |it| it.instructions(&query, &|_| false)).unwrap();
+        assert_eq!(page.len(), count);
     }
 }
 

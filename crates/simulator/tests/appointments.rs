@@ -5,9 +5,8 @@
 
 use std::time::Duration;
 
-use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, legs, member, party, trade};
-use ledger::InstructionState::{self, Alleged, Expired, Pending, Settled};
+use ledger::InstructionState::{self, Alleged, Pending, Settled};
 use ledger::{Amount, Controls, Instruction, Offset, Outcome, Priority, Term};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -158,20 +157,16 @@ fn a_pause_ends_before_the_cut_off_even_if_that_is_brought_forward() {
 
 #[test]
 fn a_pause_ends_before_the_deadline_of_a_party_that_shares_no_leg_with_the_side() {
-    for (version, end) in [(5, Expired), (6, Settled)] {
-        for (name, pressed) in [("registrar/t", "registrar"), ("b/t", "c")] {
-            let mut stage = Stage::founded_under(Protocol::of(Version(version)));
-            ["a", "b"].into_iter().for_each(|it| stage.fund(it, "10 EUR"));
-            let chain = (name, "a pays b 10 EUR, b pays c 10 EUR");
-            abort_nine_times(&mut stage, &["a", "b", "c"], chain, None);
-            let settle_by = Some(stage.now().plus(8 * SECOND));
-            stage
-                .amend(pressed, name, ledger::Amendment { settle_by, ..Default::default() })
-                .unwrap();
-            stage.restart("a", stage.disk("a"));
-            pass(&mut stage, 10 * SECOND);
-            assert_eq!(state(&stage, "a", name), end, "{name}");
-        }
+    for (name, pressed) in [("registrar/t", "registrar"), ("b/t", "c")] {
+        let mut stage = Stage::default();
+        ["a", "b"].into_iter().for_each(|it| stage.fund(it, "10 EUR"));
+        let chain = (name, "a pays b 10 EUR, b pays c 10 EUR");
+        abort_nine_times(&mut stage, &["a", "b", "c"], chain, None);
+        let settle_by = Some(stage.now().plus(8 * SECOND));
+        stage.amend(pressed, name, ledger::Amendment { settle_by, ..Default::default() }).unwrap();
+        stage.restart("a", stage.disk("a"));
+        pass(&mut stage, 10 * SECOND);
+        assert_eq!(state(&stage, "a", name), Settled, "{name}");
     }
 }
 

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use base::version::Protocol;
 use harbourline_simulator::stage::{Stage, key, legs, member, party};
 use ledger::{Code, Coordination, Instruction, InstructionState, Problem, Term};
 use participant::{PendingCommand, SubmitCommand, TradeCommand};
@@ -84,15 +83,4 @@ fn a_rider_does_not_replace_an_earlier_coordination() {
     give(&mut stage, "a", |it| both_roles(it, term)).unwrap();
     let status = stage.instruction("a", "a/t").unwrap();
     assert_eq!((status.sides.len(), status.legs.len()), (3, 1));
-}
-
-#[test]
-fn an_instruction_leaves_its_rider_behind_until_the_ledger_is_upgraded() {
-    let mut stage = Stage::founded_under(Protocol::OLDEST);
-    let term = Term::SettleBy(stage.now().plus(HOUR));
-    stage.fund("a", "10 EUR");
-    assert_eq!(give(&mut stage, "a", |it| both_roles(it, term)), Ok(false));
-    give(&mut stage, "a", |it| coordination(it, &["a", "b"], term)).unwrap();
-    give(&mut stage, "b", |it| instruction(it, "b", term)).unwrap();
-    assert_eq!(state(&stage), InstructionState::Settled);
 }

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, legs, member, offer, party};
 use ledger::InstructionState::{self, Expired, Pending, Settled};
 use ledger::Priority::{High, Low, Normal, Unspecified};
@@ -170,20 +169,18 @@ fn a_release_that_has_taken_effect_does_not_lift_a_later_hold_as_well() {
 /// Each release has taken effect, but its call looks again only once the node has forgotten its barrier.
 #[test]
 fn a_release_that_sleeps_through_hundreds_of_amendments_does_not_lift_a_later_hold() {
-    let format_5 = Protocol::of(Version(5));
-    assert_eq!(sleep_through_amendments(format_5), [[None; 2], [Some(Err(Code::Unavailable)); 2]]);
-    assert_eq!(sleep_through_amendments(Protocol::default()), [[Some(Ok(())); 2]; 2]);
+    assert_eq!(sleep_through_amendments(), [[Some(Ok(())); 2]; 2]);
 }
 
 /// What the two calls answer at each of two looks.
-fn sleep_through_amendments(protocol: Protocol) -> [[Option<Result<(), Code>>; 2]; 2] {
+fn sleep_through_amendments() -> [[Option<Result<(), Code>>; 2]; 2] {
     fn answer<T>(polled: Result<Poll<T>, Problem>) -> Option<Result<(), Code>> {
         polled
             .map(|it| matches!(it, Poll::Ready(_)).then_some(()))
             .map_err(|it| it.code)
             .transpose()
     }
-    let mut stage = Stage::founded_under(protocol);
+    let mut stage = Stage::default();
     let held = Controls { is_held: true, ..NONE };
     agree(&mut stage, "c/t", PAYMENT, held);
     agree(&mut stage, "c/other", PAYMENT, held);
@@ -210,7 +207,6 @@ fn sleep_through_amendments(protocol: Protocol) -> [[Option<Result<(), Code>>; 2
     }
     stage.fund("a", "10 EUR");
     pass(&mut stage, SECOND);
-    // Until format 6, each call sends a new barrier before it answers.
     let answers = [answers(&mut stage), answers(&mut stage)];
     let is_offer_held = stage.offer("a", "s").controls.is_held;
     assert_eq!((states(&stage, "c/t"), is_offer_held), ([Pending; 3], true));
@@ -481,26 +477,6 @@ fn an_attempt_that_was_released_in_time_is_voted_down_at_the_cut_off_and_a_new_c
     let outcomes = Vec::from_iter(attempts.iter().map(|it| it.outcome.unwrap().0));
     assert_eq!(outcomes, [ledger::Outcome::Aborted(Code::Postponed)]);
     stage.set_calendar(&[[10, 25, 30].map(minute)]).unwrap();
-    assert_eq!(states(&stage, "c/t"), [Settled; 3]);
-}
-
-#[test]
-fn a_ledger_of_the_oldest_format_refuses_every_control_and_its_instructions_can_be_held_after_the_upgrade()
- {
-    let mut stage = Stage::founded_under(Protocol::OLDEST);
-    let end = agree(&mut stage, "c/t", PAYMENT, NONE);
-    let refusals = [
-        instruct(&mut stage, ("a", "c/other", PAYMENT), end, Controls { priority: Low, ..NONE })
-            .err(),
-        stage.amend("a", "c/t", HOLD).err(),
-        stage.set_calendar(&[[stage.now(), end, end]]).err(),
-    ];
-    assert!(refusals.into_iter().all(|it| it.unwrap().message.contains("`govern upgrade`")));
-    stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
-    assert!(stage.amend("a", "c/t", HOLD).unwrap());
-    stage.fund("a", "10 EUR");
-    assert!(settled(&stage).is_empty());
-    assert!(stage.amend("a", "c/t", RELEASE).unwrap());
     assert_eq!(states(&stage, "c/t"), [Settled; 3]);
 }
 

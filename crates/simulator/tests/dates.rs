@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, keys, legs, member, offer, party};
 use ledger::InstructionState::{self, Expired, Pending, Settled, Unmatched};
 use ledger::{
@@ -26,17 +25,13 @@ struct Market {
 }
 
 impl Market {
-    fn under(protocol: Protocol) -> Self {
-        let mut stage = Stage::founded_under(protocol);
+    fn new() -> Self {
+        let mut stage = Stage::default();
         stage.fund("a", "10 BOND");
         stage.fund("b", "100 EUR");
         let mut market = Self { start: stage.now(), stage };
         market.list(&[(10, 0, 10), (11, 20, 30), (12, 40, 50)]);
         market
-    }
-
-    fn new() -> Self {
-        Self::under(Protocol::default())
     }
 
     fn at(&self, seconds: u64) -> Offset {
@@ -147,22 +142,6 @@ fn a_date_that_was_given_by_an_earlier_calendar_is_filed_and_shown_by_the_presen
 }
 
 #[test]
-fn what_waits_at_the_upgrade_follows_its_day_whether_that_moves_before_or_after() {
-    for moves_first in [true, false] {
-        let mut market = Market::under(Protocol::of(Version(5)));
-        market.agree(20, 99);
-        market.pass_to(3);
-        for moves in [moves_first, !moves_first] {
-            match moves {
-                true => market.list(&[(10, 0, 24), (11, 26, 30)]),
-                false => market.stage.govern(&Change::Upgrade(Protocol::default())).unwrap(),
-            }
-        }
-        market.assert_settles_at(26);
-    }
-}
-
-#[test]
 fn a_deadline_stays_when_its_day_is_extended_and_a_repeat_may_give_either_close() {
     let mut market = Market::new();
     market.agree(20, 30);
@@ -211,19 +190,14 @@ fn offers_match_once_the_time_of_one_has_become_the_opening_of_the_others_date()
 }
 
 #[test]
-fn an_offer_is_listed_under_its_date_after_the_opening_has_moved_even_before_the_upgrade() {
-    for protocol in [Protocol::of(Version(5)), Protocol::default()] {
-        let mut market = Market::under(protocol);
-        market.offer(SALE, 20, 99).unwrap();
-        market.list(&[(10, 0, 24), (11, 26, 30)]);
-        for (hours, count) in [([0, 24], 0), ([26, 30], 1)] {
-            let [due_from, due_before] = hours.map(|it| Some(market.at(it)));
-            let filter = OfferFilter { due_from, due_before, ..OfferFilter::default() };
-            assert_eq!(
-                ["a", "b"].map(|it| market.stage.offers(it, filter.clone()).len()),
-                [count; 2]
-            );
-        }
+fn an_offer_is_listed_under_its_date_after_the_opening_has_moved() {
+    let mut market = Market::new();
+    market.offer(SALE, 20, 99).unwrap();
+    market.list(&[(10, 0, 24), (11, 26, 30)]);
+    for (hours, count) in [([0, 24], 0), ([26, 30], 1)] {
+        let [due_from, due_before] = hours.map(|it| Some(market.at(it)));
+        let filter = OfferFilter { due_from, due_before, ..OfferFilter::default() };
+        assert_eq!(["a", "b"].map(|it| market.stage.offers(it, filter.clone()).len()), [count; 2]);
     }
 }
 
@@ -526,23 +500,21 @@ fn offers_whose_first_attempt_outlasts_the_earlier_deadline_expire_together() {
 #[test]
 fn a_deadline_that_passes_on_its_way_is_too_late_though_nothing_is_in_flight() {
     fn check<C: Command>(amend: fn(Amendment) -> C) {
-        for protocol in [Protocol::of(Version(5)), Protocol::default()] {
-            let mut market = Market::under(protocol);
-            market.offer(PURCHASE, 0, 99).unwrap();
-            market.instruct("b", 0, 99).unwrap();
-            market.stage.delay("b");
-            let soon = market.stage.now().plus(Duration::from_millis(500));
-            let to = Amendment { settle_by: Some(soon), ..Amendment::default() };
-            let mut call = PendingCommand::new(amend(to), Duration::ZERO);
-            let mut refusal = |stage: &mut Stage| {
-                stage.poll_at(member("b"), &mut call, Duration::ZERO).err().map(|it| it.code)
-            };
-            assert_eq!(refusal(&mut market.stage), None);
-            market.pass_to(1);
-            market.stage.let_through("b");
-            market.pass_to(2);
-            assert_eq!(refusal(&mut market.stage), Some(Code::TooLate));
-        }
+        let mut market = Market::new();
+        market.offer(PURCHASE, 0, 99).unwrap();
+        market.instruct("b", 0, 99).unwrap();
+        market.stage.delay("b");
+        let soon = market.stage.now().plus(Duration::from_millis(500));
+        let to = Amendment { settle_by: Some(soon), ..Amendment::default() };
+        let mut call = PendingCommand::new(amend(to), Duration::ZERO);
+        let mut refusal = |stage: &mut Stage| {
+            stage.poll_at(member("b"), &mut call, Duration::ZERO).err().map(|it| it.code)
+        };
+        assert_eq!(refusal(&mut market.stage), None);
+        market.pass_to(1);
+        market.stage.let_through("b");
+        market.pass_to(2);
+        assert_eq!(refusal(&mut market.stage), Some(Code::TooLate));
     }
     check(|to| Amend::new(party("b"), key("c/t"), to));
     check(|to| ChangeOffer::amend(party("b"), "p".parse().unwrap(), to));

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, legs, member, party, trade};
 use ledger::InstructionState::{self, Expired, Settled};
 use ledger::{Amendment, Code, Coordination, Instruction, Obstacle, Problem, Term, TradeState};
@@ -113,8 +112,8 @@ fn a_repeat_with_another_time_is_refused_with_the_time_that_stands() {
     }
 }
 
-fn with_twin_coordinators(protocol: Protocol) -> Stage {
-    let mut stage = Stage::founded_under(protocol);
+fn with_twin_coordinators() -> Stage {
+    let mut stage = Stage::default();
     stage.registry.roster.certificates.insert(member("c"), vec![Default::default(); 2]);
     stage.publish_registry();
     stage
@@ -123,7 +122,7 @@ fn with_twin_coordinators(protocol: Protocol) -> Stage {
 /// Each call here is made from the log alone, as a twin's is.
 #[test]
 fn a_twin_refuses_an_earlier_expiry_than_that_of_a_coordination_which_the_other_holds() {
-    let mut stage = with_twin_coordinators(Protocol::default());
+    let mut stage = with_twin_coordinators();
     let [early, end, late] = [5, 10, 20].map(|it| stage.now().plus(it * SECOND));
     for (standing, seconds) in [(end, 10), (late, 5)] {
         for _ in 0..2 {
@@ -142,7 +141,7 @@ fn a_twin_refuses_an_earlier_expiry_than_that_of_a_coordination_which_the_other_
 
 #[test]
 fn of_two_expiries_that_twins_take_at_once_the_first_in_the_log_stands() {
-    let mut stage = with_twin_coordinators(Protocol::default());
+    let mut stage = with_twin_coordinators();
     let terms = [10, 20].map(|it| Term::Once(stage.now().plus(it * SECOND)));
     stage.pause("c");
     terms.into_iter().for_each(|it| _ = give(&mut stage, "c", it).unwrap());
@@ -174,7 +173,7 @@ fn finish(
 #[test]
 fn a_repeat_without_a_time_takes_that_of_the_coordination_which_stands() {
     for seconds in [5, 60] {
-        let mut stage = with_twin_coordinators(Protocol::default());
+        let mut stage = with_twin_coordinators();
         let term = Term::Once(stage.now().plus(seconds * SECOND));
         give(&mut stage, "c", term).unwrap();
         let repeat = waiting_coordination(&stage, 30 * SECOND).with_default_expiry();
@@ -186,19 +185,15 @@ fn a_repeat_without_a_time_takes_that_of_the_coordination_which_stands() {
 
 #[test]
 fn a_coordination_that_is_turned_away_while_it_waits_leaves_no_expiry_standing() {
-    for (protocol, code) in
-        [(Protocol::default(), Code::NodeSilent), (Protocol::of(Version(5)), Code::Unavailable)]
-    {
-        let mut stage = with_twin_coordinators(protocol);
-        let mut call = PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO);
-        stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
-        pass(&mut stage, PERIOD);
-        stage.silence("b", true);
-        assert_eq!(finish(&mut stage, call).0, Err(code));
-        stage.silence("b", false);
-        let term = Term::Once(stage.now().plus(SECOND));
-        assert_eq!(give(&mut stage, "c", term).is_ok(), code == Code::NodeSilent);
-    }
+    let mut stage = with_twin_coordinators();
+    let mut call = PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO);
+    stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
+    pass(&mut stage, PERIOD);
+    stage.silence("b", true);
+    assert_eq!(finish(&mut stage, call).0, Err(Code::NodeSilent));
+    stage.silence("b", false);
+    let term = Term::Once(stage.now().plus(SECOND));
+    assert!(give(&mut stage, "c", term).is_ok());
 }
 
 #[test]
@@ -455,63 +450,56 @@ fn a_suspension_is_named_as_the_obstacle_for_as_long_as_it_lasts() {
     }
 }
 
-fn twins_before_and_after_the_upgrade() -> [Stage; 2] {
-    [Protocol::of(Version(5)), Protocol::default()].map(with_twin_coordinators)
-}
-
 #[test]
 fn a_coordination_that_has_forgotten_a_side_can_be_corrected_with_a_fresh_expiry() {
-    for mut stage in twins_before_and_after_the_upgrade() {
-        stage.fund("a", "10 EUR");
-        let term = Term::Once(stage.now().plus(HOUR));
-        let slip = Coordination { key: key("c/t"), sides: [party("a")].into() };
-        let slip = stage.ask(&party("c"), |it| it.coordinate(slip, term)).unwrap();
-        let mut call = PendingCommand::new(SubmitCommand::new(slip, true), Duration::ZERO);
-        stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
-        give(&mut stage, "a", term).unwrap();
-        assert_eq!(finish(&mut stage, call).0, Err(Code::InstructionMismatch));
-        let mut call = PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO);
-        stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
-        give(&mut stage, "b", term).unwrap();
-        finish(&mut stage, call).0.unwrap();
-        assert_eq!(stage.balance("b", "EUR", "b"), 10);
-    }
+    let mut stage = with_twin_coordinators();
+    stage.fund("a", "10 EUR");
+    let term = Term::Once(stage.now().plus(HOUR));
+    let slip = Coordination { key: key("c/t"), sides: [party("a")].into() };
+    let slip = stage.ask(&party("c"), |it| it.coordinate(slip, term)).unwrap();
+    let mut call = PendingCommand::new(SubmitCommand::new(slip, true), Duration::ZERO);
+    stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
+    give(&mut stage, "a", term).unwrap();
+    assert_eq!(finish(&mut stage, call).0, Err(Code::InstructionMismatch));
+    let mut call = PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO);
+    stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
+    give(&mut stage, "b", term).unwrap();
+    finish(&mut stage, call).0.unwrap();
+    assert_eq!(stage.balance("b", "EUR", "b"), 10);
 }
 
 #[test]
 fn a_coordination_whose_client_hangs_up_takes_back_an_expiry_that_was_still_on_its_way() {
-    for mut stage in twins_before_and_after_the_upgrade() {
-        let mut call = PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO);
-        stage.delay("c");
-        stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
-        let mut withdrawal = call.withdrawal(Duration::ZERO).unwrap();
-        stage.poll_at(member("c"), &mut withdrawal, Duration::ZERO).unwrap();
-        stage.let_through("c");
-        finish(&mut stage, withdrawal).0.unwrap_err();
-        let fresh = Term::Once(stage.now().plus(HOUR));
-        assert_eq!(give(&mut stage, "c", fresh), Ok(TradeState::Pending));
-    }
+    let mut stage = with_twin_coordinators();
+    let mut call = PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO);
+    stage.delay("c");
+    stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
+    let mut withdrawal = call.withdrawal(Duration::ZERO).unwrap();
+    stage.poll_at(member("c"), &mut withdrawal, Duration::ZERO).unwrap();
+    stage.let_through("c");
+    finish(&mut stage, withdrawal).0.unwrap_err();
+    let fresh = Term::Once(stage.now().plus(HOUR));
+    assert_eq!(give(&mut stage, "c", fresh), Ok(TradeState::Pending));
 }
 
 #[test]
 fn no_settle_by_time_takes_the_place_of_a_coordination_that_stands() {
-    for mut stage in twins_before_and_after_the_upgrade() {
-        let [soon, end] = [SECOND, HOUR].map(|it| stage.now().plus(it));
-        give(&mut stage, "c", Term::Once(end)).unwrap();
-        for term in [soon, end].map(Term::SettleBy) {
-            let legs = legs("c pays b 1 EUR");
-            let side = Instruction { party: party("c"), key: key("c/t"), legs, sides: None };
-            for answer in [give(&mut stage, "c", term), stage.instruct_until(side, term)] {
-                assert_eq!(answer.unwrap_err().code, Code::IdConflict);
-            }
+    let mut stage = with_twin_coordinators();
+    let [soon, end] = [SECOND, HOUR].map(|it| stage.now().plus(it));
+    give(&mut stage, "c", Term::Once(end)).unwrap();
+    for term in [soon, end].map(Term::SettleBy) {
+        let legs = legs("c pays b 1 EUR");
+        let side = Instruction { party: party("c"), key: key("c/t"), legs, sides: None };
+        for answer in [give(&mut stage, "c", term), stage.instruct_until(side, term)] {
+            assert_eq!(answer.unwrap_err().code, Code::IdConflict);
         }
-        assert_eq!(give(&mut stage, "c", Term::Once(end)), Ok(TradeState::Pending));
     }
+    assert_eq!(give(&mut stage, "c", Term::Once(end)), Ok(TradeState::Pending));
 }
 
 /// In the trade `a/t`, `a` pays `b` and `b` pays `c`. Nobody has funds.
-fn chain(protocol: Protocol) -> Stage {
-    let mut stage = Stage::founded_under(protocol);
+fn chain() -> Stage {
+    let mut stage = Stage::default();
     let all = [legs(PAYMENT), legs("b pays c 20 EUR")].concat();
     for side in ["a", "b", "c"].map(party) {
         let legs = all.iter().filter(|it| it.has_side(&side)).cloned().collect();
@@ -524,22 +512,20 @@ fn chain(protocol: Protocol) -> Stage {
 }
 
 #[test]
-fn under_format_4_a_coordinator_makes_its_attempt_although_a_side_of_other_legs_is_suspended() {
-    for (protocol, attempts) in [(Protocol::OLDEST, 1), (Protocol::default(), 0)] {
-        let mut stage = chain(protocol);
-        stage.fund("b", "20 EUR");
-        pass(&mut stage, SECOND);
-        let subject = Subject::Party(party("c"));
-        stage.govern(&Change::Suspend { subject, is_suspended: true }).unwrap();
-        stage.fund("a", "10 EUR");
-        pass(&mut stage, 2 * SECOND);
-        assert_eq!(stage.instruction("a", "a/t").unwrap().attempts.len(), attempts);
-    }
+fn a_coordinator_makes_no_attempt_while_a_side_of_other_legs_is_suspended() {
+    let mut stage = chain();
+    stage.fund("b", "20 EUR");
+    pass(&mut stage, SECOND);
+    let subject = Subject::Party(party("c"));
+    stage.govern(&Change::Suspend { subject, is_suspended: true }).unwrap();
+    stage.fund("a", "10 EUR");
+    pass(&mut stage, 2 * SECOND);
+    assert_eq!(stage.instruction("a", "a/t").unwrap().attempts.len(), 0);
 }
 
 #[test]
 fn a_side_is_not_told_that_the_coordinator_has_cancelled_if_another_side_has() {
-    let mut stage = chain(Protocol::default());
+    let mut stage = chain();
     stage.cancel("c", "a/t").unwrap();
     pass(&mut stage, 2 * SECOND);
     let shown = stage.instruction("b", "a/t").unwrap().waiting_for;
@@ -595,20 +581,19 @@ fn a_coordination_that_has_missed_its_settle_by_time_can_close_its_id() {
 
 #[test]
 fn a_repeat_that_hangs_up_leaves_the_expiry_of_a_call_that_still_waits() {
-    for mut stage in twins_before_and_after_the_upgrade() {
-        let calls = [(); 2]
-            .map(|()| PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO));
-        let [mut first, repeat] = calls.map(|mut call| {
-            stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
-            pass(&mut stage, PERIOD);
-            call
-        });
-        finish(&mut stage, repeat.withdrawal(Duration::ZERO).unwrap()).0.unwrap_err();
-        stage.poll_at(member("c"), &mut first, Duration::ZERO).unwrap();
+    let mut stage = with_twin_coordinators();
+    let calls =
+        [(); 2].map(|()| PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO));
+    let [mut first, repeat] = calls.map(|mut call| {
+        stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
         pass(&mut stage, PERIOD);
-        let rival = Term::SettleBy(stage.now().plus(HOUR));
-        assert_eq!(give(&mut stage, "c", rival).unwrap_err().code, Code::IdConflict);
-        finish(&mut stage, first.withdrawal(Duration::ZERO).unwrap()).0.unwrap_err();
-        assert_eq!(give(&mut stage, "c", rival), Ok(TradeState::Pending));
-    }
+        call
+    });
+    finish(&mut stage, repeat.withdrawal(Duration::ZERO).unwrap()).0.unwrap_err();
+    stage.poll_at(member("c"), &mut first, Duration::ZERO).unwrap();
+    pass(&mut stage, PERIOD);
+    let rival = Term::SettleBy(stage.now().plus(HOUR));
+    assert_eq!(give(&mut stage, "c", rival).unwrap_err().code, Code::IdConflict);
+    finish(&mut stage, first.withdrawal(Duration::ZERO).unwrap()).0.unwrap_err();
+    assert_eq!(give(&mut stage, "c", rival), Ok(TradeState::Pending));
 }

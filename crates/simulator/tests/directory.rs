@@ -7,7 +7,6 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use base::version::Protocol;
 use harbourline_simulator::stage::{NODES, Stage, keys, member, own_votes, party, trade};
 use ledger::{Amount, InstrumentKind, Offset, Outcome};
 use participant::{Fault, Participant};
@@ -38,16 +37,12 @@ fn catch_up(node: &mut Participant, stage: &Stage) -> Result<(), Fault> {
 
 #[test]
 fn after_an_upgrade_all_nodes_number_names_alike_and_their_histories_read_as_before() {
-    let mut stage = Stage::founded_under(Protocol::OLDEST);
-    // The founders number these as they come, which is not the alphabet's order.
-    ["ZAR", "AUD"].into_iter().for_each(|name| list(&mut stage, name));
-    stage.govern(&Change::AddParty { party: party("0-early"), host: "b".into() }).unwrap();
-    stage.fund("a", "7 ZAR");
-    stage.fund("a", "9 AUD");
+    // The founders have numbered ZAR, AUD and `0-early` as they came, which is not the alphabet's order.
+    let mut stage = Stage::after(include_bytes!("formats/stages/directory-4.bin"));
     let history = stage.updates("a", Offset::ZERO);
     assert_eq!(stage.context("a").directory.parties.number(&party("a")), None);
 
-    stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
+    stage.upgrade();
     list(&mut stage, "CHF");
     stage.fund("a", "3 CHF");
     stage.trust("b", "a", Amount::MAX);

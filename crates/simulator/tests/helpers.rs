@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::version::Protocol;
 use harbourline_simulator::stage::{
     Stage, key, keys, legs, member, offer, own_votes, party, trade,
 };
@@ -95,13 +94,13 @@ fn helpers_change_no_row_however_calls_of_every_kind_are_mixed() {
 #[test]
 fn helpers_change_no_row_across_an_upgrade_changes_of_the_registry_and_netting() {
     for seed in 0..2 {
-        let mut stage = Stage::founded_under(Protocol::OLDEST);
+        let mut stage = Stage::after(include_bytes!("formats/stages/instructed-4.bin"));
+        stage.upgrade();
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         ["a", "b", "c"].into_iter().for_each(|bank| stage.fund(bank, "9 EUR"));
         stage.fund("a", "1 EUR");
         for step in 0..600 {
             if step == 100 {
-                stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
                 stage.govern(&Change::SetNettingAgent { name: "mint".into() }).unwrap();
             }
             let number = step / 8 + rng.random_range(0..4);

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, legs, member, offer, party, trade};
 use ledger::{
     Amendment, Amount, BusinessDay, Code, Controls, Instruction, Mandate, MandateTerms, Offer,
@@ -59,8 +58,8 @@ fn of_offer(id: &str, to: Amendment) -> ChangeOffer {
 }
 
 /// `a` has an instruction and a matched offer on hold.
-fn held(protocol: Protocol) -> Stage {
-    let mut stage = Stage::founded_under(protocol);
+fn held() -> Stage {
+    let mut stage = Stage::default();
     give_on_hold(&mut stage);
     stage
 }
@@ -80,10 +79,6 @@ fn give_on_hold(stage: &mut Stage) {
     (0..100).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
 }
 
-fn before_and_after_the_upgrade() -> [Stage; 2] {
-    [Protocol::of(Version(5)), Protocol::default()].map(held)
-}
-
 fn amend_both(stage: &mut Stage, id: &str, to: Amendment) -> [Result<(), Code>; 2] {
     [run(stage, of_instruction(id, to)), run(stage, of_offer(id, to))]
 }
@@ -96,24 +91,23 @@ fn standing(stage: &Stage) -> [(bool, u32); 2] {
 
 #[test]
 fn a_late_copy_of_a_release_or_a_hold_succeeds_and_changes_nothing() {
-    for mut stage in before_and_after_the_upgrade() {
-        for (id, to, expected) in [
-            ("1", FIRST_RELEASE, (false, 1)),
-            ("2", HOLD, (true, 2)),
-            ("1", FIRST_RELEASE, (true, 2)),
-            ("1", Amendment { if_revision: Some(2), ..RELEASE }, (true, 2)),
-            ("3", RELEASE, (false, 3)),
-            ("2", HOLD, (false, 3)),
-        ] {
-            assert_eq!(amend_both(&mut stage, id, to), [Ok(()); 2]);
-            assert_eq!(standing(&stage), [expected; 2]);
-        }
+    let mut stage = held();
+    for (id, to, expected) in [
+        ("1", FIRST_RELEASE, (false, 1)),
+        ("2", HOLD, (true, 2)),
+        ("1", FIRST_RELEASE, (true, 2)),
+        ("1", Amendment { if_revision: Some(2), ..RELEASE }, (true, 2)),
+        ("3", RELEASE, (false, 3)),
+        ("2", HOLD, (false, 3)),
+    ] {
+        assert_eq!(amend_both(&mut stage, id, to), [Ok(()); 2]);
+        assert_eq!(standing(&stage), [expected; 2]);
     }
 }
 
 #[test]
 fn an_id_outlasts_hundreds_of_other_changes() {
-    let mut stage = held(Protocol::default());
+    let mut stage = held();
     assert_eq!(amend_both(&mut stage, "old", HOLD), [Ok(()); 2]);
     (0..300).for_each(|_| assert_eq!(amend_both(&mut stage, "", RELEASE), [Ok(()); 2]));
     assert_eq!(amend_both(&mut stage, "old", HOLD), [Ok(()); 2]);
@@ -122,16 +116,15 @@ fn an_id_outlasts_hundreds_of_other_changes() {
 
 #[test]
 fn a_hold_on_what_is_held_ends_a_release_that_was_given_up() {
-    for mut stage in before_and_after_the_upgrade() {
-        assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
-        assert_eq!(amend_both(&mut stage, "", FIRST_RELEASE), [Err(Code::IdConflict); 2]);
-        assert_eq!(standing(&stage), [(true, 1); 2]);
-    }
+    let mut stage = held();
+    assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
+    assert_eq!(amend_both(&mut stage, "", FIRST_RELEASE), [Err(Code::IdConflict); 2]);
+    assert_eq!(standing(&stage), [(true, 1); 2]);
 }
 
 #[test]
 fn a_bare_release_gives_way_to_a_hold_that_came_after_its_call() {
-    let mut stage = held(Protocol::default());
+    let mut stage = held();
     let first = Call::begin(&stage, of_instruction("", RELEASE));
     let second = Call::begin(&stage, of_offer("", RELEASE));
     assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
@@ -141,7 +134,7 @@ fn a_bare_release_gives_way_to_a_hold_that_came_after_its_call() {
 
 #[test]
 fn a_bare_release_lifts_an_earlier_hold_that_its_replica_had_not_read() {
-    let mut stage = held(Protocol::default());
+    let mut stage = held();
     stage.pause("a");
     let [_, release] = [HOLD, RELEASE].map(|to| {
         let mut call = Call::begin(&stage, of_instruction("", to));
@@ -157,14 +150,13 @@ fn a_bare_release_lifts_an_earlier_hold_that_its_replica_had_not_read() {
 
 #[test]
 fn a_late_copy_of_a_request_to_cancel_does_not_undo_its_withdrawal() {
-    for mut stage in before_and_after_the_upgrade() {
-        let cancel = || ChangeOffer::cancel(party("a"), "s".parse().unwrap()).for_call(under("1"));
-        run(&mut stage, cancel()).unwrap();
-        assert!(stage.offer("a", "s").is_cancel_requested);
-        run(&mut stage, of_offer("", RELEASE)).unwrap();
-        run(&mut stage, cancel()).unwrap();
-        assert!(!stage.offer("a", "s").is_cancel_requested);
-    }
+    let mut stage = held();
+    let cancel = || ChangeOffer::cancel(party("a"), "s".parse().unwrap()).for_call(under("1"));
+    run(&mut stage, cancel()).unwrap();
+    assert!(stage.offer("a", "s").is_cancel_requested);
+    run(&mut stage, of_offer("", RELEASE)).unwrap();
+    run(&mut stage, cancel()).unwrap();
+    assert!(!stage.offer("a", "s").is_cancel_requested);
 }
 
 #[test]
@@ -176,7 +168,7 @@ fn withdrawing_a_request_to_cancel_lifts_only_the_hold_that_the_request_put_on()
         (vec![of_offer("", RELEASE), cancel(), of_offer("", HOLD)], true),
         (vec![of_offer("", RELEASE)], false),
     ] {
-        let mut stage = held(Protocol::default());
+        let mut stage = held();
         changes.into_iter().for_each(|it| run(&mut stage, it).unwrap());
         run(&mut stage, of_offer("", RELEASE).keeping_own_hold_if(true)).unwrap();
         let status = stage.offer("a", "s");
@@ -226,14 +218,13 @@ fn has_mandate(stage: &Stage) -> bool {
 
 #[test]
 fn a_grant_fails_if_its_own_mandate_has_been_revoked_since_its_listing() {
-    for mut stage in before_and_after_the_upgrade() {
-        stage.grant("a", "b", terms(1000, Offset::MAX));
-        let listed_at = Some(stage.now());
-        stage.revoke("a", "b");
-        let [lowered, other] = ["b", "c"].map(|it| grant(&mut stage, it, 800).as_of(listed_at));
-        assert_eq!((run(&mut stage, lowered), has_mandate(&stage)), (Err(Code::IdConflict), false));
-        assert_eq!(run(&mut stage, other), Ok(()));
-    }
+    let mut stage = held();
+    stage.grant("a", "b", terms(1000, Offset::MAX));
+    let listed_at = Some(stage.now());
+    stage.revoke("a", "b");
+    let [lowered, other] = ["b", "c"].map(|it| grant(&mut stage, it, 800).as_of(listed_at));
+    assert_eq!((run(&mut stage, lowered), has_mandate(&stage)), (Err(Code::IdConflict), false));
+    assert_eq!(run(&mut stage, other), Ok(()));
 }
 
 #[test]
@@ -264,72 +255,46 @@ fn a_grant_without_a_total_ends_the_count_only_if_it_has_another_expiry() {
     }
 }
 
-fn under_format_5() -> Stage {
-    Stage::founded_under(Protocol::of(Version(5)))
-}
-
-fn upgrade(stage: &mut Stage) {
-    stage.govern(&seal::Change::Upgrade(Protocol::default())).unwrap();
-}
-
-#[test]
-fn the_upgrade_keeps_a_running_count_and_brings_back_none_that_had_ended() {
-    for (total, outcome) in [(100, Outcome::Aborted(Code::NoMandate)), (0, Outcome::Committed)] {
-        let mut stage = under_format_5();
-        stage.fund("a", "1000 EUR");
-        stage.grant("a", "b", terms(100, Offset::MAX));
-        stage.submit(&trade("b/first", "a pays b 100 EUR")).unwrap();
-        stage.grant("a", "b", terms(total, Offset::MAX));
-        upgrade(&mut stage);
-        stage.grant("a", "b", terms(100, Offset::MAX));
-        stage.submit(&trade("b/second", "a pays b 100 EUR")).unwrap();
-        assert_eq!(stage.outcome("b", "b/second"), Some(outcome));
-    }
-}
-
 #[test]
 fn a_revocation_that_its_caller_has_seen_stops_no_grant_whatever_else_has_changed() {
-    for mut stage in before_and_after_the_upgrade() {
-        for restarts in [false, true] {
-            stage.grant("a", "b", terms(1000, Offset::MAX));
-            stage.revoke("a", "b");
-            let listed_at = Some(stage.now());
-            if restarts {
-                stage.restart("a", stage.disk("a"));
-            }
-            stage.grant("a", "c", terms(1000, Offset::MAX));
-            let afresh = grant(&mut stage, "b", 800).as_of(listed_at);
-            assert_eq!((run(&mut stage, afresh), has_mandate(&stage)), (Ok(()), true));
+    let mut stage = held();
+    for restarts in [false, true] {
+        stage.grant("a", "b", terms(1000, Offset::MAX));
+        stage.revoke("a", "b");
+        let listed_at = Some(stage.now());
+        if restarts {
+            stage.restart("a", stage.disk("a"));
         }
+        stage.grant("a", "c", terms(1000, Offset::MAX));
+        let afresh = grant(&mut stage, "b", 800).as_of(listed_at);
+        assert_eq!((run(&mut stage, afresh), has_mandate(&stage)), (Ok(()), true));
     }
 }
 
 #[test]
 fn a_restart_lets_no_grant_pass_over_a_revocation_that_its_caller_had_not_seen() {
-    for mut stage in before_and_after_the_upgrade() {
-        stage.grant("a", "b", terms(1000, Offset::MAX));
-        let listed_at = Some(stage.now());
-        stage.revoke("a", "b");
-        stage.restart("a", stage.disk("a"));
-        for _ in 0..2 {
-            let lowered = grant(&mut stage, "b", 800).as_of(listed_at);
-            assert_eq!(run(&mut stage, lowered), Err(Code::IdConflict));
-            stage.grant("a", "c", terms(1000, Offset::MAX));
-        }
+    let mut stage = held();
+    stage.grant("a", "b", terms(1000, Offset::MAX));
+    let listed_at = Some(stage.now());
+    stage.revoke("a", "b");
+    stage.restart("a", stage.disk("a"));
+    for _ in 0..2 {
+        let lowered = grant(&mut stage, "b", 800).as_of(listed_at);
+        assert_eq!(run(&mut stage, lowered), Err(Code::IdConflict));
+        stage.grant("a", "c", terms(1000, Offset::MAX));
     }
 }
 
 #[test]
 fn a_new_hold_that_names_the_revision_before_still_ends_a_release_that_was_given_up() {
-    for mut stage in before_and_after_the_upgrade() {
-        for id in ["first", "second"] {
-            let hold = Amendment { if_revision: Some(0), ..HOLD };
-            assert_eq!(amend_both(&mut stage, id, hold), [Ok(()); 2]);
-        }
-        let late = Amendment { if_revision: Some(1), ..RELEASE };
-        assert_eq!(amend_both(&mut stage, "late", late), [Err(Code::IdConflict); 2]);
-        assert_eq!(standing(&stage), [(true, 2); 2]);
+    let mut stage = held();
+    for id in ["first", "second"] {
+        let hold = Amendment { if_revision: Some(0), ..HOLD };
+        assert_eq!(amend_both(&mut stage, id, hold), [Ok(()); 2]);
     }
+    let late = Amendment { if_revision: Some(1), ..RELEASE };
+    assert_eq!(amend_both(&mut stage, "late", late), [Err(Code::IdConflict); 2]);
+    assert_eq!(standing(&stage), [(true, 2); 2]);
 }
 
 #[test]
@@ -349,7 +314,7 @@ fn a_coordinator_that_instructs_on_hold_ends_a_release_that_was_given_up() {
 
 #[test]
 fn a_hold_without_an_id_ends_a_release_that_was_given_up_however_often_it_is_repeated() {
-    let mut stage = held(Protocol::default());
+    let mut stage = held();
     assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
     for _ in 0..3 {
         let hold = Amendment { if_revision: Some(0), ..HOLD };
@@ -362,7 +327,7 @@ fn a_hold_without_an_id_ends_a_release_that_was_given_up_however_often_it_is_rep
 
 #[test]
 fn a_late_hold_that_also_extends_does_not_undo_an_earlier_deadline() {
-    let mut stage = held(Protocol::default());
+    let mut stage = held();
     let [soon, later] = [60, 7200].map(|it| stage.now().plus(Duration::from_secs(it)));
     let extending = Amendment { settle_by: Some(later), ..HOLD };
     let first = Call::begin(&stage, of_instruction("", extending));
@@ -374,26 +339,14 @@ fn a_late_hold_that_also_extends_does_not_undo_an_earlier_deadline() {
 }
 
 #[test]
-fn an_id_outlasts_the_upgrade() {
-    let mut stage = held(Protocol::of(Version(5)));
-    for (id, to) in [("1", HOLD), ("2", RELEASE)] {
-        assert_eq!(amend_both(&mut stage, id, to), [Ok(()); 2]);
-    }
-    upgrade(&mut stage);
-    assert_eq!(amend_both(&mut stage, "1", HOLD), [Ok(()); 2]);
-    assert_eq!(standing(&stage), [(false, 2); 2]);
-}
-
-#[test]
 fn a_bare_grant_has_seen_all_that_its_replica_had_read_when_it_arrived() {
-    for mut stage in before_and_after_the_upgrade() {
-        stage.grant("a", "b", terms(1000, Offset::MAX));
-        stage.revoke("a", "b");
-        // The call ages while the log seems to stand still, as it does behind a link that has slowed.
-        let call = ChangeCall { seen: stage.now(), waited: 3 * MOMENT, ..ChangeCall::default() };
-        let afresh = grant(&mut stage, "b", 100).for_call(&call);
-        assert_eq!((run(&mut stage, afresh), has_mandate(&stage)), (Ok(()), true));
-    }
+    let mut stage = held();
+    stage.grant("a", "b", terms(1000, Offset::MAX));
+    stage.revoke("a", "b");
+    // The call ages while the log seems to stand still, as it does behind a link that has slowed.
+    let call = ChangeCall { seen: stage.now(), waited: 3 * MOMENT, ..ChangeCall::default() };
+    let afresh = grant(&mut stage, "b", 100).for_call(&call);
+    assert_eq!((run(&mut stage, afresh), has_mandate(&stage)), (Ok(()), true));
 }
 
 #[test]
@@ -401,7 +354,7 @@ fn a_call_gives_way_to_what_came_while_its_node_s_clock_stood_still() {
     fn finish<C: Command>(call: Call<C>, stage: &mut Stage) -> Option<Code> {
         Call(call.0, stage.now()).finish(stage).err()
     }
-    let mut stage = held(Protocol::default());
+    let mut stage = held();
     let now = stage.now();
     let arrival = || ChangeCall { seen: now, reckoned: Some(now), ..ChangeCall::default() };
     let granting = grant(&mut stage, "b", 100).for_call(&arrival());
@@ -417,7 +370,7 @@ fn a_call_gives_way_to_what_came_while_its_node_s_clock_stood_still() {
 
 #[test]
 fn a_hold_outlasts_the_request_to_cancel_before_it_whatever_it_names() {
-    let mut stage = held(Protocol::default());
+    let mut stage = held();
     run(&mut stage, of_offer("", RELEASE)).unwrap();
     stage.cancel_offer("a", "s").unwrap();
     run(&mut stage, of_offer("", Amendment { if_revision: Some(1), ..HOLD })).unwrap();
@@ -427,20 +380,19 @@ fn a_hold_outlasts_the_request_to_cancel_before_it_whatever_it_names() {
 
 #[test]
 fn a_grant_that_was_decided_before_a_history_was_given_up_must_be_decided_again() {
-    for mut stage in before_and_after_the_upgrade() {
-        let listed_at = stage.now();
-        stage.pass_to(listed_at.plus(MOMENT));
-        stage.abandon(stream::Abandoned::between(listed_at, stage.now()));
-        for (as_of, answer) in [(listed_at, Err(Code::IdConflict)), (stage.now(), Ok(()))] {
-            let call = grant(&mut stage, "b", 100).as_of(Some(as_of));
-            assert_eq!((run(&mut stage, call), has_mandate(&stage)), (answer, answer.is_ok()));
-        }
+    let mut stage = held();
+    let listed_at = stage.now();
+    stage.pass_to(listed_at.plus(MOMENT));
+    stage.abandon(stream::Abandoned::between(listed_at, stage.now()));
+    for (as_of, answer) in [(listed_at, Err(Code::IdConflict)), (stage.now(), Ok(()))] {
+        let call = grant(&mut stage, "b", 100).as_of(Some(as_of));
+        assert_eq!((run(&mut stage, call), has_mandate(&stage)), (answer, answer.is_ok()));
     }
 }
 
 #[test]
 fn a_matched_offer_shows_its_counterparty_s_present_deadline() {
-    let mut stage = held(Protocol::default());
+    let mut stage = held();
     let soon = stage.now().plus(Duration::from_secs(60));
     run(&mut stage, of_offer("", Amendment { settle_by: Some(soon), ..Amendment::default() }))
         .unwrap();
@@ -467,28 +419,6 @@ fn an_extension_that_crosses_the_match_reaches_the_counterparty_with_no_later_me
     assert_eq!(stage.offer("a", "s").state, ledger::InstructionState::Pending);
 }
 
-/// Only a build of format 5 sends such an offer.
-#[test]
-fn an_offer_that_stands_can_be_repeated_with_a_tolerance_that_a_new_one_may_not_have() {
-    let mut stage = under_format_5();
-    let any_price =
-        |name| Offer { tolerance: u64::MAX, ..offer(name, "a receives b 1 BOND for 9 EUR") };
-    let id = participant::state::schema::OfferId([1; 16]);
-    let made =
-        participant::OfferNotice::Made { offer: any_price("old").as_filed(), id, release: None };
-    let (notices, keys) = ([(member("a"), made.into())], stage.keyring(member("a")));
-    let until = stage.now().plus(MOMENT);
-    let made = participant::Notice::submission(notices, stream::DedupKey([1; 16]), until, &keys);
-    stage.pause("a");
-    stage.send(member("a"), made.unwrap()).unwrap();
-    let mut repeat = Call::begin(&stage, participant::MakeOffer::new(any_price("old"), false));
-    stage.poll_at(member("a"), &mut repeat.0, Duration::ZERO).unwrap();
-    stage.wake("a");
-    assert_eq!(repeat.finish(&mut stage).unwrap().tolerance, u64::MAX);
-    let new = participant::MakeOffer::new(any_price("new"), false);
-    assert_eq!(run(&mut stage, new), Err(Code::InvalidAmount));
-}
-
 #[test]
 fn a_trade_that_was_sealed_with_the_names_of_a_lost_history_is_sealed_again() {
     let mut stage = Stage::default();
@@ -511,26 +441,24 @@ fn a_trade_that_was_sealed_with_the_names_of_a_lost_history_is_sealed_again() {
 
 #[test]
 fn a_release_that_succeeded_because_another_had_done_its_work_lifts_no_later_hold() {
-    for mut stage in before_and_after_the_upgrade() {
-        assert_eq!(amend_both(&mut stage, "1", FIRST_RELEASE), [Ok(()); 2]);
-        assert_eq!(amend_both(&mut stage, "2", FIRST_RELEASE), [Ok(()); 2]);
-        assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
-        assert_eq!(amend_both(&mut stage, "2", RELEASE), [Ok(()); 2]);
-        assert_eq!(standing(&stage), [(true, 2); 2]);
-    }
+    let mut stage = held();
+    assert_eq!(amend_both(&mut stage, "1", FIRST_RELEASE), [Ok(()); 2]);
+    assert_eq!(amend_both(&mut stage, "2", FIRST_RELEASE), [Ok(()); 2]);
+    assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
+    assert_eq!(amend_both(&mut stage, "2", RELEASE), [Ok(()); 2]);
+    assert_eq!(standing(&stage), [(true, 2); 2]);
 }
 
 #[test]
 fn nor_does_one_that_another_had_overtaken() {
-    for mut stage in before_and_after_the_upgrade() {
-        let first = Call::begin(&stage, of_instruction("2", RELEASE));
-        let second = Call::begin(&stage, of_offer("2", RELEASE));
-        assert_eq!(amend_both(&mut stage, "1", RELEASE), [Ok(()); 2]);
-        assert_eq!([first.finish(&mut stage).err(), second.finish(&mut stage).err()], [None; 2]);
-        assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
-        assert_eq!(amend_both(&mut stage, "2", RELEASE), [Ok(()); 2]);
-        assert_eq!(standing(&stage).map(|it| it.0), [true; 2]);
-    }
+    let mut stage = held();
+    let first = Call::begin(&stage, of_instruction("2", RELEASE));
+    let second = Call::begin(&stage, of_offer("2", RELEASE));
+    assert_eq!(amend_both(&mut stage, "1", RELEASE), [Ok(()); 2]);
+    assert_eq!([first.finish(&mut stage).err(), second.finish(&mut stage).err()], [None; 2]);
+    assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
+    assert_eq!(amend_both(&mut stage, "2", RELEASE), [Ok(()); 2]);
+    assert_eq!(standing(&stage).map(|it| it.0), [true; 2]);
 }
 
 /// A read barrier takes a [`MOMENT`], so the replica can date a call no more closely.
@@ -545,7 +473,7 @@ fn only_an_earlier_deadline_passes_a_change_that_may_have_come_before_its_call()
         (MOMENT / 2, 900, Err(Code::IdConflict)),
         (MOMENT * 2, 60, Err(Code::IdConflict)),
     ] {
-        let mut stage = held(Protocol::default());
+        let mut stage = held();
         assert!(stage.amend("a", "c/t", within(&stage, 600)).unwrap());
         let call = of_instruction("", within(&stage, seconds));
         assert_eq!(run(&mut stage, call.for_call(ChangeCall { waited, ..under("") })), answer);

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, legs, member, offer, party};
 use ledger::InstructionState::{self, InFlight, Pending, Settled};
 use ledger::{
@@ -28,11 +27,7 @@ fn netting() -> Controls {
 
 /// Each bank holds 99 EUR.
 fn market(agent: &str) -> Stage {
-    market_under(Protocol::default(), agent)
-}
-
-fn market_under(protocol: Protocol, agent: &str) -> Stage {
-    let mut stage = Stage::founded_under(protocol);
+    let mut stage = Stage::default();
     stage.govern(&Change::SetNettingAgent { name: agent.into() }).unwrap();
     BANKS.into_iter().for_each(|bank| stage.fund(bank, "99 EUR"));
     stage
@@ -403,20 +398,18 @@ fn a_node_makes_an_eighth_of_its_suggestions_while_the_agent_is_overloaded() {
 }
 
 #[test]
-fn netting_needs_a_deadline_an_upgraded_ledger_and_a_participant_as_its_agent() {
+fn netting_needs_a_deadline_and_a_participant_as_its_agent() {
     let name_agent = |stage: &mut Stage, name: &str| {
         stage.govern(&Change::SetNettingAgent { name: name.into() })
     };
-    let (mut stage, mut old) = (Stage::default(), Stage::founded_under(Protocol::OLDEST));
+    let mut stage = Stage::default();
     let end = stage.now().plus(HOUR);
     let refusals = [
         name_agent(&mut stage, "mediator").unwrap_err(),
         name_agent(&mut stage, "nobody").unwrap_err(),
-        name_agent(&mut old, "a").unwrap_err(),
         coordinate(&mut stage, Term::Once(end), "a/1", &["a", "b"], true).unwrap_err(),
-        coordinate(&mut old, Term::SettleBy(end), "a/1", &["a", "b"], true).unwrap_err(),
     ];
-    assert_eq!(refusals.map(|it| it.code), [Code::InvalidRequest; 5]);
+    assert_eq!(refusals.map(|it| it.code), [Code::InvalidRequest; 3]);
 
     coordinate(&mut stage, Term::SettleBy(end), "a/1", &["a", "b"], false).unwrap();
     let changed =
@@ -530,39 +523,35 @@ fn releases_that_fill_more_than_one_submission_all_reach_the_agent() {
 
 #[test]
 fn cash_is_not_saved_past_the_deadline_of_a_coordinator_that_is_no_side() {
-    for (version, end) in [(5, InstructionState::Expired), (6, Settled)] {
-        let mut stage = market_under(Protocol::of(Version(version)), "registrar");
-        stage.pause("registrar");
-        agree(&mut stage, &[("mint/away", "a pays c 1000 EUR")]);
-        agree(&mut stage, &[("a/never", "a pays c 9000 EUR"), ("b/never", "b pays a 9000 EUR")]);
-        pass(&mut stage, 5 * SECOND);
-        stage.fund("a", "901 EUR");
-        let settle_by = Some(stage.now().plus(2 * SECOND));
-        stage.amend("mint", "mint/away", Amendment { settle_by, ..Amendment::default() }).unwrap();
-        pass(&mut stage, 5 * SECOND);
-        assert_eq!(state(&stage, "mint/away"), end);
-    }
+    let mut stage = market("registrar");
+    stage.pause("registrar");
+    agree(&mut stage, &[("mint/away", "a pays c 1000 EUR")]);
+    agree(&mut stage, &[("a/never", "a pays c 9000 EUR"), ("b/never", "b pays a 9000 EUR")]);
+    pass(&mut stage, 5 * SECOND);
+    stage.fund("a", "901 EUR");
+    let settle_by = Some(stage.now().plus(2 * SECOND));
+    stage.amend("mint", "mint/away", Amendment { settle_by, ..Amendment::default() }).unwrap();
+    pass(&mut stage, 5 * SECOND);
+    assert_eq!(state(&stage, "mint/away"), Settled);
 }
 
 #[test]
 fn each_trade_of_a_ring_may_issue_as_many_contracts_as_it_could_alone() {
-    for (version, end) in [(5, Pending), (6, Settled)] {
-        let mut stage = market_under(Protocol::of(Version(version)), "mint");
-        let term = Term::SettleBy(stage.now().plus(HOUR));
-        for (name, cash) in [("a/1", "a pays registrar"), ("a/2", "registrar pays a")] {
-            let mut legs = legs(&format!("registrar issues a 60000 BOND, {cash} 500 EUR"));
-            legs[0].kind = LegKind::Issue { contracts: 60_000 };
-            for side in ["a", "registrar"] {
-                let legs = legs.clone();
-                let side = Instruction { party: party(side), key: key(name), legs, sides: None };
-                stage.instruct_with(side, term, netting()).unwrap();
-            }
-            coordinate(&mut stage, term, name, &["a", "registrar"], true).unwrap();
+    let mut stage = market("mint");
+    let term = Term::SettleBy(stage.now().plus(HOUR));
+    for (name, cash) in [("a/1", "a pays registrar"), ("a/2", "registrar pays a")] {
+        let mut legs = legs(&format!("registrar issues a 60000 BOND, {cash} 500 EUR"));
+        legs[0].kind = LegKind::Issue { contracts: 60_000 };
+        for side in ["a", "registrar"] {
+            let legs = legs.clone();
+            let side = Instruction { party: party(side), key: key(name), legs, sides: None };
+            stage.instruct_with(side, term, netting()).unwrap();
         }
-        pass(&mut stage, 3 * SECOND);
-        assert_eq!(state(&stage, "a/1"), end);
-        assert_eq!(stage.balance("a", "BOND", "a"), if end == Settled { 120_000 } else { 0 });
+        coordinate(&mut stage, term, name, &["a", "registrar"], true).unwrap();
     }
+    pass(&mut stage, 3 * SECOND);
+    assert_eq!(state(&stage, "a/1"), Settled);
+    assert_eq!(stage.balance("a", "BOND", "a"), 120_000);
 }
 
 /// In the second case, the ring is neither the oldest nor the newest of any bank's receipts.
@@ -659,19 +648,6 @@ fn the_agent_hears_of_no_trade_for_which_some_party_has_not_opted_in() {
         pass(&mut stage, 10 * SECOND);
         assert_eq!(has_heard(&stage, "registrar"), objector == "nobody", "{objector} objects");
     }
-}
-
-#[test]
-fn a_ring_that_was_agreed_before_the_upgrade_and_extended_is_netted_after_it() {
-    let mut stage = market_under(Protocol::of(Version(5)), "registrar");
-    agree(&mut stage, &RING[1..]);
-    pass(&mut stage, 3 * SECOND);
-    stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
-    let settle_by = Some(stage.now().plus(2 * HOUR));
-    stage.amend("c", "b/2", Amendment { settle_by, ..Amendment::default() }).unwrap();
-    agree(&mut stage, &RING[..1]);
-    pass(&mut stage, 3 * SECOND);
-    assert_eq!(ring(&stage), [Settled; 3]);
 }
 
 /// Bug 3736. The registrar is not silent, so the hosts go on choosing the sales as links.

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, legs, offer, party};
 use ledger::InstructionState::{self, InFlight, Pending, Settled, Unmatched};
 use ledger::Priority::{self, High, Low, Normal, Unspecified};
@@ -81,27 +80,22 @@ fn sell(
 
 #[test]
 fn a_later_high_priority_whose_release_is_out_leaves_what_an_earlier_one_collects() {
-    for version in [5, 6] {
-        let mut stage = Stage::founded_under(Protocol::of(Version(version)));
-        stage.fund("a", "60 EUR");
-        let trades = [("c/first", PAYMENT), ("c/second", "a pays b 50 EUR")];
-        for trade in trades {
-            instruct(&mut stage, "a", trade, with(High));
-            stage.coordinate_within(Some(HOUR), trade.0, &["a", "b"]).unwrap();
-        }
-        instruct(&mut stage, "b", trades[0], Controls::default());
-        pass(&mut stage, SECOND);
-        if version == 5 {
-            stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
-        }
-        stage.restart("a", stage.disk("a"));
-        instruct(&mut stage, "b", trades[1], Controls::default());
-        pass(&mut stage, 3 * SECOND);
-        assert!(waits_for_cash(&stage, "c/second"));
-        for (more, expected) in [("40 EUR", [Settled, Pending]), ("50 EUR", [Settled; 2])] {
-            stage.fund("a", more);
-            assert_eq!(states(&stage, ["c/first", "c/second"]), expected);
-        }
+    let mut stage = Stage::default();
+    stage.fund("a", "60 EUR");
+    let trades = [("c/first", PAYMENT), ("c/second", "a pays b 50 EUR")];
+    for trade in trades {
+        instruct(&mut stage, "a", trade, with(High));
+        stage.coordinate_within(Some(HOUR), trade.0, &["a", "b"]).unwrap();
+    }
+    instruct(&mut stage, "b", trades[0], Controls::default());
+    pass(&mut stage, SECOND);
+    stage.restart("a", stage.disk("a"));
+    instruct(&mut stage, "b", trades[1], Controls::default());
+    pass(&mut stage, 3 * SECOND);
+    assert!(waits_for_cash(&stage, "c/second"));
+    for (more, expected) in [("40 EUR", [Settled, Pending]), ("50 EUR", [Settled; 2])] {
+        stage.fund("a", more);
+        assert_eq!(states(&stage, ["c/first", "c/second"]), expected);
     }
 }
 
@@ -121,14 +115,12 @@ fn a_high_priority_that_waits_for_its_counterparty_keeps_its_funds_from_a_later_
 
 #[test]
 fn a_high_priority_is_told_that_it_waits_for_funds_behind_any_number_of_unmatched_ones() {
-    for version in [5, 6] {
-        let mut stage = Stage::founded_under(Protocol::of(Version(version)));
-        stage.fund("a", "60 EUR");
-        (0..20).for_each(|it| instruct(&mut stage, "a", (&format!("c/{it}"), PAYMENT), with(High)));
-        agree(&mut stage, "c/large", PAYMENT, High);
-        agree(&mut stage, "c/small", "a pays b 10 EUR", High);
-        assert!(waits_for_cash(&stage, "c/small"));
-    }
+    let mut stage = Stage::default();
+    stage.fund("a", "60 EUR");
+    (0..20).for_each(|it| instruct(&mut stage, "a", (&format!("c/{it}"), PAYMENT), with(High)));
+    agree(&mut stage, "c/large", PAYMENT, High);
+    agree(&mut stage, "c/small", "a pays b 10 EUR", High);
+    assert!(waits_for_cash(&stage, "c/small"));
 }
 
 #[test]
@@ -257,28 +249,23 @@ fn a_high_offer_goes_on_collecting_after_a_part_while_its_remainder_is_not_yet_a
 }
 
 #[test]
-fn the_remainder_of_an_offer_keeps_its_place_even_if_its_part_settled_before_the_upgrade() {
-    for version in [5, 6] {
-        let mut stage = Stage::founded_under(Protocol::of(Version(version)));
-        stage.fund("b", "1000 EUR");
-        sell(&mut stage, "old", ["a", "b"], "100 BOND for 100 EUR", Normal);
-        stage
-            .make_offer(Offer {
-                controls: with(Normal),
-                ..offer("new", "a delivers b 70 BOND for 70 EUR")
-            })
-            .unwrap();
-        stage.make_offer(offer("new", "b receives a 70 BOND for 70 EUR")).unwrap();
-        stage.fund("a", "30 BOND");
-        pass(&mut stage, SECOND);
-        if version == 5 {
-            stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
-        }
-        stage.restart("a", stage.disk("a"));
-        stage.fund("a", "70 BOND");
-        pass(&mut stage, SECOND);
-        assert_eq!(["old", "new"].map(|it| stage.offer("a", it).state), [Settled, Pending]);
-    }
+fn the_remainder_of_an_offer_keeps_its_place() {
+    let mut stage = Stage::default();
+    stage.fund("b", "1000 EUR");
+    sell(&mut stage, "old", ["a", "b"], "100 BOND for 100 EUR", Normal);
+    stage
+        .make_offer(Offer {
+            controls: with(Normal),
+            ..offer("new", "a delivers b 70 BOND for 70 EUR")
+        })
+        .unwrap();
+    stage.make_offer(offer("new", "b receives a 70 BOND for 70 EUR")).unwrap();
+    stage.fund("a", "30 BOND");
+    pass(&mut stage, SECOND);
+    stage.restart("a", stage.disk("a"));
+    stage.fund("a", "70 BOND");
+    pass(&mut stage, SECOND);
+    assert_eq!(["old", "new"].map(|it| stage.offer("a", it).state), [Settled, Pending]);
 }
 
 #[test]

@@ -9,15 +9,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::version::{Protocol, Version};
-use harbourline_simulator::stage::{Stage, keys, member, offer, party, trade};
+use harbourline_simulator::stage::{Stage, keys, member, offer, party};
 use ledger::InstructionState::{Cancelled, Expired, Settled};
-use ledger::{Amendment, Amount, Offer, OfferFilter, OfferStatus, Offset};
+use ledger::{Amendment, OfferFilter, OfferStatus, Offset};
 use participant::Participant;
 use participant::state::schema::{
     EXPIRIES, OFFER_ALLOWANCES, OFFER_COUNTS, OfferAllowance, OfferCounts, POSITION,
 };
-use seal::Change;
 use store::{MemoryStore, Store};
 use stream::MemberId;
 
@@ -27,12 +25,12 @@ struct Twins {
 }
 
 impl Twins {
-    /// The resting one has no room for `b`'s offers, as if a close had left it 16,384 of them.
-    fn of_which_one_is_full() -> Self {
-        let stage = market(Protocol::of(Version(5)));
+    /// Both have read the `recording`. The resting one had no room for `b`'s offers, as if a close had left it 16,384.
+    fn of_which_one_was_full(recording: &[u8]) -> Self {
         let full = OfferAllowance { kept: 16_384, ..Default::default() };
-        let resting = stage.altered_disk("a", |db| OFFER_ALLOWANCES.put(db, &member("b"), &full));
-        Self { stage, resting }
+        let resting = Stage::after(include_bytes!("formats/stages/market-5.bin"))
+            .altered_disk("a", |db| OFFER_ALLOWANCES.put(db, &member("b"), &full));
+        Self { stage: Stage::after(recording), resting }
     }
 
     fn make(&mut self, reference: &str, text: &str) {
@@ -54,7 +52,7 @@ impl Twins {
     }
 
     fn upgrade(&mut self) {
-        self.stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
+        self.stage.upgrade();
         self.take_turns();
     }
 
@@ -73,13 +71,6 @@ impl Twins {
         self.take_turns();
         assert_eq!(self.stage.log.len(), sent, "they go on talking");
     }
-}
-
-fn market(protocol: Protocol) -> Stage {
-    let mut stage = Stage::founded_under(protocol);
-    stage.fund("a", "1000 EUR");
-    stage.fund("b", "1000 BOND");
-    stage
 }
 
 fn listed(stage: &Stage) -> Vec<OfferStatus> {
@@ -103,7 +94,8 @@ fn hold(is_on: bool) -> Amendment {
 
 #[test]
 fn a_change_reaches_its_own_offer_at_a_twin_that_numbers_offers_otherwise() {
-    let stage = market(Protocol::default());
+    let mut stage = Stage::default();
+    stage.fund("a", "1000 EUR");
     let ahead = OfferCounts { offers: 1, changes: 0 };
     let resting = stage.altered_disk("a", |db| OFFER_COUNTS.put(db, &party("a"), &ahead));
     let mut twins = Twins { stage, resting };
@@ -117,13 +109,10 @@ fn a_change_reaches_its_own_offer_at_a_twin_that_numbers_offers_otherwise() {
 
 #[test]
 fn the_upgrade_ends_stranded_timers_and_twins_that_then_agree_keep_their_numbers() {
-    let mut stage = market(Protocol::of(Version(5)));
-    let close = stage.now().plus(Duration::from_secs(2));
-    for (reference, text) in [("own", "a receives b 1 BOND"), ("alleged", "b receives a 2 BOND")] {
-        stage.make_offer(Offer { settle_by: close, ..offer(reference, text) }).unwrap();
-    }
-    stage.make_offer(offer("lasting", "b delivers a 3 BOND")).unwrap();
-    stage.pass_to(close.minus(Duration::from_secs(1)));
+    // `a` and `b` have each made an offer that ends at the close, and `b` one that lasts.
+    let recording = include_bytes!("formats/stages/stranded-5.bin");
+    let close = Stage::after(recording).offer("a", "own").settle_by;
+    let mut stage = Stage::as_of(recording, close.minus(Duration::from_millis(500)));
     let after = close.plus(Duration::from_secs(1));
     let resting = stage.altered_disk("a", |db| {
         let (me, mut position) = POSITION.get(db, &()).unwrap().unwrap();
@@ -147,18 +136,10 @@ fn the_upgrade_ends_stranded_timers_and_twins_that_then_agree_keep_their_numbers
 
 #[test]
 fn twins_that_have_drifted_come_to_agree_and_keep_what_either_has_confirmed() {
-    let mut twins = Twins::of_which_one_is_full();
-    (1..=5).for_each(|it| twins.make(&format!("early-{it}"), &format!("b delivers a 5{it} BOND")));
+    // `b` has offered 51 to 55 BOND. `a` has bid for 1 to 4 BOND under these references, and has offered 7 EUR as
+    // `delivery`. Each twin has then cancelled one bid and held one.
     let references = ["cancelled-1", "held-1", "cancelled-2", "held-2"];
-    for (quantity, reference) in (1..).zip(references) {
-        twins.make(reference, &format!("a receives b {quantity} BOND for 9 EUR"));
-    }
-    twins.make("delivery", "a delivers b 7 EUR");
-    for [cancelled, held] in [["cancelled-1", "held-1"], ["cancelled-2", "held-2"]] {
-        assert_eq!(twins.stage.cancel_offer("a", cancelled).unwrap().unwrap().state, Cancelled);
-        twins.stage.amend_offer("a", held, hold(true)).unwrap().unwrap();
-        twins.swap();
-    }
+    let mut twins = Twins::of_which_one_was_full(include_bytes!("formats/stages/drifted-5.bin"));
     let stopped = |stage: &Stage| references.map(|it| stage.offer("a", it).controls.is_held);
     assert_eq!(twins.both(stopped), [[true, true, false, false], [false, false, true, true]]);
 
@@ -187,9 +168,9 @@ fn twins_that_have_drifted_come_to_agree_and_keep_what_either_has_confirmed() {
 
 #[test]
 fn an_offer_that_has_matched_at_one_twin_alone_is_held_and_named_until_it_ends() {
-    let mut twins = Twins::of_which_one_is_full();
-    twins.make("short", "b delivers a 2000 BOND for 9 EUR");
-    twins.make("p", "a receives b 2000 BOND for 9 EUR");
+    // `a`'s `p` and `b`'s `short` agree on 2000 BOND, which `b` lacks.
+    let mut twins =
+        Twins::of_which_one_was_full(include_bytes!("formats/stages/matched-at-one-5.bin"));
     twins.upgrade();
     let status = twins.stage.offer("a", "p");
     assert_eq!(twins.both(disputed), [[status.number]; 2]);
@@ -202,11 +183,8 @@ fn an_offer_that_has_matched_at_one_twin_alone_is_held_and_named_until_it_ends()
 
 #[test]
 fn a_restatement_that_an_amendment_overtakes_does_not_undo_it() {
-    let mut twins = Twins::of_which_one_is_full();
-    twins.make("early", "b delivers a 50 BOND");
-    let mut held = offer("p", "a receives b 1 BOND for 9 EUR");
-    held.controls.is_held = true;
-    twins.stage.make_offer(held).unwrap();
+    // `a` has made `p` on hold, after an offer of `b`'s.
+    let mut twins = Twins::of_which_one_was_full(include_bytes!("formats/stages/held-5.bin"));
     let upgraded_after = twins.stage.log.len();
     twins.upgrade();
     let repair = twins.stage.log[upgraded_after..].iter().filter(|it| it.sender == member("a"));
@@ -223,12 +201,9 @@ fn a_restatement_that_an_amendment_overtakes_does_not_undo_it() {
 
 #[test]
 fn a_cancellation_that_hit_another_offer_at_a_twin_has_both_named() {
-    let mut twins = Twins::of_which_one_is_full();
-    twins.make("early", "b delivers a 50 BOND");
-    for (quantity, reference) in (1..).zip(["meant", "hit", "spared"]) {
-        twins.make(reference, &format!("a receives b {quantity} BOND for 9 EUR"));
-    }
-    twins.stage.cancel_offer("a", "meant").unwrap();
+    // After an offer of `b`'s, `a` has made `meant`, `hit` and `spared`, and has cancelled the first.
+    let mut twins =
+        Twins::of_which_one_was_full(include_bytes!("formats/stages/hit-another-5.bin"));
     twins.upgrade();
     let numbers = ["hit", "meant"].map(|it| twins.stage.offer("a", it).number);
     for named in twins.both(disputed) {
@@ -236,30 +211,13 @@ fn a_cancellation_that_hit_another_offer_at_a_twin_has_both_named() {
     }
 }
 
-#[test]
-fn a_release_from_before_the_upgrade_is_made_again_for_what_is_left() {
-    let mut stage = market(Protocol::of(Version(5)));
-    let wait = |stage: &mut Stage| {
-        (0..80).for_each(|_| stage.pass_to(stage.now().plus(Duration::from_millis(100))));
-    };
-    stage.trust("c", "b", Amount::MAX);
-    for text in ["b delivers a 1000 BOND for 2500 EUR", "a receives b 1000 BOND for 2500 EUR"] {
-        stage.make_offer(Offer { min_partial: Amount::new(10).ok(), ..offer("r", text) }).unwrap();
-    }
-    wait(&mut stage);
-    stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
-    stage.submit(&trade("b/away", "b pays c 600 BOND")).unwrap();
-    wait(&mut stage);
-    assert_eq!(stage.offer("a", "r").settled_quantity, 400);
-}
-
 /// Bug 3731.
 #[test]
 fn a_late_census_gives_no_offer_a_number_that_another_has_had() {
-    let mut twins = Twins::of_which_one_is_full();
-    twins.make("alleged", "b delivers a 3 BOND");
-    twins.make("before", "a receives b 1 BOND for 9 EUR");
-    twins.stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
+    // `a` has made `before`, after an offer of `b`'s.
+    let mut twins =
+        Twins::of_which_one_was_full(include_bytes!("formats/stages/late-census-5.bin"));
+    twins.stage.upgrade();
     twins.make("meanwhile", "a receives b 2 BOND for 9 EUR");
     let used = twins.stage.offer("a", "meanwhile").number;
     twins.take_turns();

@@ -6,11 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::version::Protocol;
 use harbourline_simulator::stage::{NODES, Stage, key, keys, legs, member, party, trade};
 use ledger::{Code, Coordination, Instruction, InstructionState, MAX_ATTEMPTS, Term, TradeState};
 use participant::{CallError, LedgerSnapshot, Participant};
-use seal::Change;
 use stream::{AdmissionError, Batch, Congestion, MemberId, Position};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -259,12 +257,7 @@ fn a_cancelled_coordination_is_refused_even_while_an_attempt_that_it_overtook_is
 /// Bug 295. The issuer has not been told of the cancellation, and its reason would end any other attempt's id.
 #[test]
 fn an_attempt_that_a_cancellation_overtook_gives_its_coordinator_no_outcome_after_refused() {
-    cancel_ahead_of_an_attempt(Protocol::OLDEST, InstructionState::Failed(Code::LotLabelTaken));
-    cancel_ahead_of_an_attempt(Protocol::default(), InstructionState::Expired);
-}
-
-fn cancel_ahead_of_an_attempt(protocol: Protocol, issuers_end: InstructionState) {
-    let (mut stage, life) = (Stage::founded_under(protocol), Some(PERIOD * 5));
+    let (mut stage, life) = (Stage::default(), Some(PERIOD * 5));
     let issue = || trade("c/t", "mint issues a 1 EUR as L1");
     stage.fund("a", "5 EUR as L1");
     let before = stage.now();
@@ -290,13 +283,10 @@ fn cancel_ahead_of_an_attempt(protocol: Protocol, issuers_end: InstructionState)
     assert_eq!(told(&stage), TradeState::Refused);
 
     stage.wake("mint");
-    if protocol == Protocol::OLDEST {
-        assert_eq!(stage.instruction("mint", "c/t").unwrap().state, issuers_end);
-    }
     assert_eq!(told(&stage), TradeState::Refused);
     stage.let_through("c");
     pass(&mut stage, 50);
-    assert_eq!(stage.instruction("mint", "c/t").unwrap().state, issuers_end);
+    assert_eq!(stage.instruction("mint", "c/t").unwrap().state, InstructionState::Expired);
     assert_eq!(told(&stage), TradeState::Refused);
     assert_eq!(stage.updates("c", before), []);
 }
@@ -312,29 +302,6 @@ fn a_cancellation_does_not_pass_the_instruction_that_its_node_keeps_back_for_a_s
     stage.let_through("a");
     assert_eq!(stage.cancel("a", "c/t").map_err(|it| it.code), Ok(true));
     assert_eq!(stage.instruction("a", "c/t").unwrap().state, InstructionState::Cancelled);
-}
-
-/// Bug 666. The coordinator shortens its own time while its attempt is on its way. So many instructions end
-/// at that time that its core comes to this one only after the abort.
-#[test]
-fn an_attempt_that_comes_after_the_coordinators_time_gives_it_no_outcome_after_refused() {
-    let stage = Stage::founded_under(Protocol::OLDEST);
-    expire_ahead_of_an_attempt(
-        stage,
-        Protocol::OLDEST,
-        InstructionState::Failed(Code::LotLabelTaken),
-    );
-}
-
-#[test]
-fn a_taken_label_is_no_outcome_at_the_sides_once_the_coordination_has_expired() {
-    expire_ahead_of_an_attempt(Stage::default(), Protocol::default(), InstructionState::Expired);
-}
-
-#[test]
-fn an_upgrade_gives_the_same_end_to_the_parties_of_instructions_that_were_open_before_it() {
-    let stage = Stage::founded_under(Protocol::OLDEST);
-    expire_ahead_of_an_attempt(stage, Protocol::default(), InstructionState::Expired);
 }
 
 /// The coordinator shortens its own time while its last attempt is on its way.
@@ -374,8 +341,11 @@ fn a_hundredth_attempt_is_no_outcome_at_the_sides_once_the_coordination_has_expi
     assert!(["a", "b", "c", "mint"].iter().all(|it| stage.updates(it, before).is_empty()));
 }
 
-/// `protocol` is in force from when the first side has instructed.
-fn expire_ahead_of_an_attempt(mut stage: Stage, protocol: Protocol, issuers_end: InstructionState) {
+/// The coordinator shortens its own time while its attempt is on its way. So many instructions end
+/// at that time that its core comes to this one only after the abort.
+#[test]
+fn a_taken_label_is_no_outcome_at_the_sides_once_the_coordination_has_expired() {
+    let mut stage = Stage::default();
     let life = Some(HOUR);
     let issue = || trade("c/t", "mint issues a 1 EUR as L1");
     stage.fund("a", "5 EUR as L1");
@@ -389,9 +359,6 @@ fn expire_ahead_of_an_attempt(mut stage: Stage, protocol: Protocol, issuers_end:
     }
     stage.coordinate_within(life, "c/t", &["a", "mint"]).unwrap();
     stage.instruct_within(life, "a", issue()).unwrap();
-    if stage.keyring(member("c")).protocol() != protocol {
-        stage.govern(&Change::Upgrade(protocol)).unwrap();
-    }
     stage.keep_back("c", "mediator");
     stage.instruct_within(life, "mint", issue()).unwrap();
     pass(&mut stage, 1);
@@ -406,13 +373,10 @@ fn expire_ahead_of_an_attempt(mut stage: Stage, protocol: Protocol, issuers_end:
     ["a", "c"].into_iter().for_each(|name| stage.pause(name));
     stage.let_through("c");
     ["a", "c"].into_iter().for_each(|name| stage.wake(name));
-    if protocol == Protocol::OLDEST {
-        assert_eq!(stage.instruction("mint", "c/t").unwrap().state, issuers_end);
-    }
     assert_eq!(told(&stage), TradeState::Refused);
     stage.let_through("c");
     pass(&mut stage, 50);
-    assert_eq!(stage.instruction("mint", "c/t").unwrap().state, issuers_end);
+    assert_eq!(stage.instruction("mint", "c/t").unwrap().state, InstructionState::Expired);
     assert_eq!(told(&stage), TradeState::Refused);
     assert_eq!(stage.updates("c", before), []);
 }

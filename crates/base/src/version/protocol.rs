@@ -139,6 +139,11 @@ impl Protocol {
         self.0 >= feature.since()
     }
 
+    /// A build trades only under its own format. Under an earlier one it replays, answers reads and takes the upgrade.
+    pub fn is_current(self) -> bool {
+        self.0 == Version::newest()
+    }
+
     /// Whatever is stored or signed under this protocol is written in this version.
     pub fn version(self) -> Version {
         self.0

@@ -5,12 +5,8 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::version::Version;
-use cluster::{NodeFile, RoleConfig};
 use ledger::Offset;
 use seal::Registry;
-use shell::TlsFiles;
-use shell::tls::Tls;
 
 use crate::disks::{copy, files};
 use crate::lost_majority::{
@@ -157,32 +153,6 @@ async fn lost_changes_come_back_that_are_too_large_for_one_request() {
     let (test, sent_bytes) = with_a_large_change_to_lose().await;
     resume_from_the_third(&test).await;
     assert_eq!(add_securities(&test), sent_bytes, "some had to be made again");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_log_is_not_resumed_with_more_lost_changes_than_a_sequencer_of_format_5_keeps() {
-    let (test, _) = with_a_large_change_to_lose().await;
-    let (cluster, node) = (test.cluster(), "sequencer-2");
-    let RoleConfig::Sequencer(config) = NodeFile::load(&cluster.node_file(node)).unwrap().role
-    else {
-        panic!("it is a sequencer")
-    };
-    let [authority, certificate, key] =
-        [config.tls.authority, config.tls.certificate, config.tls.key]
-            .map(|path| cluster.node_dir(node).join(path));
-    let old =
-        Tls::load_as(&TlsFiles { authority, certificate, key }, Version(5)..=Version(5)).unwrap();
-    let address = cluster.node(node).unwrap().address.as_ref().unwrap();
-    let listener = tokio::net::TcpListener::bind(address).await.unwrap();
-    tokio::spawn(async move {
-        while let Ok((socket, _)) = listener.accept().await {
-            let old = old.clone();
-            tokio::spawn(async move { drop(old.accept(socket).await) });
-        }
-    });
-    let resume = ["govern", "resume-log", "--lost-after", "1", "--dir"];
-    let (code, message) = failure(harbourline().args(resume).arg(test.dir()));
-    assert!(code == "VERSION_MISMATCH" && message.contains(node), "{code}: {message}");
 }
 
 async fn with_a_large_change_to_lose() -> (TestCluster, usize) {

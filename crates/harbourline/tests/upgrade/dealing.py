@@ -20,6 +20,7 @@ HOUR = 3600 * SECOND
 FAR_DAYS = [datetime.date(2100, 3, day) for day in (1, 2, 3)]
 # Format 5 takes only 512 of a party's timers at one offset, unless the node has restarted.
 CROWD = 1100
+BOOK = 1200
 
 
 def now(release: Release) -> int:
@@ -154,6 +155,17 @@ def deal(release: Release, checkout: Path) -> None:
     move_dates(release)
     net(release)
     run_gateway(release, checkout)
+
+
+def fill_book(release: Release) -> None:
+    """The broker's desk offers each quantity to the dealer's, which answers none."""
+
+    def make(quantity: int) -> None:
+        goods = f"{quantity} XS0002 --to dealer-desk --reference book-{quantity}"
+        offer(release, f"deliver {goods} --as broker-desk")
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(make, range(1, BOOK + 1)))
 
 
 def strand_timers(release: Release) -> None:

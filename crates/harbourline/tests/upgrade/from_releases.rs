@@ -4,7 +4,7 @@ use std::fs;
 use std::process::{Command, Stdio};
 
 use base::version::Version;
-use cluster::{Cluster, Supervisor};
+use cluster::{Cluster, Role, Supervisor};
 use serde_json::{Value, json};
 use shell::Health;
 
@@ -67,14 +67,20 @@ impl Saved {
         files
     }
 
-    /// Trades until a new segment is archived and every participant has a new backup, and then stops.
-    async fn write_every_kind_of_file(&self) {
-        let start = self.trade();
+    /// A change of governance that every node reads, which even an earlier format takes. Returns its offset.
+    fn govern(&self) -> u64 {
+        let words = format!("govern set-timeout {}ms", rand::random_range(20_000..30_000));
+        success(&mut self.command(&words))["offset"].as_u64().unwrap()
+    }
+
+    /// Repeats the `change` until a new segment is archived and every participant has a new backup, and then stops.
+    async fn write_every_kind_of_file(&self, change: fn(&Self) -> u64) {
+        let start = change(self);
         let is_new = |file: &String| {
             file.rsplit('/').next().unwrap().parse().is_ok_and(|it: u64| it > start)
         };
         let archived = async || {
-            let offset = self.trade();
+            let offset = change(self);
             self.files("objects/archive/segments").iter().any(is_new).then_some(offset)
         };
         self.wait_for_backups(eventually("a segment is archived", archived).await).await;
@@ -82,18 +88,42 @@ impl Saved {
     }
 }
 
-#[tokio::test]
-async fn everything_that_format_4_stored_is_there_and_its_open_instructions_settle() {
-    assert_opens_whole(Saved::unpack(4)).await;
+/// Makes a module with a test for the cluster of each format.
+macro_rules! for_each_format {
+    ($($name:ident: $check:ident,)*) => {$(
+        mod $name {
+            #[tokio::test]
+            async fn from_format_4() {
+                super::$check(super::Saved::unpack(4)).await;
+            }
+
+            #[tokio::test]
+            async fn from_format_5() {
+                super::$check(super::Saved::unpack(5)).await;
+            }
+
+            #[tokio::test]
+            async fn from_format_6() {
+                super::$check(super::Saved::unpack(6)).await;
+            }
+        }
+    )*};
 }
 
-#[tokio::test]
-async fn everything_that_format_5_stored_is_there_and_its_open_instructions_settle() {
-    assert_opens_whole(Saved::unpack(5)).await;
+for_each_format! {
+    everything_that_was_stored_is_there_and_open_instructions_settle: assert_opens_whole,
+    nothing_is_stored_that_the_release_refuses_until_governance_upgrades: assert_keeps_its_format,
+    members_that_come_late_or_with_only_their_backups_catch_up: assert_late_members_catch_up,
+    a_crash_of_every_node_at_each_step_of_the_upgrade_loses_nothing: assert_survives_crashes,
+    the_receipts_the_feed_and_the_python_client_go_on_working: assert_programs_go_on,
 }
 
 async fn assert_opens_whole(saved: Saved) {
     saved.start().await;
+    for change in ["issue 1 EUR --as central-bank", "mandate revoke bank-a --as bank-b"] {
+        let (code, message) = failure(saved.command(change).args(["--timeout", "2s"]));
+        assert_eq!(code, "UPGRADE_PENDING", "{message}");
+    }
     saved.assert_answers_as_before();
     let upgrade = saved.upgrade();
     assert_eq!(upgrade["behind"], json!([]));
@@ -132,21 +162,11 @@ async fn the_upgrade_waits_for_every_sequencer_and_a_mediator_and_status_asks_fo
     let is_asked_for = || {
         let status = saved.command("status --json").output().unwrap().stdout;
         let status: Value = serde_json::from_slice(&status).unwrap();
-        status["advice"].as_array().unwrap().iter().any(|it| it["code"] == "UPGRADE_PENDING")
+        status["findings"].as_array().unwrap().iter().any(|it| it["code"] == "UPGRADE_PENDING")
     };
     eventually("status asks for the upgrade", async || is_asked_for().then_some(())).await;
     saved.upgrade();
     eventually("status no longer asks", async || (!is_asked_for()).then_some(())).await;
-}
-
-#[tokio::test]
-async fn nothing_is_stored_that_format_4_refuses_until_governance_upgrades() {
-    assert_keeps_its_format(Saved::unpack(4)).await;
-}
-
-#[tokio::test]
-async fn nothing_is_stored_that_format_5_refuses_until_governance_upgrades() {
-    assert_keeps_its_format(Saved::unpack(5)).await;
 }
 
 async fn assert_keeps_its_format(saved: Saved) {
@@ -155,19 +175,18 @@ async fn assert_keeps_its_format(saved: Saved) {
     // The registrar then reads archived records that have been authenticated again.
     success(saved.command("rekey-archive").arg(saved.test.cluster().node_file("sequencer-0")));
     let key = |node| saved.test.cluster().node_dir(node).join("keys/archive.key");
-    for other in ["sequencer-1", "sequencer-2"] {
-        fs::copy(key("sequencer-0"), key(other)).unwrap();
+    for other in saved.test.cluster().nodes_with(Role::Sequencer).skip(1) {
+        fs::copy(key("sequencer-0"), key(&other.name)).unwrap();
     }
     saved.start().await;
     saved.assert_answers_as_before();
-    success(&mut saved.command("govern set-timeout 30s"));
-    saved.write_every_kind_of_file().await;
+    saved.write_every_kind_of_file(Saved::govern).await;
     assert_eq!(saved.files_of_the_current_format(), [""; 0]);
 
     saved.start().await;
     success(saved.command("govern upgrade --propose").arg(saved.path("proposal")));
     success(saved.command("govern submit").arg(saved.path("proposal")));
-    saved.write_every_kind_of_file().await;
+    saved.write_every_kind_of_file(Saved::trade).await;
     let upgraded = saved.files_of_the_current_format();
     let nodes = ["sequencer-0", "sequencer-1", "sequencer-2"].into_iter().chain(PARTICIPANTS);
     let folders = nodes.map(|node| format!("nodes/{node}/data/"));
@@ -186,8 +205,8 @@ async fn a_ledger_of_format_4_grows_to_six_sequencers_and_is_upgraded_afterwards
     saved.test.nodes = Supervisor::new(binary(), Cluster::load(saved.test.dir()).unwrap());
     saved.start().await;
     saved.assert_answers_as_before();
-    saved.settle_open_instructions().await;
     saved.upgrade();
+    saved.settle_open_instructions().await;
     saved.test.nodes.stop_all().await;
     saved.start().await;
     // Every majority now needs all three of the new replicas.
@@ -195,21 +214,12 @@ async fn a_ledger_of_format_4_grows_to_six_sequencers_and_is_upgraded_afterwards
     saved.trade();
 }
 
-#[tokio::test]
-async fn members_that_come_late_with_only_their_format_4_backups_catch_up() {
-    assert_late_members_catch_up(Saved::unpack(4)).await;
-}
-
-#[tokio::test]
-async fn members_that_come_late_with_only_their_format_5_backups_catch_up() {
-    assert_late_members_catch_up(Saved::unpack(5)).await;
-}
-
 async fn assert_late_members_catch_up(saved: Saved) {
-    // The custodian is merely late, and keeps its disk. Only the registrar is on time.
-    let (diskless, late) = (&PARTICIPANTS[..3], &PARTICIPANTS[..4]);
+    // The others are merely late, and keep their disks. No participant is on time.
+    let (diskless, cluster) = (&PARTICIPANTS[..3], saved.test.cluster());
+    let late = Vec::from_iter(cluster.nodes_with(Role::Participant).map(|it| &it.name));
     diskless.iter().for_each(|node| saved.lose_disk(node));
-    let on_time = || saved.test.cluster().nodes.iter().filter(|it| !late.contains(&&*it.name));
+    let on_time = || cluster.nodes.iter().filter(|it| it.role != Role::Participant);
     on_time().for_each(|node| saved.test.nodes.start_node(&node.name).unwrap());
     for node in on_time() {
         saved.test.nodes.wait_ready(&node.name, PATIENCE).await.unwrap();
@@ -221,7 +231,7 @@ async fn assert_late_members_catch_up(saved: Saved) {
     saved.assert_answers_as_before();
     saved.settle_open_instructions().await;
 
-    // The backups of the new format build on the parts that format 4 stored.
+    // The backups of the new format build on the parts that the release stored.
     let offset = saved.trade();
     saved.wait_for_backups(offset).await;
     let contracts = || success(&mut saved.command(&format!("contracts --as bank-a --at {offset}")));
@@ -229,16 +239,6 @@ async fn assert_late_members_catch_up(saved: Saved) {
     saved.lose_disk("bank-a");
     saved.test.bring_up("bank-a").await;
     assert_eq!(contracts(), before);
-}
-
-#[tokio::test]
-async fn a_crash_of_every_node_at_each_step_of_the_upgrade_loses_nothing() {
-    assert_survives_crashes(Saved::unpack(4)).await;
-}
-
-#[tokio::test]
-async fn a_crash_of_every_node_at_each_step_of_the_upgrade_from_format_5_loses_nothing() {
-    assert_survives_crashes(Saved::unpack(5)).await;
 }
 
 async fn assert_survives_crashes(saved: Saved) {
@@ -266,16 +266,6 @@ async fn assert_survives_crashes(saved: Saved) {
     saved.upgrade();
     saved.assert_answers_as_before();
     saved.settle_open_instructions().await;
-}
-
-#[tokio::test]
-async fn the_receipts_the_feed_and_the_python_client_of_format_4_go_on_working() {
-    assert_programs_go_on(Saved::unpack(4)).await;
-}
-
-#[tokio::test]
-async fn the_receipts_the_feed_and_the_python_client_of_format_5_go_on_working() {
-    assert_programs_go_on(Saved::unpack(5)).await;
 }
 
 async fn assert_programs_go_on(saved: Saved) {

@@ -1,4 +1,4 @@
-//! Upgrades on real processes: from clusters that earlier releases really wrote, and to the next format under load.
+//! Upgrades on real processes: from clusters that earlier releases really wrote, and to the next format.
 
 // A helper that cannot go on fails its test, as the test itself would.
 #![allow(clippy::unwrap_used)]
@@ -12,9 +12,9 @@ mod postgres;
 #[path = "../support/mod.rs"]
 mod support;
 
-mod from_format_5;
+mod dealing;
 mod from_releases;
 // Only a debug build can act as the next release.
 #[cfg(debug_assertions)]
-mod rolling;
+mod next_format;
 mod saved;

@@ -15,7 +15,8 @@ script needs a C compiler and pg_dump. Every key in the result is a throwaway.
 | python/        | the release's Python client, and its example                  |
 
 From format 5 on it also has the business of dealing.py, the broker's rows in feed.sql, and the
-folder of the broker's ISO 20022 gateway, as gateway/.
+folder of the broker's ISO 20022 gateway, as gateway/. From format 6 on the broker's desk has a large
+book, and the custodian and one of the dealer's twins are behind.
 """
 
 import json
@@ -100,9 +101,11 @@ def instruct(release: Release) -> None:
     release.run("instructions cancel cancelled --coordinator bank-a --as bank-b")
 
 
-def trade_beyond_the_backups(release: Release) -> None:
+def trade_beyond_the_backups(release: Release, behind: list[str]) -> None:
     """A restored node has to replay this business, first from the archive and then from the log."""
     release.run("down")
+    for node in behind:
+        shutil.copytree(release.root / f"cluster/nodes/{node}/data", release.root.parent / node)
     release.set_backup_interval(2**32 - 1)
     release.run("up")
     release.pay("archived", 20)
@@ -110,6 +113,14 @@ def trade_beyond_the_backups(release: Release) -> None:
     release.pay("late", 20)
     wait_until("those segments leave the disks", lambda: not any(it.exists() for it in segments))
     release.run("mandate revoke bank-a --as pension-fund")
+
+
+def leave_behind(release: Release, behind: list[str]) -> None:
+    """These nodes get back the disks that they had before that business."""
+    for node in behind:
+        data = release.root / f"cluster/nodes/{node}/data"
+        shutil.rmtree(data)
+        shutil.move(release.root.parent / node, data)
 
 
 def save_answers(release: Release, dealers: list[str]) -> int:
@@ -162,6 +173,7 @@ def anonymous(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
 def main(version: int, binary: Path, checkout: Path, database: str, scratch: Path) -> None:
     root, clock = scratch / "saved", scratch / "clock.so"
     folder, has_offers = HERE / f"format-{version}", version >= 5
+    behind = ["custodian", "dealer-1"] if version >= 6 else []
     compiler = ["cc", "-shared", "-fPIC", "-xc", "-o", str(clock), "-"]
     subprocess.run(compiler, input=EARLIER_CLOCK, check=True)
     settings = {"LD_PRELOAD": str(clock), "HARBOURLINE_DIR": str(root / "cluster")}
@@ -177,14 +189,17 @@ def main(version: int, binary: Path, checkout: Path, database: str, scratch: Pat
         if has_offers:
             dealing.deal(release, checkout)
             lengthen_tokens(release, dealing.HOSTS)
-        trade_beyond_the_backups(release)
-        if has_offers:
+        if version >= 6:
+            dealing.fill_book(release)
+        trade_beyond_the_backups(release, behind)
+        if version == 5:
             dealing.strand_timers(release)
         offset = save_answers(release, dealing.DEALERS if has_offers else [])
         for party in ["bank-a"] + ["broker"] * has_offers:
             save_feed(release, database, party, offset)
     finally:
         release.run("down")
+    leave_behind(release, behind)
     with tarfile.open(folder / "cluster.tar.gz", "w:gz") as archive:
         for path in sorted(root.iterdir()):
             archive.add(path, path.name, filter=anonymous)

@@ -18,14 +18,17 @@ const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
 const SAVED_HOST: &str = "127.4.4.4";
 /// These fields hold sentences for people, which a release may reword.
 const PROSE: [&str; 2] = ["message", "text"];
-/// The opening of the day on which format 5 was saved, which has closed since.
-const DAY_OF_SAVING: &str = "1704844800000000";
+/// The openings of the days on which formats 5 and 6 were saved, which have closed since.
+const DAYS_OF_SAVING: [&str; 2] = ["1704844800000000", "1704931200000000"];
 /// The open trades in which a side other than the coordinator allows netting, and when it alleged.
 const OPTED_IN: [(&str, u64); 2] =
     [("dated", 1_704_853_929_328_281), ("held", 1_704_853_929_205_858)];
-/// The offer that was left open on that day, and its instruction.
-const LEFT_OPEN: [(&str, &str); 2] =
-    [("reference", "S/205"), ("trade_id", "offer-9e7007532e536f845cf95475")];
+/// The offer that was left open on each of those days, and its instructions.
+const LEFT_OPEN: [(&str, &str); 3] = [
+    ("reference", "S/205"),
+    ("trade_id", "offer-9e7007532e536f845cf95475"),
+    ("trade_id", "offer-ccd9015d1c54ac6067e784c0"),
+];
 /// The old and new openings of the days that governance moved under format 5.
 const MOVED_OPENINGS: [(&str, &str); 2] =
     [("4107571200000000", "4107564000000000"), ("4107657600000000", "4107664800000000")];
@@ -120,6 +123,9 @@ impl Saved {
                 backdate_opt_in(&mut now, upgraded_at);
                 note_moved_dates(&mut before, &mut now, words.starts_with("updates"));
             }
+            if self.format == 6 && words.starts_with("updates") {
+                assert_eq!(take_gains(&before, &mut now), [Value::Null; 0], "{words}");
+            }
             assert_includes(&now, &before, &words);
         }
     }
@@ -146,7 +152,7 @@ impl Saved {
 /// What was left open on its date is failing by now, and awaits the next day.
 fn note_the_close(line: &mut Value) {
     let is_open = line["state"].as_str().unwrap().to_lowercase().ends_with("unmatched");
-    if is_open && line["settle_from"].to_string().contains(DAY_OF_SAVING) {
+    if is_open && DAYS_OF_SAVING.iter().any(|it| line["settle_from"].to_string().contains(it)) {
         line["failing"] = true.into();
         await_the_next_day(line);
     }
@@ -189,31 +195,41 @@ fn is_left_open(line: &Value) -> bool {
     LEFT_OPEN.iter().any(|(field, name)| line[field] == *name)
 }
 
-/// The upgrade has each open date follow its day. A stream keeps its changes, and gains only those moves,
-/// and at most once [the close](note_the_close) of the day of saving.
+/// The upgrade from format 5 has each open date follow its day. A stream gains only those moves.
 fn note_moved_dates(before: &mut Value, now: &mut Value, is_stream: bool) {
-    for (name, list) in before.as_object_mut().unwrap() {
-        if is_stream && name != "allegements" {
-            let kept = list.as_array().unwrap().len();
-            let mut gained = now[name].as_array_mut().unwrap().split_off(kept);
-            let close = gained.iter().position(|it| {
-                let last = it["waiting_for"].as_array().and_then(|it| it.last()?["kind"].as_str());
-                is_left_open(it) && matches!(last, Some("closed" | "KIND_CLOSED"))
-            });
-            if let Some(at) = close {
-                assert_tells_only_of_the_close(&gained.remove(at), list.as_array().unwrap());
-            }
-            assert!(gained.len() <= MOVED_OPENINGS.len(), "{gained:?}");
-            for gained in gained {
-                let kind = gained["waiting_for"][0]["kind"].as_str();
-                assert!(matches!(kind, Some("date" | "KIND_DATE")), "{gained}");
-            }
-            continue;
+    if is_stream {
+        let gained = take_gains(before, now);
+        assert!(gained.len() <= MOVED_OPENINGS.len(), "{gained:?}");
+        for gained in gained {
+            let kind = gained["waiting_for"][0]["kind"].as_str();
+            assert!(matches!(kind, Some("date" | "KIND_DATE")), "{gained}");
         }
+    }
+    let lists = before.as_object_mut().unwrap().iter_mut();
+    for (_, list) in lists.filter(|(name, _)| !is_stream || *name == "allegements") {
         for (old, new) in MOVED_OPENINGS {
             *list = list.to_string().replace(old, new).parse().unwrap();
         }
     }
+}
+
+/// Takes out of a stream the changes that it has gained since it was saved. It returns all but
+/// [the close](note_the_close) of the day of saving, which may come once.
+fn take_gains(before: &Value, now: &mut Value) -> Vec<Value> {
+    let mut all = Vec::new();
+    for (name, list) in before.as_object().unwrap().iter().filter(|it| it.0 != "allegements") {
+        let saved = list.as_array().unwrap();
+        let mut gained = now[name].as_array_mut().unwrap().split_off(saved.len());
+        let close = gained.iter().position(|it| {
+            let last = it["waiting_for"].as_array().and_then(|it| it.last()?["kind"].as_str());
+            is_left_open(it) && matches!(last, Some("closed" | "KIND_CLOSED"))
+        });
+        if let Some(at) = close {
+            assert_tells_only_of_the_close(&gained.remove(at), saved);
+        }
+        all.extend(gained);
+    }
+    all
 }
 
 /// The lists of an answer, however they were split into pages.

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use base::version::Feature;
 use ledger::{Offset, Party, Problem};
 use rand::CryptoRng;
 use stream::Work;
@@ -43,12 +42,9 @@ impl Command for Announce {
         _: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<Self::Answer>, Problem> {
-        let (recent, offset, is_allowed) = node.ask(|it| {
-            let is_allowed = it.context().protocol().allows(Feature::Announcements);
-            Ok((it.announcements(&self.party)?, it.offset(), is_allowed))
-        })?;
+        let (recent, offset) = node.ask(|it| Ok((it.announcements(&self.party)?, it.offset())))?;
         let first = self.sent_at.map_or(offset, |it| it.0);
-        if !is_allowed || recent.iter().any(|(at, it)| first < *at && *it == self.announcement) {
+        if recent.iter().any(|(at, it)| first < *at && *it == self.announcement) {
             return Ok(Step::Done(recent.into_iter().map(|it| it.1).collect()));
         }
         if self.sent_at.is_none_or(|(_, last)| last.plus(SEND_AGAIN_AFTER) <= offset) {

@@ -88,6 +88,10 @@ impl Command for ReadBarrier {
         self.sent_at.is_some()
     }
 
+    fn is_change(&self) -> bool {
+        false
+    }
+
     fn step(
         &mut self,
         node: &mut impl Node,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::version::{Feature, Protocol};
 use commit::Keyring;
-use ledger::{Calendar, Instrument, InstrumentKind, Leg, Obstacle, Offset, Party, Problem};
+use ledger::{Calendar, Code, Instrument, InstrumentKind, Leg, Obstacle, Offset, Party, Problem};
 use seal::Directory;
 use store::StoreError;
 use stream::{Abandoned, MemberId};
@@ -47,6 +47,14 @@ impl Context {
     /// Whether the ledger is under the rules by which this build trades. Until then, it is only [replayed](crate::legacy).
     pub fn is_live(&self) -> bool {
         self.protocol().allows(Feature::LiveRules)
+    }
+
+    pub(crate) fn check_takes_changes(&self) -> Result<(), Problem> {
+        if self.protocol().is_current() {
+            return Ok(());
+        }
+        let what = format!("Format {} is still in force", self.protocol().version());
+        Err(Problem::new(Code::UpgradePending, what).retry_after(Duration::from_millis(500)))
     }
 
     /// Whether every rule is sure to decide alike under the two. The other fields change with these, or decide nothing.

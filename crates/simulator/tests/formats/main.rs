@@ -6,6 +6,7 @@
 // Helpers may panic as freely as the tests that call them.
 #![allow(clippy::unwrap_used)]
 
+mod corpus;
 mod declarations;
 mod recorded;
 

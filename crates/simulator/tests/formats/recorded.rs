@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backup::{Advanced, BackupStore, Limits, Writer};
-use base::version::{Feature, Protocol};
 use commit::codec::{decode, encode};
 use futures::TryStreamExt;
 use futures::executor::block_on;
@@ -16,7 +15,7 @@ use mediator::Mediator;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use participant::Participant;
-use store::{LsmStore, MemoryDisk, Store, lsm};
+use store::{LsmStore, MemoryDisk, Read, Store, lsm};
 use stream::wire::Reply;
 use stream::{Batch, MemberId, Position, Submission, Timestamp};
 
@@ -25,8 +24,8 @@ use super::*;
 type Log = Vec<(Timestamp, MemberId, Submission)>;
 
 /// Every way in, a commit and an abort, a cancellation, and a change to the registry.
-fn record(protocol: Protocol) -> Log {
-    let (mut stage, hour) = (Stage::founded_under(protocol), Some(Duration::from_secs(3600)));
+fn record() -> Log {
+    let (mut stage, hour) = (Stage::default(), Some(Duration::from_secs(3600)));
     stage.fund("a", "100 EUR");
     stage.fund("b", "5 BOND as L1");
     stage.trust("b", "a", Amount::MAX);
@@ -48,9 +47,7 @@ fn record(protocol: Protocol) -> Log {
     for name in ["a/t1", "c/t3", "c/t4"] {
         assert_eq!(stage.outcome("a", name), Some(Outcome::Committed), "{name}");
     }
-    if protocol.allows(Feature::Netting) {
-        net_a_ring_of_offers(&mut stage);
-    }
+    net_a_ring_of_offers(&mut stage);
     stage.log.into_iter().map(|it| (it.timestamp, it.sender, it.submission)).collect()
 }
 
@@ -85,11 +82,25 @@ fn stream(log: &Log, reader: MemberId) -> impl Iterator<Item = Batch> {
 
 /// A hash of all the bytes of each kind.
 #[derive(Default)]
-struct Digests(BTreeMap<String, blake3::Hasher>);
+pub struct Digests(BTreeMap<String, blake3::Hasher>);
 
 impl Digests {
-    fn add(&mut self, kind: &str, bytes: &[u8]) {
+    pub fn add(&mut self, kind: &str, bytes: &[u8]) {
         self.0.entry(kind.to_owned()).or_default().update(bytes);
+    }
+
+    pub fn add_rows(&mut self, db: &dyn Read) {
+        for row in db.scan(vec![]..vec![u8::MAX; 2]) {
+            let (key, value) = row.unwrap();
+            self.add(&format!("table {}", key[0].escape_ascii()), &encode(&(key, value)));
+        }
+    }
+
+    pub fn lines(&self) -> BTreeSet<String> {
+        let line = |(kind, hasher): (_, &blake3::Hasher)| {
+            format!("{kind}: {:.16}", hasher.finalize().to_hex())
+        };
+        self.0.iter().map(line).collect()
     }
 
     fn add_mediator(&mut self, log: &Log) {
@@ -116,10 +127,7 @@ impl Digests {
             );
             // After each batch, since some rows last only while a trade is undecided.
             core.state().flush().unwrap();
-            for row in store.snapshot().scan(vec![]..vec![u8::MAX; 2]) {
-                let (key, value) = row.unwrap();
-                self.add(&format!("table {}", key[0].escape_ascii()), &encode(&(key, value)));
-            }
+            self.add_rows(&*store.snapshot());
         }
         let (objects, mut writer) = (Arc::new(InMemory::new()), Writer::new(Limits::default()));
         let backup_store = BackupStore::new(objects.clone(), me, 0, &keys(me))
@@ -154,16 +162,13 @@ fn replay(version: Version) -> BTreeSet<String> {
     digests.add_mediator(&log);
     NODES.into_iter().for_each(|node| digests.add_participant(&log, member(node)));
     digests.add_sequencer(&log);
-    let line = |(kind, hasher): (_, &blake3::Hasher)| {
-        format!("{kind}: {:.16}", hasher.finalize().to_hex())
-    };
-    digests.0.iter().map(line).collect()
+    digests.lines()
 }
 
 #[test]
 fn the_recorded_log_of_this_version_gives_the_same_votes_rows_and_files() {
     if is_blessing() {
-        write_snapshot("log.bin", encode(&record(Protocol::default())));
+        write_snapshot("log.bin", encode(&record()));
     }
     assert_unchanged("digests.txt", &replay(Version::CURRENT));
 }
@@ -174,30 +179,10 @@ fn the_log_of_an_earlier_version_gives_the_bytes_that_its_own_build_made() {
     for version in (Version::OLDEST.0..Version::CURRENT.0).map(Version) {
         let (made, blessed) =
             (replay(version), fs::read_to_string(snapshot_of(version, "digests.txt")).unwrap());
-        // Frames belong to a link, which has a version of its own.
-        let stored = blessed.lines().filter(|line| !line.starts_with("frames"));
+        // Frames belong to a link, and a mediator gives no verdict under an earlier format.
+        let is_stored = |line: &&str| !line.starts_with("frames") && !line.starts_with("verdicts");
+        let stored = blessed.lines().filter(is_stored);
         let changed = Vec::from_iter(stored.filter(|line| !made.contains(*line)));
-        assert!(
-            changed.is_empty(),
-            "put the change behind a `Feature` that {version} lacks: {changed:?}"
-        );
+        assert!(changed.is_empty(), "keep the rule of {version} in `legacy`: {changed:?}");
     }
-}
-
-/// So the old build can read all that this one has sent, until governance upgrades.
-#[test]
-fn a_ledger_of_the_oldest_format_is_sent_messages_of_the_lengths_that_its_own_build_sent() {
-    let recorded: Log =
-        decode(&fs::read(snapshot_of(Version::OLDEST, "log.bin")).unwrap()).unwrap();
-    let shapes = [record(Protocol::OLDEST), recorded].map(|log| {
-        Vec::from_iter(log.into_iter().map(|(offset, sender, Submission { common, parts, .. })| {
-            (
-                offset,
-                sender,
-                common.len(),
-                Vec::from_iter(parts.iter().map(|it| (it.0, it.1.len()))),
-            )
-        }))
-    });
-    assert_eq!(shapes[0], shapes[1]);
 }

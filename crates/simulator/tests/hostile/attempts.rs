@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use base::version::Protocol;
 use commit::{Ballot, Reason};
 use harbourline_simulator::hostile::Attack;
 use harbourline_simulator::stage::{Stage, member, trade};
@@ -122,16 +121,10 @@ fn other_terms_under_the_id_do_not_pass_for_a_settlement() {
 
 #[test]
 fn attempts_that_keep_aborting_slow_down_and_end() {
-    let code = Code::TimedOut;
-    keep_aborting(Protocol::OLDEST, InstructionState::Failed(code), Some(Outcome::Aborted(code)));
-    keep_aborting(Protocol::default(), InstructionState::Expired, None);
-}
-
-fn keep_aborting(protocol: Protocol, end: InstructionState, outcome: Option<Outcome>) {
-    let mut scene = instructed(Scene::on(Stage::founded_under(protocol)), Some(DAY));
+    let mut scene = instructed(Scene::on(Stage::default()), Some(DAY));
     scene.stage.pause("mediator");
     let (began, mut attempts) = (scene.stage.now(), 0);
-    while state(&scene, "a") != end {
+    while state(&scene, "a") != InstructionState::Expired {
         let sides = contributions(&scene, "mallory/t1").split_off(2 * usize::from(attempts));
         if sides.len() == 2 {
             assert_eq!(scene.stage.outcome("mint", "mallory/t1"), None);
@@ -141,7 +134,7 @@ fn keep_aborting(protocol: Protocol, end: InstructionState, outcome: Option<Outc
         scene.stage.pass_to(scene.stage.now().plus(Duration::from_secs(11)));
     }
     assert_eq!(attempts, MAX_ATTEMPTS);
-    assert_eq!(scene.stage.outcome("mint", "mallory/t1"), outcome);
+    assert_eq!(scene.stage.outcome("mint", "mallory/t1"), None);
     assert!(scene.stage.now().since(began) > Duration::from_secs(30 * 90));
 
     let sent = |scene: &Scene| scene.stage.log.iter().filter(|it| it.sender == member("a")).count();
@@ -153,14 +146,8 @@ fn keep_aborting(protocol: Protocol, end: InstructionState, outcome: Option<Outc
 /// Each node counts the attempts that it meets, so a coordinator can put an issuer's count ahead of the sides'.
 #[test]
 fn an_issuer_that_was_sent_attempts_alone_shows_no_abort_of_an_id_that_settles() {
-    let (committed, postponed) = (Outcome::Committed, Outcome::Aborted(Code::Postponed));
-    for (protocol, alone, outcome, balance) in [
-        (Protocol::OLDEST, MAX_ATTEMPTS - 1, committed, 90),
-        (Protocol::OLDEST, MAX_ATTEMPTS, postponed, 100),
-        (Protocol::default(), MAX_ATTEMPTS - 1, committed, 90),
-        (Protocol::default(), MAX_ATTEMPTS, committed, 90),
-    ] {
-        let mut scene = instructed(Scene::on(Stage::founded_under(protocol)), Some(DAY));
+    for alone in [MAX_ATTEMPTS - 1, MAX_ATTEMPTS] {
+        let mut scene = instructed(Scene::on(Stage::default()), Some(DAY));
         let Trade { key, legs } = trade("mallory/t1", "mallory pays mallory 1 EUR");
         let own = Instruction { party: key.submitter.clone(), key, legs, sides: None };
         let (keyring, stage) = (scene.stage.keyring(member("mallory")), &mut scene.stage);
@@ -178,7 +165,7 @@ fn an_issuer_that_was_sent_attempts_alone_shows_no_abort_of_an_id_that_settles()
             scene.stage.pass_to(scene.stage.now().plus(SECOND));
         }
         let shown = scene.stage.updates("mint", scene.began).into_iter().map(|it| it.outcome);
-        assert_eq!(Vec::from_iter(shown), [outcome]);
-        assert_eq!(scene.stage.balance("a", "EUR", "mint"), balance);
+        assert_eq!(Vec::from_iter(shown), [Outcome::Committed]);
+        assert_eq!(scene.stage.balance("a", "EUR", "mint"), 90);
     }
 }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use base::version::Protocol;
 use commit::codec::decode;
 use commit::{Ballot, Message};
 use harbourline_simulator::hostile::{Attack, Hostile};
@@ -193,19 +192,10 @@ fn final_states(stage: &Stage, party: &str) -> Vec<InstructionState> {
 
 #[test]
 fn an_instruction_whose_legs_committed_unseen_has_settled_and_never_shows_another_end() {
-    for (shown, names_sides) in
-        [(Shown::Nothing, false), (Shown::Nothing, true), (Shown::Decoy("mallory/t1"), false)]
-    {
-        // Only a request of format 4 can have a decoy's header, and it takes only parcels from before the upgrade.
-        let is_decoy = matches!(shown, Shown::Decoy(_));
-        let founding = if is_decoy { Protocol::OLDEST } else { Protocol::default() };
-        let mut scene = Scene::on(Stage::founded_under(founding));
+    for names_sides in [false, true] {
+        let mut scene = Scene::on(Stage::default());
         let draft = instructed(&mut scene, "a", names_sides);
-        if is_decoy {
-            scene.stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
-            scene.stage.brief_the_hostile();
-        }
-        commit_draft(&mut scene, draft, &[("a", shown)]);
+        commit_draft(&mut scene, draft, &[("a", Shown::Nothing)]);
         scene.stage.wake("a");
         assert_committed(&scene.stage, "mallory/t1", &["a", "mint"]);
         let state = scene.stage.instruction("a", "mallory/t1").unwrap().state;
@@ -566,10 +556,7 @@ fn a_question_gets_only_the_askers_own_legs_and_only_so_often() {
 /// It reads the answers with the directory of its commit, in which no name has a number.
 #[test]
 fn a_node_that_is_held_before_the_upgrade_gets_its_legs_after_it() {
-    let mut scene = Scene::on(Stage::founded_under(Protocol::OLDEST));
-    ["a", "b"].into_iter().for_each(|it| scene.stage.trust(it, "mallory", Amount::MAX));
-    commit_unseen(&mut scene, "mallory/t1", TWO_LEGS, &[("a", Shown::Nothing)]);
-    scene.stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
-    scene.stage.wake("a");
-    assert_committed(&scene.stage, "mallory/t1", &["a", "b", "mint", "registrar"]);
+    let mut stage = Stage::after(include_bytes!("../formats/stages/unseen-4.bin"));
+    stage.upgrade();
+    assert_committed(&stage, "mallory/t1", &["a", "b", "mint", "registrar"]);
 }

@@ -107,21 +107,6 @@ fn an_instruction_is_funded_net_only_on_its_own_partys_word() {
     }
 }
 
-#[test]
-fn a_ledger_that_has_not_been_upgraded_refuses_net_funding() {
-    let mut stage = Stage::founded_under(Protocol::OLDEST);
-    let (trade, rng) = (trade("a/t", "a pays b 1 EUR"), &mut stage.rng.clone());
-    let submitted =
-        stage.ask(&party("a"), |it| it.submit_with(&trade, Offset::MAX, true, rng).map(drop));
-    assert_eq!(submitted.unwrap_err().code, Code::InvalidRequest);
-    let side = Instruction { party: party("a"), key: trade.key, legs: trade.legs, sides: None };
-    let controls = Controls { net_funding: true, ..Controls::default() };
-    assert_eq!(
-        stage.instruct_with(side, Offset::MAX.into(), controls).unwrap_err().code,
-        Code::InvalidRequest
-    );
-}
-
 /// `a` has 100 EUR, and expects 140. An approval would show as a timeout.
 #[test]
 fn a_coordinator_cannot_measure_a_balance_by_lowering_its_own_payment() {

@@ -6,8 +6,10 @@ use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use cluster::{Cluster, NodeStatus, Role};
+use ledger::Code;
 use serde::Serialize;
 use serde_json::json;
+use shell::Health;
 use shell::{Alarm, Validity};
 
 use crate::calls::render::align_right;
@@ -78,8 +80,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         };
         text += &format!("\n  {code:16}  {subjects}{message}");
     }
-    let pending = protocol_version.and_then(|it| pending_upgrade(it, &statuses));
-    let advice = Vec::from_iter(odd_count(&cluster).into_iter().chain(pending));
+    let advice = Vec::from_iter(odd_count(&cluster));
     text.extend(advice.iter().map(|it| format!("\nAdvice: {}", it.message)));
     let nodes = statuses.iter().map(|NodeStatus { node, pid, health, .. }| {
         json!({
@@ -98,17 +99,6 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
 
 fn builds_newer_than(version: u32, statuses: &[NodeStatus]) -> usize {
     statuses.iter().flat_map(|it| &it.health).filter(|it| it.format_version > version).count()
-}
-
-fn pending_upgrade(version: u32, statuses: &[NodeStatus]) -> Option<Finding> {
-    (builds_newer_than(version, statuses) > 0).then(|| Finding {
-        code: "UPGRADE_PENDING".to_owned(),
-        subject: None,
-        message: format!(
-            "fixes to faults of format {version} are waiting for `harbourline govern upgrade`. \
-             docs/operate/upgrade.md names them."
-        ),
-    })
 }
 
 fn format_in_force(version: u32, statuses: &[NodeStatus]) -> String {
@@ -162,6 +152,10 @@ fn keeps_up(status: &NodeStatus) -> bool {
     is_ready(status) && far_behind(status).is_none()
 }
 
+fn awaits_upgrade(health: &Health) -> bool {
+    health.leader && health.protocol_version.is_some_and(|it| it < health.format_version)
+}
+
 fn halts(statuses: &[NodeStatus]) -> Vec<Finding> {
     let halt = |code: &str, message: &str| {
         vec![Finding { code: code.to_owned(), subject: None, message: message.to_owned() }]
@@ -171,6 +165,10 @@ fn halts(statuses: &[NodeStatus]) -> Vec<Finding> {
         halt(lost, "the log may lack commits: put the disks back, or see `govern resume-log`")
     } else if !healths.clone().any(|it| it.leader && it.ready) {
         halt("NO_LEADER", "no sequencer replica leads and is ready, so no new trade is ordered")
+    } else if healths.clone().any(awaits_upgrade) {
+        let what =
+            "the sequencers run a newer build than the format in force, so run `govern upgrade`";
+        halt(Code::UpgradePending.as_str(), what)
     } else if !statuses.iter().any(|it| it.node.role == Role::Mediator && keeps_up(it)) {
         halt("NO_MEDIATOR", "no mediator is keeping up, so no trade is decided")
     } else {

@@ -102,6 +102,14 @@ impl Step<'_> {
         self.abort(trade, pending.local_verdict, Code::TimedOut, requested_at, deadline)
     }
 
+    /// Every request in flight times out `now`. It is for an offset that all of their recipients read.
+    pub(crate) fn abort_undecided(&mut self, now: Offset) -> Result<(), StoreError> {
+        for at in Vec::from_iter(self.funds.pending_requests.iter().map(|it| it.requested_at)) {
+            self.time_out(at, now)?;
+        }
+        self.review()
+    }
+
     /// Ends a pending request, and with it its reservations.
     fn land(&mut self, requested_at: Offset) -> Box<PendingRequest> {
         PENDING_REQUESTS.delete(&mut self.db, &requested_at);

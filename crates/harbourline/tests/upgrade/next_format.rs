@@ -1,14 +1,13 @@
-//! Nodes are replaced one at a time by a build of the next format, which exists only in tests.
+//! Nodes are replaced by a build of their own format, and by one of the next, which exists only in tests.
 
 use std::cell::{Cell, RefCell};
 use std::process::Command;
 use std::time::Instant;
 
-use base::version::{NEXT_FORMAT_VARIABLE, Version};
+use base::version::{Mismatch, NEXT_FORMAT_VARIABLE, Version};
 use cluster::{Consortium, LocalParticipant, Role, Supervisor};
 use ledger::Offset;
 use serde_json::{Value, json};
-use tokio::task::spawn_blocking;
 
 use crate::support::trading::{balance, commit, fund, leg, trade, trust};
 use crate::support::{self, PATIENCE, TestCluster, eventually, failure, harbourline, success};
@@ -38,10 +37,18 @@ impl Mixed {
         Self { next, test }
     }
 
-    async fn replace(&self, node: &str) {
-        self.test.nodes.stop(node).await.unwrap();
-        self.next.start_node(node).unwrap();
-        self.next.wait_ready(node, PATIENCE).await.unwrap();
+    async fn replace(&self, nodes: &[&str]) {
+        for node in nodes {
+            self.test.nodes.stop(node).await.unwrap();
+            self.next.start_node(node).unwrap();
+        }
+        for node in nodes {
+            self.next.wait_ready(node, PATIENCE).await.unwrap();
+        }
+    }
+
+    fn named(&self, role: Role) -> Vec<&str> {
+        self.test.cluster().nodes_with(role).map(|it| it.name.as_str()).collect()
     }
 
     /// The next release's command line.
@@ -56,10 +63,11 @@ impl Mixed {
         serde_json::from_slice(&self.command("status --json").output().unwrap().stdout).unwrap()
     }
 
-    async fn assert_stops_at_the_upgrade(&self, node: &str) {
+    async fn assert_names_the_next_format(&self, node: &str) {
         let address = &self.test.cluster().node(node).unwrap().health;
-        let stopped = async || shell::health::probe(address).await.ok()?.fatal_mismatch().cloned();
-        let why = eventually(&format!("{node} stops"), stopped).await;
+        let alarm =
+            async || shell::health::probe(address).await.ok()?.alarms.remove(Mismatch::CODE);
+        let why = eventually(&format!("{node} raises the alarm"), alarm).await;
         assert!(why.contains(&format!("has format version {NEXT}")), "{why}");
     }
 }
@@ -69,7 +77,7 @@ fn payment(id: &str) -> ledger::Trade {
 }
 
 #[tokio::test]
-async fn a_rolling_upgrade_of_every_role_aborts_no_trade_among_twins() {
+async fn replacing_every_node_in_turn_within_a_format_aborts_no_trade_among_twins() {
     let mixed = Mixed::start().await;
     let (cluster, client) = (mixed.test.cluster(), mixed.test.client("bank-a").await);
     let (commits, is_over) = (RefCell::new(Vec::<(Instant, Offset)>::new()), Cell::new(false));
@@ -88,20 +96,16 @@ async fn a_rolling_upgrade_of_every_role_aborts_no_trade_among_twins() {
     let operator = async {
         for node in &cluster.nodes {
             trades_flow().await;
-            mixed.replace(&node.name).await;
+            mixed.test.nodes.stop(&node.name).await.unwrap();
+            mixed.test.bring_up(&node.name).await;
         }
-        let mut govern = mixed.command("govern upgrade");
-        let upgrade = spawn_blocking(move || success(&mut govern)).await.unwrap();
         trades_flow().await;
         is_over.set(true);
-        upgrade
     };
-    let (upgrade, _) = tokio::join!(operator, futures::future::join_all((0..TRADERS).map(trader)));
+    tokio::join!(operator, futures::future::join_all((0..TRADERS).map(trader)));
 
     let commits = commits.into_inner();
     let last = commits.iter().map(|(_, offset)| *offset).max().unwrap();
-    assert_eq!(upgrade["behind"], json!([]));
-    assert!(upgrade["offset"].as_u64().is_some_and(|it| commits[0].1.0 < it && it < last.0));
     assert_eq!(balance(cluster, "bank-c", "EUR", last).await, commits.len() as u64);
     assert_eq!(balance(cluster, "bank-a", "EUR", last).await, CASH - commits.len() as u64);
     // The pause depends on how busy the machine is, so it is shown and not judged.
@@ -110,23 +114,17 @@ async fn a_rolling_upgrade_of_every_role_aborts_no_trade_among_twins() {
 }
 
 #[tokio::test]
-async fn an_upgrade_names_who_is_behind_and_those_stop_there_until_they_are_replaced() {
+async fn an_upgrade_names_who_is_behind_and_those_are_cut_off_until_they_are_replaced() {
     let mixed = Mixed::start().await;
     let (cluster, late) = (mixed.test.cluster(), ["mediator-1", "bank-c-1"]);
-    for needed in [Role::Sequencer, Role::Mediator] {
-        let (code, message) = failure(&mut mixed.command("govern upgrade"));
-        let first = &cluster.nodes_with(needed).next().unwrap().name;
-        assert!(
-            code == "VERSION_MISMATCH" && message.contains(&format!("depend on {first}")),
-            "{message}"
-        );
-        for node in cluster.nodes_with(needed).filter(|it| !late.contains(&&*it.name)) {
-            mixed.replace(&node.name).await;
-        }
-    }
-    for node in cluster.nodes_with(Role::Participant).filter(|it| !late.contains(&&*it.name)) {
-        mixed.replace(&node.name).await;
-    }
+    let (code, message) = failure(&mut mixed.command("govern upgrade"));
+    assert!(code == "VERSION_MISMATCH" && message.contains("sequencer-0"), "{message}");
+    mixed.replace(&mixed.named(Role::Sequencer)).await;
+    let (code, message) = failure(&mut mixed.command("govern upgrade"));
+    assert!(code == "VERSION_MISMATCH" && message.contains("depend on mediator-0"), "{message}");
+    let mut on_time = [Role::Mediator, Role::Participant].map(|it| mixed.named(it)).concat();
+    on_time.retain(|it| !late.contains(it));
+    mixed.replace(&on_time).await;
     let shows_who_runs_what = async || {
         let status = mixed.status();
         let nodes = status["nodes"].as_array().unwrap().iter();
@@ -138,8 +136,8 @@ async fn an_upgrade_names_who_is_behind_and_those_stop_there_until_they_are_repl
     assert_eq!(success(&mut mixed.command("govern upgrade"))["behind"], json!(late));
     let paid = commit(cluster, payment("after")).await.offset;
     for node in late {
-        mixed.assert_stops_at_the_upgrade(node).await;
-        mixed.replace(node).await;
+        mixed.assert_names_the_next_format(node).await;
+        mixed.replace(&[node]).await;
     }
     mixed.next.stop("bank-c").await.unwrap();
     assert_eq!(balance(cluster, "bank-c", "EUR", paid).await, 1);
@@ -149,9 +147,9 @@ async fn an_upgrade_names_who_is_behind_and_those_stop_there_until_they_are_repl
     mixed.next.stop(node).await.unwrap();
     for _ in 0..2 {
         mixed.test.nodes.start_node(node).unwrap();
-        mixed.assert_stops_at_the_upgrade(node).await;
+        mixed.assert_names_the_next_format(node).await;
         mixed.test.nodes.stop(node).await.unwrap();
         std::fs::remove_dir_all(cluster.data_dir(node)).unwrap();
     }
-    mixed.replace(node).await;
+    mixed.replace(&[node]).await;
 }

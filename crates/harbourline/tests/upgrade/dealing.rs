@@ -1,4 +1,4 @@
-//! The offers, dates and gateway that the release of format 5 saved go on after the upgrade. `dealing.py` made them.
+//! The offers, dates and gateway that the releases of formats 5 and 6 saved go on after the upgrade. `dealing.py` made them.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -9,8 +9,8 @@ use super::saved::Saved;
 use crate::support::{eventually, success};
 
 impl Saved {
-    async fn upgraded_from_format_5() -> Self {
-        let saved = Self::unpack(5);
+    async fn upgraded_from(format: u32) -> Self {
+        let saved = Self::unpack(format);
         saved.start().await;
         saved.upgrade();
         saved
@@ -32,7 +32,30 @@ impl Saved {
 
 #[tokio::test]
 async fn every_open_offer_of_format_5_goes_on_from_its_state() {
-    let saved = Saved::upgraded_from_format_5().await;
+    assert_offers_go_on(Saved::upgraded_from(5).await).await;
+}
+
+#[tokio::test]
+async fn every_open_offer_of_format_6_goes_on_from_its_state() {
+    assert_offers_go_on(Saved::upgraded_from(6).await).await;
+}
+
+#[tokio::test]
+async fn the_first_and_the_last_of_a_large_book_are_matched_at_the_twin_that_was_behind() {
+    let saved = Saved::upgraded_from(6).await;
+    saved.test.nodes.stop("dealer").await.unwrap();
+    for quantity in [1, 1200] {
+        let (goods, name) = (format!("{quantity} XS0002"), format!("book-{quantity}"));
+        let words =
+            format!("receive {goods} --from broker-desk --reference {name} --as dealer-desk");
+        saved.make_offer(&words, "1000 CHF");
+        // Neither desk has any funds.
+        saved.wait_for_offer(&name, "broker-desk", "STATE_PENDING").await;
+    }
+    assert_eq!(saved.offer("book-600", "broker-desk")["state"], "STATE_UNMATCHED");
+}
+
+async fn assert_offers_go_on(saved: Saved) {
     for party in ["dealer", "broker"] {
         success(&mut saved.command(&format!("offers amend held --release --as {party}")));
     }
@@ -56,7 +79,7 @@ async fn every_open_offer_of_format_5_goes_on_from_its_state() {
 
 #[tokio::test]
 async fn each_twin_ends_the_offers_whose_timers_format_5_had_stranded() {
-    let saved = Saved::upgraded_from_format_5().await;
+    let saved = Saved::upgraded_from(5).await;
     let withdrawn = || {
         let words = "updates --offers --as dealer-desk --json";
         let output = saved.command(words).output().unwrap().stdout;
@@ -75,7 +98,15 @@ async fn each_twin_ends_the_offers_whose_timers_format_5_had_stranded() {
 
 #[tokio::test]
 async fn the_gateway_of_format_5_confirms_what_was_open_and_nothing_twice() {
-    let saved = Saved::upgraded_from_format_5().await;
+    assert_gateway_goes_on(Saved::upgraded_from(5).await).await;
+}
+
+#[tokio::test]
+async fn the_gateway_of_format_6_confirms_what_was_open_and_nothing_twice() {
+    assert_gateway_goes_on(Saved::upgraded_from(6).await).await;
+}
+
+async fn assert_gateway_goes_on(saved: Saved) {
     let mut gateway =
         tokio::process::Command::from(saved.command("iso20022 --as broker --bic HRBLLULL"));
     let _gateway = gateway.arg(saved.path("gateway")).kill_on_drop(true).spawn().unwrap();
