@@ -1,10 +1,9 @@
 """A T+1 trade that fails in part and settles the next day, and a term repo. A day lasts seconds here.
 
-With the cluster of the README running, and `harbourline` on the PATH:
+It closes the books of today and tomorrow for good, so start a cluster of its own as the README does.
+With `harbourline` on the PATH:
 
     PYTHONPATH=clients/python python3 examples/dated.py my-cluster
-
-It lists a new bond, and has its own calendar in force while it runs.
 """
 
 import json
@@ -15,7 +14,7 @@ import time
 import uuid
 from collections.abc import Callable
 from dataclasses import asdict
-from datetime import date, timedelta
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -26,21 +25,22 @@ bank_a, bank_b, central_bank, registrar = (
     Client.from_profile(cluster / "clients" / f"{party}.toml")
     for party in ["bank-a", "bank-b", "central-bank", "registrar"]
 )
-BOND, SECOND = f"BOND-{run}", 1_000_000
-TUESDAY, WEDNESDAY = date(2031, 3, 4), date(2031, 3, 5)
+BOND = f"BOND-{run}"
+FIRST_DAY, SECOND_DAY = (datetime.now(UTC).date() + timedelta(days=it) for it in (1, 2))
 
 
 def govern(*words: str) -> None:
     subprocess.run(["harbourline", "govern", *words, "--dir", cluster], check=True, stdout=subprocess.DEVNULL)
 
 
-def set_calendar(days: list[BusinessDay]) -> None:
+def set_calendar(opening: int, close: int) -> None:
+    """The second day opens as the first closes."""
+    end = bank_a.offset(timedelta(days=3))
+    days = [BusinessDay(str(FIRST_DAY), opening, close, close), BusinessDay(str(SECOND_DAY), close, end, end)]
     with tempfile.NamedTemporaryFile("w") as file:
         json.dump({"days": [asdict(day) for day in days]}, file)
         file.flush()
         govern("set-calendar", file.name)
-    while bank_a.calendar() != days or bank_b.calendar() != days:
-        time.sleep(0.05)
 
 
 def issue(issuer: Client, owner: Client, instrument: str, amount: int) -> None:
@@ -53,7 +53,7 @@ def issue(issuer: Client, owner: Client, instrument: str, amount: int) -> None:
 
 def trade(name: str, seller: Client, buyer: Client, quantity: int, price: int, **terms: Any) -> None:
     """Each side tells only its own node, under its own reference."""
-    terms |= {"currency": "EUR", "cash_amount": price, "settle_by": WEDNESDAY}
+    terms |= {"currency": "EUR", "cash_amount": price, "settle_by": SECOND_DAY}
     seller.make_offer(f"SELL/{name}/{run}", "deliver", buyer.party, BOND, quantity, **terms)
     buyer.make_offer(f"BUY/{name}/{run}", "receive", seller.party, BOND, quantity, **terms)
 
@@ -68,26 +68,21 @@ def report(buyer: Client, name: str, has_happened: Callable[[Offer], bool]) -> N
 govern("add-instrument", BOND, "--kind", "bond", "--issuer", "registrar")
 issue(registrar, bank_b, BOND, 600)
 issue(central_bank, bank_a, "EUR", 100_000)
-usual_days, opening = bank_a.calendar(), bank_a.offset(timedelta(seconds=2))
-night, end = opening + 3600 * SECOND, opening + 7200 * SECOND
-try:
-    set_calendar([BusinessDay(str(TUESDAY), opening, night, night), BusinessDay(str(WEDNESDAY), night, end, end)])
+opening = bank_a.offset(timedelta(seconds=2))
+set_calendar(opening, bank_a.offset(timedelta(hours=1)))
 
-    # On Monday, bank B sells 1,000 bonds for Tuesday, and has only 600.
-    trade("The sale", bank_b, bank_a, 1_000, 99_501, settle_from=TUESDAY, min_partial=100)
-    report(bank_a, "The sale", lambda offer: offer.settled_quantity > 0)
+# Bank B sells 1,000 bonds for the first day, and has only 600.
+trade("The sale", bank_b, bank_a, 1_000, 99_501, settle_from=FIRST_DAY, min_partial=100)
+report(bank_a, "The sale", lambda offer: offer.settled_quantity > 0)
 
-    # Tuesday closes now, and Wednesday opens. The rest of the sale rolls over under the same references.
-    night = bank_a.offset()
-    set_calendar([BusinessDay(str(TUESDAY), opening, night, night), BusinessDay(str(WEDNESDAY), night, end, end)])
-    report(bank_a, "The sale", lambda offer: offer.failing)
-    issue(registrar, bank_b, BOND, 400)
-    report(bank_a, "The sale", lambda offer: offer.state == "settled")
+# That day closes early, and the next opens. The rest of the sale rolls over under the same references.
+set_calendar(opening, bank_a.offset(timedelta(seconds=5)))
+report(bank_a, "The sale", lambda offer: offer.failing)
+issue(registrar, bank_b, BOND, 400)
+report(bank_a, "The sale", lambda offer: offer.state == "settled")
 
-    # A repo is two trades. The second matches at once, and waits for the end of the term.
-    trade("The repo's close", bank_b, bank_a, 500, 49_035, settle_from=bank_a.offset(timedelta(seconds=2)))
-    trade("The repo's opening", bank_a, bank_b, 500, 49_000, settle_from=WEDNESDAY)
-    report(bank_b, "The repo's opening", lambda offer: offer.state == "settled")
-    report(bank_a, "The repo's close", lambda offer: offer.state == "settled")
-finally:
-    set_calendar(usual_days)
+# A repo is two trades. The second matches at once, and waits for the end of the term.
+trade("The repo's close", bank_b, bank_a, 500, 49_035, settle_from=bank_a.offset(timedelta(seconds=2)))
+trade("The repo's opening", bank_a, bank_b, 500, 49_000, settle_from=SECOND_DAY)
+report(bank_b, "The repo's opening", lambda offer: offer.state == "settled")
+report(bank_a, "The repo's close", lambda offer: offer.state == "settled")

@@ -69,7 +69,8 @@ def a_new_calendar_counts_at_once() -> str:
     set_calendar(c, (opens, ahead(600)))
     settles("shortened", extended)
 
-    set_calendar(c, first := (opens, ahead(-0.01)))
+    set_calendar(c, first := (opens, ahead(3)))
+    time.sleep(3)
     agree("rolled")
     c.kill("bank-a", "bank-a-1")
     c.wipe("bank-a")

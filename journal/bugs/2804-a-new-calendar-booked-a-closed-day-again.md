@@ -11,8 +11,10 @@ Dates before a first calendar keep their statements, as days in UTC.
 
 **What failed.** The first version also moved a close that was given in the past up to the change's offset. `examples/dated.py` closes a day in that way, and waits until the calendar is as it listed it, so that was taken out.
 
-**Which tests show it.** `final_statements_never_change_and_leave_no_gap` in `crates/ledger/src/calendar/succession.rs` draws series of calendars. The script 2804 holds.
+**Which tests show it.** `no_list_changes_a_value_date_or_a_final_statement_or_leaves_a_gap` in `crates/ledger/src/calendar/succession.rs` draws series of calendars. The script 2804 holds.
 
 **What it cost.** A closed day cannot be reopened, and the calendar grows by each day that closes.
 
-**What is left.** These two were read, and not run. An empty list still drops the closed days, since it must mean "always open". A gateway that has read past a close which is then given in the past sends that day's statements only on request.
+**What was left.** These two were read, and not run. An empty list still drops the closed days, since it must mean "always open". A gateway that has read past a close which is then given in the past sends that day's statements only on request.
+
+**From format 7,** [a close in the past is refused](../a-date-that-has-begun-keeps-its-statement.md), so none can miss its statements.

@@ -12,4 +12,4 @@
 
 **What it cost.** A published list may have 4,097 days from format 6.
 
-**What is left.** A day that closes between the check and the sequencing is still passed over in silence.
+**What was left.** A day that closed between the check and the sequencing was still passed over in silence. From format 7 the submission expires at that close, and the check is made again. `an_extension_that_crosses_the_close_is_refused` stops the sequencers over it.

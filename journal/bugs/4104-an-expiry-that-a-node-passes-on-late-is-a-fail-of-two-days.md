@@ -6,6 +6,6 @@
 
 **The cause.** Only the node that is down can tell it. The first side does not know of it, and must not.
 
-**The fix.** None is possible. To that side's node, the log is the same as if the deadline had been extended. So it must either hold the statement back for as long as another member is down, or change a final one, or say what it knew at the close. It does the last, and each line is true of its own instruction (argued).
+**The fix.** To that side's node, the log is the same as if the deadline had been extended, so its final statement must say `UNSETTLED`. It was first argued that nothing could be done. But the word names the deadline, and [the node now stores it](../a-date-that-has-begun-keeps-its-statement.md), so the later day lists no fail.
 
-**Which test shows it.** `a_side_counts_an_expiry_to_a_close_over_which_its_coordinator_was_down` is expected to fail.
+**Which test shows it.** `an_expiry_that_is_told_late_is_a_fail_of_one_day`.

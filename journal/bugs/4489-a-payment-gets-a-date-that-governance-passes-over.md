@@ -6,6 +6,6 @@
 
 **The cause.** The camt.054 goes out before the next date has been chosen.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** [After the last listed close the next date has begun](../a-date-that-has-begun-keeps-its-statement.md), and no list passes over it.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** Its script, and `dates_go_on_after_the_last_listed_close`.

@@ -341,9 +341,6 @@ impl Governance {
 
     /// Returns once the registry has the change.
     async fn make(&mut self, change: &Change, approve: Approve<'_>) -> Result<Made, ClusterError> {
-        if let Change::SetCalendar(listed) = change {
-            self.check_calendar(listed)?;
-        }
         let (mut offset, mut has_sent) = (self.changed_at, false);
         for piece in change.pieces() {
             let was_sent;
@@ -377,7 +374,11 @@ impl Governance {
                     changes::note_made(&self.credentials.folder, made, offset)?;
                     return Ok((offset, sent.is_some()));
                 }
-                Standing::Send(submission) => {
+                Standing::Send(mut submission) => {
+                    if let Change::SetCalendar(listed) = piece {
+                        submission.expires_at =
+                            submission.expires_at.min(self.check_calendar(listed)?);
+                    }
                     let brief_until = self.governor.offset().plus(PATIENCE);
                     sent = Some(changes::note_sent(&self.credentials, &submission, brief_until)?);
                     while self.link.send(submission.clone()).is_err() {

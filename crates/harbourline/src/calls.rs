@@ -7,6 +7,7 @@ pub mod offers;
 pub mod order;
 pub mod quantities;
 pub mod render;
+pub mod zones;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

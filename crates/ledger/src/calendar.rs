@@ -1,6 +1,8 @@
 //! The business days that governance lists. They bind only instructions that have a settlement date.
 
 mod dates;
+mod legacy;
+mod resolution;
 mod succession;
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +17,7 @@ pub const MAX_BUSINESS_DAYS: usize = 4096;
 const ENDLESS_DATE: &str = "9999-12-31";
 
 /// One day's hours. Each span includes its start and excludes its end.
+/// If its three times are the same, it is a *holiday*: it has a statement, and no business hours.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BusinessDay {
     /// The day's name, such as `2031-03-14`.
@@ -55,6 +58,14 @@ pub struct Window {
 pub struct Calendar(Vec<BusinessDay>);
 
 impl BusinessDay {
+    pub fn is_holiday(&self) -> bool {
+        self.opens_at == self.closes_at
+    }
+
+    fn holiday(date: String, closes_at: Offset) -> Self {
+        Self { date, opens_at: closes_at, cash_cut_off: closes_at, closes_at }
+    }
+
     fn end(&self, hours: Hours) -> Offset {
         if hours == Hours::UntilCashCutOff { self.cash_cut_off } else { self.closes_at }
     }
@@ -85,14 +96,25 @@ impl Calendar {
         self
     }
 
-    /// The closed days that only statements need, and then a list that governance could give.
-    pub fn parts(&self) -> (&[BusinessDay], &[BusinessDay]) {
-        self.booked().split_at(self.booked().len() - self.days().len().min(MAX_BUSINESS_DAYS))
+    /// The days that only statements need, and then a list that governance could give. That is empty only if the calendar is.
+    pub fn parts(&self) -> (Vec<BusinessDay>, Vec<BusinessDay>) {
+        let business = self.days().iter().filter(|it| !it.is_holiday());
+        let mut listed = Vec::from_iter(business.rev().take(MAX_BUSINESS_DAYS).cloned());
+        if listed.is_empty() {
+            listed.extend(self.days().last().cloned());
+        }
+        listed.reverse();
+        let is_listed =
+            |day: &BusinessDay| listed.binary_search_by(|it| it.date.cmp(&day.date)).is_ok();
+        (self.booked().iter().filter(|it| !is_listed(it)).cloned().collect(), listed)
     }
 
     /// The reverse of [`parts`](Self::parts).
-    pub fn of_parts(earlier: &[BusinessDay], listed: &[BusinessDay]) -> Result<Self, Problem> {
-        let whole = Self::try_from([earlier, listed].concat())?;
+    pub fn of_parts(others: &[BusinessDay], listed: &[BusinessDay]) -> Result<Self, Problem> {
+        let mut days = Self::try_from(listed.to_vec())?.0;
+        days.extend_from_slice(others);
+        days.sort_by(|a, b| a.date.cmp(&b.date));
+        let whole = Self::try_from(days)?;
         Ok(if listed.is_empty() { whole.lifted() } else { whole })
     }
 
@@ -134,7 +156,8 @@ impl Calendar {
     }
 
     fn day_ending_after(&self, hours: Hours, at: Offset) -> Option<&BusinessDay> {
-        self.days().get(self.days().partition_point(|day| day.end(hours) <= at))
+        let later = &self.days()[self.days().partition_point(|day| day.end(hours) <= at)..];
+        later.iter().find(|day| !day.is_holiday())
     }
 }
 
@@ -147,13 +170,17 @@ impl TryFrom<Vec<BusinessDay>> for Calendar {
             if !date.parse::<jiff::civil::Date>().is_ok_and(|it| it.to_string() == *date) {
                 return refuse(format!("The date of day {number} is not one such as 2031-03-14"));
             }
-            if !(opens_at < cash_cut_off && cash_cut_off <= closes_at) {
+            let is_holiday = Offset::ZERO < *opens_at && [opens_at; 2] == [cash_cut_off, closes_at];
+            if !(is_holiday || opens_at < cash_cut_off && cash_cut_off <= closes_at) {
                 let rule = "must be after `opens_at`, and not after `closes_at`";
                 return refuse(format!("On {date}, `cash_cut_off` {rule}"));
             }
         }
         for (earlier, later) in days.iter().zip(days.iter().skip(1)) {
-            if later.date <= earlier.date || later.opens_at < earlier.closes_at {
+            if later.date <= earlier.date
+                || later.opens_at < earlier.closes_at
+                || later.closes_at == earlier.closes_at
+            {
                 let (earlier, later) = (&earlier.date, &later.date);
                 return refuse(format!(
                     "{later} is listed after {earlier}, and does not follow it"

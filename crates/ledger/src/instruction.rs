@@ -362,8 +362,10 @@ pub struct InstructionStatus {
 pub struct Obligation {
     /// The latest of the sides' dates, by the offset from which the node knew it. Before the first, it was the party's own.
     pub dates: Vec<(Offset, Offset)>,
-    /// If its time ran out before its own deadline: a counterparty's, or a close that was listed once it had passed.
+    /// If its time ran out before its own deadline, by another party's.
     pub earliest_deadline: Option<Offset>,
+    /// The same, if the [word](last_word_of_expiry) came too late for the statement of that day.
+    pub late_deadline: Option<Offset>,
     /// Only an offer's instruction has it. It is [`Self::NEVER`] while that has not matched.
     pub unmatched_until: Option<Offset>,
     /// If only a part has settled, these are the legs that were due until then.
@@ -396,6 +398,15 @@ impl InstructionStatus {
         let counts = |it: &Offset| self.was_owed(Offset(it.0.saturating_sub(1)));
         let earliest = self.obligation.earliest_deadline.filter(counts);
         earliest.or(self.term.map(|it| it.end())).unwrap_or(Offset::MAX)
+    }
+
+    /// Whether its end is a fail of the date that follows the offset `opening`. One that was out of time
+    /// by that close is a fail of the day before, which lists it as unsettled if the word came late.
+    pub fn fails_after(&self, opening: Offset) -> bool {
+        let close = Offset(opening.0 + 1);
+        let was_unsettled = self.was_owed(opening) && self.was_due(opening);
+        close < self.deadline()
+            && !(was_unsettled && self.obligation.late_deadline.is_some_and(|it| it <= close))
     }
 
     pub fn instructed_legs(&self) -> &[Leg] {

@@ -206,7 +206,8 @@ impl Change {
                 return Err(refused("A ledger can have a calendar only after `govern upgrade`"));
             }
             Self::SetCalendar(calendar) => {
-                calendar.check_size(roster.protocol().allows(Feature::BusinessDates).into())?;
+                // The last day that has closed, and the date that has begun.
+                calendar.check_size(2)?;
                 directory.calendar = calendar.clone().into();
             }
             Self::SetNettingAgent { .. } if !roster.protocol().allows(Feature::Netting) => {

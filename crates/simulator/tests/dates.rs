@@ -209,7 +209,7 @@ fn a_fail_stays_failing_if_a_new_calendar_omits_or_extends_its_closed_day() {
         market.pass_to(11);
         market.list(days);
         assert!(market.stage.offer("a", "s").is_failing);
-        assert_eq!(market.stage.context("a").calendar().days()[0].closes_at, market.at(10));
+        assert_eq!(market.stage.context("a").calendar().parts().1[0].closes_at, market.at(10));
     }
 }
 
@@ -317,7 +317,7 @@ fn an_extension_that_a_resumed_log_begins_with_counts_though_the_old_close_has_p
             true => market.stage.replay(list),
             false => _ = market.stage.send(MemberId::GOVERNANCE, list).unwrap(),
         }
-        assert_eq!(market.stage.context("a").calendar().days()[0].closes_at, market.at(close));
+        assert_eq!(market.stage.context("a").calendar().parts().1[0].closes_at, market.at(close));
     }
 }
 
@@ -471,14 +471,12 @@ fn a_deadline_follows_the_close_of_a_day_that_is_dropped_and_listed_again() {
 
 #[test]
 fn no_calendar_changes_whether_a_trade_was_due_in_the_past() {
-    for days in [&[][..], &[(10, 5, 10), (11, 20, 30)]] {
+    for days in [&[][..], &[(10, 0, 10), (11, 25, 30)]] {
         let mut market = Market::new();
-        market.instruct("b", 0, 99).unwrap();
-        market.pass_to(3);
+        market.instruct("b", 20, 99).unwrap();
+        market.pass_to(23);
         market.list(days);
-        let status = market.stage.instruction("b", "c/t").unwrap();
-        assert_ne!(status.controls.settle_from, Some(market.at(0)));
-        assert!(status.was_due(market.at(2)), "{days:?}");
+        assert!(market.stage.instruction("b", "c/t").unwrap().was_due(market.at(22)), "{days:?}");
     }
 }
 
@@ -521,16 +519,18 @@ fn a_deadline_that_passes_on_its_way_is_too_late_though_nothing_is_in_flight() {
 }
 
 #[test]
-fn both_sides_count_an_expiry_to_the_close_even_if_that_was_listed_once_it_had_passed() {
+fn both_sides_count_an_expiry_to_the_close_which_is_never_before_its_list() {
     for close in [30, 24] {
         let mut market = Market::held_until_the_close();
         market.pass_to(25);
         market.close_at(close);
+        let closed_at = market.stage.context("a").calendar().parts().1[1].closes_at;
+        assert!(market.at(25) < closed_at && closed_at <= market.at(30));
         assert_eq!(market.states_at(31), [Expired; 2]);
         for side in ["a", "b"] {
             let deadlines =
                 Vec::from_iter(market.instructions(side).iter().map(|it| it.deadline()));
-            assert_eq!(deadlines, [market.at(close); 2], "{side} {close}");
+            assert_eq!(deadlines, [closed_at; 2], "{side} {close}");
         }
     }
 }
@@ -545,19 +545,18 @@ fn what_was_given_after_a_close_in_the_past_is_no_fail_of_that_day() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 3841")]
 fn an_empty_list_keeps_a_closed_day_that_is_dated_far_ahead() {
     let mut market = Market::new();
     market.pass_to(11);
     let booked_on = |it: &Market| it.stage.context("a").calendar().date_at(it.at(5));
     let before = booked_on(&market);
     market.list(&[]);
-    assert_eq!(booked_on(&market), before, "known issue 3841");
+    assert_eq!(booked_on(&market), before);
 }
 
 impl Market {
     /// The deadline of `a` is the first close, and `c` has no leg with it.
-    fn of_three_sides() -> Self {
+    fn of_three_sides(is_dated: bool) -> Self {
         let mut market = Self::new();
         for (side, text, by) in [
             ("a", "a pays b 500 EUR", 10),
@@ -566,7 +565,8 @@ impl Market {
         ] {
             let side =
                 Instruction { party: party(side), key: key("b/t"), legs: legs(text), sides: None };
-            market.stage.instruct_until(side, Term::SettleBy(market.at(by))).unwrap();
+            let controls = if is_dated { market.controls(0) } else { Controls::default() };
+            market.stage.instruct_with(side, Term::SettleBy(market.at(by)), controls).unwrap();
         }
         market.pass_to(3);
         market
@@ -626,7 +626,7 @@ fn a_match_that_is_in_flight_over_its_deadline_is_a_fail_of_that_day_for_both_si
 
 #[test]
 fn word_of_an_expiry_changes_no_day_whose_fails_are_final() {
-    let mut market = Market::of_three_sides();
+    let mut market = Market::of_three_sides(false);
     market.stage.pause("b");
     market.pass_to(16);
     assert!(ledger::last_word_of_expiry(market.at(10), &[]) < market.stage.now());
@@ -646,7 +646,7 @@ fn a_list_that_is_played_again_keeps_the_closed_days_before_it() {
     let Ok(Standing::Send(list)) = signed else { panic!("it is a change") };
     market.stage.replay(list);
     let context = market.stage.context("a");
-    let closes = Vec::from_iter(context.calendar().days().iter().map(|it| it.closes_at));
+    let closes = Vec::from_iter(context.calendar().parts().1.iter().map(|it| it.closes_at));
     assert_eq!(closes, [10, 30, 55].map(|it| market.at(it)));
 }
 
@@ -676,7 +676,7 @@ fn a_holiday_never_had_an_opening_that_comes_after_it() {
 
 #[test]
 fn a_side_counts_an_expiry_to_the_deadline_of_a_party_with_which_it_has_no_leg() {
-    let mut market = Market::of_three_sides();
+    let mut market = Market::of_three_sides(false);
     market.pass_to(11);
     let status = market.stage.instruction("c", "b/t").unwrap();
     assert_eq!(status.state, Expired);
@@ -684,15 +684,21 @@ fn a_side_counts_an_expiry_to_the_deadline_of_a_party_with_which_it_has_no_leg()
 }
 
 #[test]
-#[should_panic(expected = "known issue 4104")]
-fn a_side_counts_an_expiry_to_a_close_over_which_its_coordinator_was_down() {
-    let mut market = Market::of_three_sides();
-    market.stage.pause("b");
-    market.pass_to(16);
-    market.stage.wake("b");
-    market.pass_to(19);
-    let status = market.stage.instruction("c", "b/t").unwrap();
-    assert_eq!(status.deadline(), market.at(10), "known issue 4104");
+fn an_expiry_that_is_told_late_is_a_fail_of_one_day() {
+    for (is_dated, fails_of_the_second) in [(true, false), (false, true)] {
+        let mut market = Market::of_three_sides(is_dated);
+        market.stage.pause("b");
+        market.pass_to(16);
+        market.stage.wake("b");
+        market.pass_to(19);
+        let (status, first_day) =
+            (market.stage.instruction("c", "b/t").unwrap(), Offset(market.at(10).0 - 1));
+        assert_eq!(status.obligation.late_deadline, Some(market.at(10)));
+        assert_eq!(
+            [status.was_due(first_day), status.fails_after(first_day)],
+            [is_dated, fails_of_the_second]
+        );
+    }
 }
 
 #[test]

@@ -822,3 +822,34 @@ fn an_offer_to_deliver_outlives_one_to_receive_that_expired_without_its_answer()
         assert_eq!(states(&stage), [Settled; 2]);
     }
 }
+
+/// Statements go by that offset, and a close may fall anywhere.
+#[test]
+fn both_sides_count_a_match_from_the_same_offset() {
+    let mut unequal = Vec::new();
+    for case in 0..64 {
+        let [has_bonds, has_cash, sale_is_held, purchase_is_held, buyer_is_first, waits] =
+            std::array::from_fn(|bit| case >> bit & 1 == 1);
+        let mut stage = market(
+            if has_bonds { "10 BOND" } else { "1 BOND" },
+            if has_cash { "95 EUR" } else { "1 EUR" },
+        );
+        let mut offers = [offer("s", SALE), offer("p", PURCHASE)];
+        (offers[0].controls.is_held, offers[1].controls.is_held) = (sale_is_held, purchase_is_held);
+        offers.rotate_left(buyer_is_first.into());
+        for it in offers {
+            make(&mut stage, [it]);
+            pass(&mut stage, if waits { 600 } else { 0 });
+        }
+        pass(&mut stage, 1500);
+        let [seller, buyer] = ["a", "b"].map(|side| {
+            let id = stage.changes(side).pop().unwrap().key.id;
+            stage.instruction(side, &format!("b/{id}")).unwrap().obligation.unmatched_until.unwrap()
+        });
+        assert!(seller.max(buyer) <= stage.now());
+        unequal.extend(
+            (seller != buyer).then(|| format!("{case:06b}: {}", buyer.0 as i64 - seller.0 as i64)),
+        );
+    }
+    assert!(unequal.is_empty(), "{unequal:?}");
+}

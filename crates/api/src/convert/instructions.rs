@@ -116,6 +116,7 @@ impl From<InstructionStatus> for v1::InstructionStatus {
             failing: status.is_failing,
             filed_at: status.filed_at.unwrap_or_default().0,
             earliest_deadline: status.obligation.earliest_deadline.unwrap_or_default().0,
+            late_deadline: status.obligation.late_deadline.unwrap_or_default().0,
             due_dates: (status.obligation.dates.iter())
                 .map(|(since, from)| v1::DueDate { since: since.0, settle_from: from.0 })
                 .collect(),
@@ -154,6 +155,7 @@ impl TryFrom<v1::InstructionStatus> for InstructionStatus {
             filed_at: given_offset(status.filed_at),
             obligation: ledger::Obligation {
                 earliest_deadline: given_offset(status.earliest_deadline),
+                late_deadline: given_offset(status.late_deadline),
                 dates: (status.due_dates.iter())
                     .map(|it| (Offset(it.since), Offset(it.settle_from)))
                     .collect(),

@@ -4,29 +4,32 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use base::version::Feature;
-use ledger::{Calendar, Offset, Problem};
+use ledger::{Calendar, Code, Offset, Problem};
 use seal::Change;
 
 use super::{Governance, Motion};
 use crate::ClusterError;
 
 impl Governance {
-    /// Nodes of format 5 take a list as it is, so it repeats as many closed days as there is room for.
     pub fn set_calendar(&self, listed: &Calendar) -> Result<Motion, ClusterError> {
         listed.check_size(0)?;
         self.check_calendar(listed)?;
         let (standing, now) = self.standing_calendar();
-        let drafted = match self.governor.roster().protocol().allows(Feature::BusinessDates) {
-            true => standing.carried_into(listed, now),
-            false => Calendar::of_parts(&[], standing.followed_by(listed, now, now).parts().1)?,
-        };
-        Ok(Change::SetCalendar(drafted).into())
+        if !self.cluster.for_tests {
+            listed.check_closes_no_future_date(now)?;
+        }
+        Ok(Change::SetCalendar(standing.carried_into(listed, now)).into())
     }
 
-    /// The nodes would pass over the extension of a closed day in silence. It may have closed since that was proposed.
-    pub(super) fn check_calendar(&self, listed: &Calendar) -> Result<(), Problem> {
+    /// Returns the last offset at which the list may be sequenced. Nodes would bend a later one to the dates that
+    /// have begun by then, and say nothing.
+    pub(super) fn check_calendar(&self, listed: &Calendar) -> Result<Offset, Problem> {
+        if !self.governor.roster().protocol().allows(Feature::LiveRules) {
+            let rule = "The calendar can change only after `govern upgrade`";
+            return Err(Problem::new(Code::InvalidRequest, rule));
+        }
         let (standing, now) = self.standing_calendar();
-        standing.check_successor(listed, now)
+        standing.check_successor(listed, now).map(|it| Offset(it.0 - 1))
     }
 
     /// The last list, and the earliest offset that the next is likely to get.

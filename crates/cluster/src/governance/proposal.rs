@@ -498,6 +498,9 @@ fn motion_in_words(
             let days = calendar.days().iter().map(|day| {
                 let [opens, cut_off, closes] =
                     [day.opens_at, day.cash_cut_off, day.closes_at].map(in_utc);
+                if day.is_holiday() {
+                    return format!("{} is a holiday, and ends at {closes}.", day.date);
+                }
                 format!(
                     "{} opens at {opens}, takes cash until {cut_off}, and closes at {closes}.",
                     day.date

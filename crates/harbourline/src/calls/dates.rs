@@ -9,6 +9,8 @@ use client::Client;
 use jiff::civil::Date;
 use ledger::{Amendment, Controls, Offset, Party, Priority, Problem, Reference, TradeKey};
 
+use super::zones;
+
 /// A moment, or a whole day.
 #[derive(Clone, Copy)]
 pub enum When {
@@ -80,21 +82,17 @@ impl When {
     }
 }
 
-const EPOCH: Date = Date::constant(1970, 1, 1);
-
-/// The library's parser takes a time without a zone, and some with another zone, for UTC. Either
-/// would move the time by hours.
 impl FromStr for When {
-    type Err = &'static str;
+    type Err = String;
 
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let date = text.parse().ok().filter(|it: &Date| EPOCH < *it && it.to_string() == text);
-        let bare = text.strip_suffix('Z').or(text.strip_suffix("+00:00"));
-        let time = bare
-            .filter(|it| !it.contains(['+', 'Z']))
-            .and_then(|it| humantime::parse_rfc3339_weak(it).ok()?.duration_since(UNIX_EPOCH).ok());
-        let when = date.map(Self::On).or(time.map(|it| Self::At(Offset::ZERO.plus(it))));
-        when.ok_or("give a time in UTC that ends with Z, such as 2027-03-01T16:00:00Z, or a date, such as 2027-03-01")
+    fn from_str(text: &str) -> Result<Self, String> {
+        let date = ledger::parse_date("It", text).map(Self::On);
+        date.or_else(|_| zones::moment(text, None).map(Self::At)).map_err(|why| {
+            format!(
+                "{why}. Give a date, such as 2027-03-01, or a time with its zone, such as \
+                 2027-03-01T16:00:00Z or 2027-03-01T17:00[Europe/Berlin]"
+            )
+        })
     }
 }
 

@@ -38,7 +38,7 @@ pub struct Instructing {
     #[arg(long, value_parser = humantime::parse_duration, value_name = "SPAN")]
     #[arg(conflicts_with_all = ["expires_in", "expires_at"])]
     settle_within: Option<Duration>,
-    /// The same, until a time in UTC, such as 2027-03-01T16:00:00Z, or the close of a date
+    /// The same, until a time with its zone, such as 2027-03-01T16:00:00Z, or the close of a date
     #[arg(long, value_name = "WHEN")]
     #[arg(conflicts_with_all = ["expires_in", "expires_at", "settle_within"])]
     settle_by: Option<When>,

@@ -194,13 +194,11 @@ async fn a_settle_by_time_in_another_zone_is_not_taken_for_utc() {
         let words = "coordinate bank-a bank-b --id t1 --as registrar --timeout 1ms --settle-by";
         command(&test, words, &[&format!("2127-03-01T{time}")]).output().unwrap().status.code()
     };
-    for time in
-        ["16:00:00.000+02:00", "16:00:00+02:00", "16:00:00.000-05:00", "16:00:00Z+0200", "16:00:00"]
-    {
+    for time in ["16:00:00Z+0200", "16:00:00", "16:00:00.000", "16:00+02:00[Europe/Berlin]"] {
         assert_eq!(exit_code(time), Some(2), "{time}");
     }
     // These are read, and then no node answers.
-    for time in ["16:00:00Z", "16:00:00.000Z", "16:00:00+00:00", "16:00:00.000+00:00"] {
+    for time in ["16:00:00Z", "16:00:00.000Z", "16:00:00.000+02:00", "16:00[Europe/Berlin]"] {
         assert_eq!(exit_code(time), Some(1), "{time}");
     }
 }

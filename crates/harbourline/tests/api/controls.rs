@@ -1,6 +1,7 @@
 //! Dates, the calendar, holds and priorities, through JSON and the command line.
 
 use std::fs;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
@@ -33,7 +34,11 @@ async fn a_trade_for_a_real_date_fails_at_the_cut_off_and_settles_when_governanc
     };
     success(&mut set_calendar(&test, calendar(now)));
     let run = |words: &str, legs| success(&mut command(&test, words, legs));
-    assert_eq!(run("calendar --as bank-a", &[]), calendar(now));
+    let shown = run("calendar --as bank-a", &[])["days"].take();
+    assert_eq!(shown[1], calendar(now)["days"][1]);
+    // No date begins before its list is in force.
+    let opening = shown[0]["opens_at"].as_u64().unwrap();
+    assert!(now < opening);
 
     let terms = "--coordinator bank-a --id t1 --settle-by 2031-03-17";
     let saturday = format!("instruct --as bank-a {terms} --settle-from 2031-03-15");
@@ -41,7 +46,7 @@ async fn a_trade_for_a_real_date_fails_at_the_cut_off_and_settles_when_governanc
     assert!(message.contains("The next is 2031-03-17"), "{message}");
     let taken =
         run(&format!("instruct --as bank-a {terms} --settle-from 2031-03-14 --hold"), PAYMENT);
-    assert_eq!([&taken["settle_from"], &taken["settle_by"]], [now - HOUR, now + 22 * HOUR]);
+    assert_eq!([&taken["settle_from"], &taken["settle_by"]], [opening, now + 22 * HOUR]);
     run(&format!("instruct --as bank-b {terms}"), PAYMENT);
     run("coordinate --as bank-a --id t1 --settle-by 2031-03-17 bank-a bank-b", &[]);
     let amended = run("instructions amend t1 --as bank-a --release --priority high", &[]);
@@ -60,7 +65,8 @@ async fn a_trade_for_a_real_date_fails_at_the_cut_off_and_settles_when_governanc
     let in_seconds =
         json!({ "days": [day("2031-03-14", [0, 1, 2].map(|it| now / 1_000_000 + it))] });
     assert_eq!(failure(&mut set_calendar(&test, in_seconds)).0, "INVALID_TIME");
-    for bad in ["", "{}", r#"{"days": [{"date": "2031-03-14"}]}"#, r#"{"days": [], "zone": "UTC"}"#]
+    for bad in
+        ["", "{}", r#"{"days": [{"date": "2031-03-14"}]}"#, r#"{"days": [], "zones": "UTC"}"#]
     {
         assert_eq!(failure(&mut set_calendar(&test, bad)).0, "INVALID_REQUEST", "{bad}");
     }
@@ -241,4 +247,39 @@ async fn an_offer_that_falls_due_at_night_is_listed_under_the_next_date() {
         run(&format!("offers list --date {date} --as bank-a"))["offers"].as_array().unwrap().len()
     });
     assert_eq!(counts, [0, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_ledger_for_tests_closes_a_future_date_and_none_closes_a_day_in_the_past() {
+    let test = TestCluster::start_with(&crate::support::consortium(4)).await;
+    let now = test.client("bank-a").await.now().await.unwrap();
+    let date = ledger::Calendar::default().date_at(ledger::Offset(now.0 + 2 * HOUR)).to_string();
+    let closing = |date, close| json!({ "days": [day(date, [now.0 - HOUR, close, close])] });
+    let (_, why) = failure(&mut set_calendar(&test, closing("2090-01-01", now.0 + HOUR)));
+    assert!(why.contains("for_tests"), "{why}");
+    success(&mut set_calendar(&test, closing(&date, now.0 + HOUR)));
+    let (_, why) = failure(&mut set_calendar(&test, closing(&date, now.0)));
+    assert!(why.contains("has passed"), "{why}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_extension_that_crosses_the_close_is_refused() {
+    let test = TestCluster::start().await;
+    let folder = test.dir().join("governance");
+    let mut governance = cluster::Governance::open(test.cluster().clone(), &folder).await.unwrap();
+    let (now, wait) = (test.client("bank-a").await.now().await.unwrap(), Duration::from_secs(8));
+    let closing = |governance: &cluster::Governance, close| {
+        let days = json!([day("2090-01-01", [now.0, close, close])]);
+        governance.set_calendar(&serde_json::from_value(days).unwrap()).unwrap()
+    };
+    governance.enact(closing(&governance, now.plus(wait).0)).await.unwrap();
+    let extended = closing(&governance, now.0 + HOUR);
+    let sequencers = ["sequencer-0", "sequencer-1", "sequencer-2"];
+    sequencers.iter().for_each(|it| test.nodes.pause(it).unwrap());
+    let resume = async {
+        tokio::time::sleep(wait).await;
+        sequencers.iter().for_each(|it| test.nodes.resume(it).unwrap());
+    };
+    let refusal = tokio::join!(governance.enact(extended), resume).0.unwrap_err();
+    assert!(refusal.message.contains("has closed"), "{refusal:?}");
 }

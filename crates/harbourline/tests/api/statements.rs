@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use ledger::{BusinessDay, Offset};
+use ledger::Offset;
 use serde_json::{Value, json};
 
 use crate::helpers::eventually;
 use crate::importing::command;
+use crate::support::calendar::{close_soon, list_days};
 use crate::support::disaster::{has_the_resumed_log, resume_from_the_last_replica};
 use crate::support::trading::{commit, fund, leg, trade, trust};
 use crate::support::{TestCluster, failure, success};
+
+const HOUR: Duration = Duration::from_secs(3600);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_date_opens_as_the_last_one_closed_and_lists_its_own_movements_and_fails() {
@@ -17,14 +20,19 @@ async fn each_date_opens_as_the_last_one_closed_and_lists_its_own_movements_and_
     let (cluster, client) = (test.cluster(), test.client("bank-a").await);
     let run = |words: &str| success(&mut command(&test, words));
     run("govern add-instrument EUR --kind cash --issuer central-bank --decimals 2");
-    let funded = fund(cluster, "bank-a", "EUR", 10_000).await.offset;
+    fund(cluster, "bank-a", "EUR", 10_000).await;
+    let day = |date, closes_at: Offset| (date, Offset(closes_at.0 - 1), closes_at);
+    let start = client.now().await.unwrap();
+    list_days(&test, &[day("2031-03-13", start.plus(HOUR))]).await.unwrap();
+    close_soon(&test, |close| vec![day("2031-03-13", close), day("2031-03-14", close.plus(HOUR))])
+        .await;
     trust(cluster, "bank-b", "bank-a", &["EUR"]).await;
     let pay = |id: &str, amount| {
         let memo = "=1+1, \"Zürich\"".to_owned().try_into().unwrap();
         trade("bank-a", id, vec![ledger::Leg { memo, ..leg("bank-a", "bank-b", "EUR", amount) }])
     };
     // It is before the second day's opening, and belongs to that day.
-    let early = commit(cluster, pay("early", 150)).await.offset;
+    commit(cluster, pay("early", 150)).await;
     client.settle(pay("short", 99_999)).await.unwrap();
     let instruct = |id: &str| {
         let terms = "--coordinator bank-a --settle-from 2020-01-01T00:00:00Z --settle-within 1h";
@@ -33,24 +41,12 @@ async fn each_date_opens_as_the_last_one_closed_and_lists_its_own_movements_and_
     };
     instruct("open");
     instruct("cancelled");
-    // It is at the very close, and belongs to the third day.
-    let late = commit(cluster, pay("late", 1)).await.offset;
+    close_soon(&test, |close| vec![day("2031-03-14", close), day("2031-03-17", close.plus(HOUR))])
+        .await;
+    commit(cluster, pay("late", 1)).await;
     run("instructions cancel cancelled --as bank-a");
     // Its date has long come, but it is no fail of a day that closed before it was given.
     instruct("backdated");
-
-    let day = |date: &str, closes_at: Offset| BusinessDay {
-        date: date.into(),
-        opens_at: Offset(closes_at.0 - 1),
-        cash_cut_off: closes_at,
-        closes_at,
-    };
-    let tomorrow = late.plus(Duration::from_secs(86_400));
-    let days = vec![day("2031-03-13", early), day("2031-03-14", late), day("2031-03-17", tomorrow)];
-    let mut governance =
-        cluster::Governance::open(cluster.clone(), &test.dir().join("governance")).await.unwrap();
-    governance.enact(seal::Change::SetCalendar(days.try_into().unwrap()).into()).await.unwrap();
-    assert!(funded < early);
 
     let outline = |date: &str| {
         let statement = run(&format!("statement {date} --as bank-a"));
@@ -97,6 +93,7 @@ impl Monday {
     async fn begin() -> Self {
         let monday = Self(TestCluster::start().await);
         monday.run("govern add-instrument GILT --kind bond --issuer central-bank");
+        monday.list(monday.0.client("bank-a").await.now().await.unwrap().plus(HOUR)).await;
         monday
     }
 
@@ -128,33 +125,16 @@ impl Monday {
         }
     }
 
-    /// Closes it at that offset, or after all that either bank has seen.
-    async fn close(&self, at: Option<Offset>) {
-        let mut now = Offset::ZERO;
-        for party in ["bank-a", "bank-b"] {
-            let client = self.0.client(party).await;
-            let passed = async || client.offset().await.ok().filter(|it| at < Some(*it));
-            now = now.max(eventually("the close has come", passed).await);
-        }
-        self.list(at.unwrap_or(Offset(now.0 + 1))).await;
+    fn days(close: Offset) -> Vec<(&'static str, Offset, Offset)> {
+        vec![("2031-03-03", close.minus(HOUR), close), ("2031-03-04", close, close.plus(HOUR))]
+    }
+
+    async fn close(&self) {
+        close_soon(&self.0, Self::days).await;
     }
 
     async fn list(&self, close: Offset) {
-        let day = |date: &str, opens_at, closes_at| BusinessDay {
-            date: date.into(),
-            opens_at,
-            cash_cut_off: closes_at,
-            closes_at,
-        };
-        let hour = Duration::from_secs(3600);
-        let days = vec![
-            day("2031-03-03", close.minus(hour), close),
-            day("2031-03-04", close, close.plus(hour)),
-        ];
-        let folder = self.0.dir().join("governance");
-        let mut governance =
-            cluster::Governance::open(self.0.cluster().clone(), &folder).await.unwrap();
-        governance.enact(seal::Change::SetCalendar(days.try_into().unwrap()).into()).await.unwrap();
+        list_days(&self.0, &Self::days(close)).await.unwrap();
     }
 
     /// The amounts and the reasons of the seller's fails.
@@ -172,7 +152,7 @@ async fn later_parts_leave_a_closed_days_fail_whole() {
     let (monday, terms) = (Monday::begin().await, format!("--min-partial 10 {PAST}"));
     monday.sell(100, &terms);
     monday.buy(100, &terms).await;
-    monday.close(None).await;
+    monday.close().await;
     trust(monday.0.cluster(), "bank-b", "central-bank", &["GILT"]).await;
     for (part, settled) in [(60, "60"), (30, "90"), (10, "100")] {
         let kind = ledger::LegKind::Issue { contracts: 1 };
@@ -187,7 +167,7 @@ async fn later_parts_leave_a_closed_days_fail_whole() {
 async fn an_offer_is_a_fail_only_of_the_days_that_closed_after_its_match() {
     let monday = Monday::begin().await;
     monday.sell(7, PAST);
-    monday.close(None).await;
+    monday.close().await;
     assert_eq!(monday.fails("2031-03-03"), json!([]));
     monday.buy(7, PAST).await;
     assert_eq!(monday.fails("2031-03-03"), json!([]));
@@ -199,8 +179,8 @@ async fn a_day_lists_its_undated_offers_and_what_expires_at_its_close() {
     let monday = Monday::begin().await;
     monday.sell(7, "");
     monday.buy(7, "").await;
-    let taken = monday.instruct("bank-b", "--id t --settle-within 10s");
-    monday.close(taken["settle_by"].as_u64().map(Offset)).await;
+    monday.instruct("bank-b", "--id t --settle-by 2031-03-03");
+    monday.close().await;
     assert_eq!(monday.fails("2031-03-03"), json!([[-7, "UNSETTLED"], [-5, "EXPIRED"]]));
     assert_eq!(monday.fails("2031-03-04"), json!([[-7, "UNSETTLED"]]));
 }
@@ -220,7 +200,7 @@ async fn a_counterpartys_later_date_counts_from_when_it_is_known() {
         monday.instruct("bank-b", &format!("--id {id} --settle-within 1h {PAST}"));
     }
     answer("known").await;
-    monday.close(None).await;
+    monday.close().await;
     assert_eq!(monday.fails("2031-03-03"), json!([[-5, "UNSETTLED"]]));
     answer("unknown").await;
     assert_eq!(monday.fails("2031-03-03"), json!([[-5, "UNSETTLED"]]));
@@ -230,7 +210,7 @@ async fn a_counterpartys_later_date_counts_from_when_it_is_known() {
 #[tokio::test(flavor = "multi_thread")]
 async fn csv_says_whether_its_day_is_over() {
     let monday = Monday::begin().await;
-    monday.close(None).await;
+    monday.close().await;
     let is_interim =
         ["2031-03-03", "2031-03-04"].map(|date| csv(&monday, date).contains("\ninterim,"));
     assert_eq!(is_interim, [false, true]);
@@ -245,7 +225,7 @@ async fn csv_has_no_formula_wherever_a_spreadsheet_splits_it() {
     let memo = "a; b;=1;\"+2\t@3".to_owned().try_into().unwrap();
     let legs = vec![ledger::Leg { memo, ..leg("bank-a", "bank-b", "EUR", 1) }];
     commit(cluster, trade("bank-a", "t", legs)).await;
-    monday.close(None).await;
+    monday.close().await;
     let csv = csv(&monday, "2031-03-03");
     assert!(csv.contains("a; b;'=1;'\"\"+2\t'@3"), "{csv}");
 }
@@ -296,7 +276,7 @@ async fn a_closed_days_fail_keeps_the_order_of_its_legs_when_it_settles() {
         success(command(&monday.0, &words).args(legs));
         fund(monday.0.cluster(), party, "EUR", 5).await;
     }
-    monday.close(None).await;
+    monday.close().await;
     let at_the_close = monday.fails("2031-03-03");
     assert_eq!(at_the_close.as_array().unwrap().len(), 3);
     monday.run("coordinate --as bank-a --id t --settle-within 1h bank-a bank-b");

@@ -1,7 +1,10 @@
 //! Instructions that stand while governance replaces the calendar.
 
+use ledger::Offset;
+
 use crate::bank::{BUY, Bank, HOLD, SELL, field, market, modification, run, with};
 use crate::losses::allege_without_a_date;
+use crate::support::calendar::{close_soon, list_days};
 use crate::support::{TestCluster, eventually};
 
 const HOUR: u64 = 3_600_000_000;
@@ -117,8 +120,8 @@ async fn a_new_state_takes_a_repeat_whose_date_has_become_a_holiday() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_offer_without_a_date_is_matched_before_the_opening() {
     let test = market().await;
-    let opens_at = test.client("bank-a").await.now().await.unwrap().0 + HOUR;
-    list(&test, &[("2090-01-01", opens_at - 3 * HOUR), ("2090-01-02", opens_at)]);
+    let day = |date, close: u64| (date, Offset(close - HOUR), Offset(close));
+    close_soon(&test, |it| vec![day("2090-01-01", it.0), day("2090-01-02", it.0 + 2 * HOUR)]).await;
     let mut buyer = Bank::start(&test, "bank-a", "");
     let instruction = allege_without_a_date(&test, &mut buyer).await;
     buyer.send(&instruction);
@@ -128,8 +131,7 @@ async fn an_offer_without_a_date_is_matched_before_the_opening() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_offer_without_a_date_is_matched_after_the_last_close() {
     let test = market().await;
-    let now = test.client("bank-a").await.now().await.unwrap().0;
-    list(&test, &[("2090-01-01", now - 2 * HOUR)]);
+    close_soon(&test, |it| vec![("2090-01-01", Offset(it.0 - HOUR), it)]).await;
     let mut buyer = Bank::start(&test, "bank-a", "");
     let instruction = allege_without_a_date(&test, &mut buyer).await;
     buyer.send(&instruction);
@@ -137,13 +139,15 @@ async fn an_offer_without_a_date_is_matched_after_the_last_close() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_date_before_that_of_a_rehearsal_has_statements() {
+async fn a_rehearsed_date_stays_closed_after_an_empty_list_and_the_next_has_statements() {
     let test = market().await;
-    let (mut bank, client) = (Bank::start(&test, "bank-a", ""), test.client("bank-a").await);
-    for date in ["2090-01-09", "2090-01-02", "2090-01-02"] {
-        list(&test, &[(date, client.now().await.unwrap().0 + 3_000_000 - HOUR)]);
+    let mut bank = Bank::start(&test, "bank-a", "");
+    for date in ["2090-01-02", "2090-01-03"] {
+        let close = close_soon(&test, |it| vec![(date, Offset(it.0 - HOUR), it)]).await;
         bank.expect("semt.002", &[date]).await;
         list(&test, &[]);
+        let refusal = list_days(&test, &[(date, close, Offset(close.0 + HOUR))]).await.unwrap_err();
+        assert!(refusal.message.contains("has closed"), "{refusal:?}");
     }
 }
 

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use ledger::{BusinessDay, Leg};
+use ledger::Leg;
 
 use crate::bank::{BUY, Bank, SELL, command, field, market, run, with};
+use crate::support::calendar::{close_soon, list_days};
 use crate::support::success;
 use crate::support::trading::{commit, fund, leg, trade, trust};
 
@@ -14,29 +15,19 @@ async fn a_close_brings_statements_whose_pages_add_up_and_marks_what_is_left_as_
     let cluster = test.cluster();
     let opens_at = fund(cluster, "bank-a", "EUR", 10_000_000).await.offset;
     fund(cluster, "bank-b", "XS0001", 200_000).await;
-    let mut governance =
-        cluster::Governance::open(cluster.clone(), &test.dir().join("governance")).await.unwrap();
-    let day = |date: &str, opens_at, closes_at| BusinessDay {
-        date: date.into(),
-        opens_at,
-        cash_cut_off: closes_at,
-        closes_at,
-    };
-    let mut close_at = async |end| {
-        let start = opens_at.plus(Duration::from_micros(1));
-        let days = vec![day("2026-03-02", opens_at, start), day("2026-03-03", start, end)];
-        governance.enact(seal::Change::SetCalendar(days.try_into().unwrap()).into()).await.unwrap();
-    };
-    close_at(opens_at.plus(Duration::from_secs(86_400))).await;
+    let tomorrow = opens_at.plus(Duration::from_secs(86_400));
+    let eve = |close| vec![("2090-03-02", opens_at, close), ("2090-03-03", close, tomorrow)];
+    list_days(&test, &eve(opens_at.plus(Duration::from_secs(3600)))).await.unwrap();
+    let start = close_soon(&test, eve).await;
 
     let [mut buyer, mut seller] = ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, ""));
     for id in ["one", "other"] {
-        buyer.send(&with(BUY, &[("TxId", id)]));
-        seller.send(&with(SELL, &[("TxId", id)]));
+        buyer.send(&with(BUY, &[("TxId", id), ("SttlmDt/Dt/Dt", "2090-03-03")]));
+        seller.send(&with(SELL, &[("TxId", id), ("SttlmDt/Dt/Dt", "2090-03-03")]));
     }
-    buyer.send(&with(BUY, &[("SttlmDt/Dt/Dt", "2026-03-01")]));
+    buyer.send(&with(BUY, &[("SttlmDt/Dt/Dt", "2090-03-01")]));
     buyer.expect("sese.024", &["DDAT", "no business day"]).await;
-    let settled = buyer.expect("sese.025", &["<FctvSttlmDt><Dt><Dt>2026-03-03"]).await;
+    let settled = buyer.expect("sese.025", &["<FctvSttlmDt><Dt><Dt>2090-03-03"]).await;
     buyer.expect("sese.024", &["<Pdg>", "MONY"]).await;
     trust(cluster, "bank-b", "bank-a", &["EUR"]).await;
     let payment = Leg {
@@ -46,8 +37,7 @@ async fn a_close_brings_statements_whose_pages_add_up_and_marks_what_is_left_as_
     for id in 0..20 {
         commit(cluster, trade("bank-a", &format!("pay-{id}"), vec![payment.clone(); 50])).await;
     }
-    // The close has passed by the time that the gateway hears of it.
-    close_at(test.client("bank-a").await.now().await.unwrap().plus(Duration::from_micros(1))).await;
+    close_soon(&test, |close| vec![("2090-03-03", start, close)]).await;
 
     let balances = |page: &str| {
         Vec::from_iter(
@@ -74,17 +64,10 @@ async fn a_close_brings_statements_whose_pages_add_up_and_marks_what_is_left_as_
 async fn a_page_that_ends_inside_a_net_funded_trade_may_show_a_debit_balance() {
     let test = market().await;
     let cluster = test.cluster();
-    let opens_at = fund(cluster, "bank-a", "EUR", 998).await.offset;
+    let opens_at = test.client("bank-a").await.now().await.unwrap();
     let closes_at = opens_at.plus(Duration::from_secs(86_400));
-    let days = vec![BusinessDay {
-        date: "2026-03-03".into(),
-        opens_at,
-        cash_cut_off: closes_at,
-        closes_at,
-    }];
-    let mut governance =
-        cluster::Governance::open(cluster.clone(), &test.dir().join("governance")).await.unwrap();
-    governance.enact(seal::Change::SetCalendar(days.try_into().unwrap()).into()).await.unwrap();
+    list_days(&test, &[("2090-03-03", opens_at, closes_at)]).await.unwrap();
+    fund(cluster, "bank-a", "EUR", 998).await;
     trust(cluster, "bank-b", "bank-a", &["EUR"]).await;
     for (id, legs) in vec![leg("bank-a", "bank-b", "EUR", 1); 998].chunks(64).enumerate() {
         commit(cluster, trade("bank-a", &format!("pay-{id}"), legs.to_vec())).await;
@@ -92,7 +75,7 @@ async fn a_page_that_ends_inside_a_net_funded_trade_may_show_a_debit_balance() {
     let mut circle = command(&test, "submit --net-funding --as bank-a");
     success(circle.args(["500 EUR from bank-a to bank-b", "500 EUR from bank-b to bank-a"]));
     let mut bank = Bank::start(&test, "bank-a", "");
-    bank.write("2026-03-03.statements", "");
+    bank.write("2090-03-03.statements", "");
     bank.expect("camt.053", &["<PgNb>2<", "</Tp><Amt Ccy=\"EUR\">5.00</Amt><CdtDbtInd>DBIT"]).await;
 }
 

@@ -11,6 +11,7 @@
 // Each test program compiles its own copy, and uses only part of it.
 #![allow(dead_code)]
 
+pub mod calendar;
 pub mod demo;
 pub mod disaster;
 pub mod load;

@@ -1,11 +1,9 @@
-//! Converts between the dates that people write and the offsets that the ledger knows.
+//! Which date each offset belongs to, for statements.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use jiff::civil::Date;
-
-use crate::{Calendar, Code, Offset, Problem};
+use crate::{Calendar, Code, Date, Offset, Problem};
 
 pub(super) const DAY: Duration = Duration::from_secs(24 * 3600);
 const EPOCH: Date = Date::constant(1970, 1, 1);
@@ -24,58 +22,23 @@ impl Calendar {
         if self.days().is_empty() {
             return Ok(midnight(date)..midnight(date).plus(DAY));
         }
-        self.booked_hours_of(date)
+        let hours = self.booked_hours_of(date).filter(|it| !it.is_empty());
+        hours.ok_or_else(|| self.no_business_day(date))
     }
 
-    fn booked_hours_of(&self, date: Date) -> Result<Range<Offset>, Problem> {
+    fn booked_hours_of(&self, date: Date) -> Option<Range<Offset>> {
         let (name, days) = (date.to_string(), self.booked());
-        let why = match days.get(days.partition_point(|day| day.date < name)) {
-            Some(day) if day.date == name => return Ok(day.opens_at..day.closes_at),
+        let day = days.get(days.partition_point(|day| day.date < name))?;
+        (day.date == name).then_some(day.opens_at..day.closes_at)
+    }
+
+    fn no_business_day(&self, date: Date) -> Problem {
+        let name = date.to_string();
+        let why = match self.booked().iter().find(|day| name < day.date && !day.is_holiday()) {
             Some(next) => format!("The next is {}", next.date),
             None => "The calendar ends before it".to_owned(),
         };
-        Err(Problem::new(Code::InvalidRequest, format!("{date} is no business day. {why}")))
-    }
-
-    /// Each date that it lists, as its midnight in UTC, with its hours. If it is empty, these are the dates of `other`.
-    pub fn hours_beside(&self, other: &Self) -> Vec<(Offset, Range<Offset>)> {
-        let listing = if self.days().is_empty() { other } else { self };
-        let dates = listing.days().iter().filter_map(|day| day.date.parse().ok());
-        dates.filter_map(|date| Some((midnight(date), self.hours_of(date).ok()?))).collect()
-    }
-
-    /// Whether a day in UTC begins at that offset.
-    pub fn is_midnight(at: Offset) -> bool {
-        midnight(date_in_utc(at)) == at
-    }
-
-    /// The opening of the date with that midnight. If it is no business day, this fails with the gap from the
-    /// close of the one before to the opening of the next.
-    pub fn opening_of(&self, date: Offset) -> Result<Offset, Range<Offset>> {
-        let (name, days) = (date_in_utc(date).to_string(), self.days());
-        let (before, after) = days.split_at(days.partition_point(|day| day.date < name));
-        match (before.last(), after.first()) {
-            (None, None) => Ok(date),
-            (_, Some(day)) if day.date == name => Ok(day.opens_at),
-            (last, next) => Err(Range {
-                start: last.map_or(Offset::ZERO, |day| day.closes_at),
-                end: next.map_or(Offset::MAX, |day| day.opens_at),
-            }),
-        }
-    }
-
-    /// The close of the date with that midnight, if it is a business day.
-    pub fn close_of(&self, date: Offset) -> Option<Offset> {
-        self.hours_of(date_in_utc(date)).ok().map(|hours| hours.end)
-    }
-
-    /// Whether a date that is no business day may have had that offset, when it was one.
-    pub fn may_have_been_on(&self, date: Date, at: Offset) -> bool {
-        let gap = self.opening_of(midnight(date)).err();
-        // The next business day may have taken over its opening, but not one that comes after the date is over.
-        gap.is_some_and(|gap| {
-            gap.contains(&at) || at == gap.end && date_in_utc(at) < date || date_in_utc(at) == date
-        })
+        Problem::new(Code::InvalidRequest, format!("{date} is no business day. {why}"))
     }
 
     /// The midnight until which dates are days in UTC: that of the first day's date, or of its opening if that is earlier.
@@ -86,17 +49,13 @@ impl Calendar {
         })
     }
 
-    /// A date runs from the close of the business day before it to its own close.
-    fn start_of_day_opening(&self, at: Offset) -> Offset {
-        self.closed_by(at).last().map_or_else(|| self.start(), |day| day.closes_at)
+    /// A date runs from the close of the day before it to its own close.
+    fn start_of_day_closing(&self, at: Offset) -> Offset {
+        let before = self.closed_by(Offset(at.0.saturating_sub(1)));
+        before.last().map_or_else(|| self.start(), |day| day.closes_at)
     }
 
-    /// The last close of a lifted calendar, and the date that follows it. From then on, dates end at midnight in UTC.
-    fn lifted_since(&self) -> Option<(Offset, Date)> {
-        self.end().filter(|_| self.is_lifted())
-    }
-
-    /// The last close, and the first date that can follow it.
+    /// The last close, and the date that begins then. From there on, dates end at midnight in UTC.
     fn end(&self) -> Option<(Offset, Date)> {
         let last = self.booked().last()?;
         let next = last.date.parse::<Date>().ok()?.tomorrow().ok()?;
@@ -108,10 +67,11 @@ impl Calendar {
         if midnight(date) < self.start() {
             return Self::default().hours_of(date);
         }
-        if let Some((close, first)) = self.lifted_since().filter(|(_, first)| *first <= date) {
+        if let Some((close, first)) = self.end().filter(|(_, first)| *first <= date) {
             return Ok(if date == first { close } else { midnight(date) }..midnight(date).plus(DAY));
         }
-        self.booked_hours_of(date).map(|hours| self.start_of_day_opening(hours.start)..hours.end)
+        let close = self.booked_hours_of(date).ok_or_else(|| self.no_business_day(date))?.end;
+        Ok(self.start_of_day_closing(close)..close)
     }
 
     /// A date's statement has the commits after the first offset, up to and including the second. The third
@@ -139,7 +99,7 @@ impl Calendar {
             return first.max(date_in_utc(at));
         }
         let day = self.0.get(self.closed_by(at).len());
-        let day = day.filter(|day| self.start_of_day_opening(day.opens_at) <= at);
+        let day = day.filter(|day| self.start_of_day_closing(day.closes_at) <= at);
         day.and_then(|it| it.date.parse().ok()).unwrap_or_else(|| date_in_utc(at))
     }
 
@@ -150,7 +110,7 @@ impl Calendar {
         };
         let before = dates(date_in_utc(after), through.min(self.start()));
         let closed = self.closed_by(through).iter().skip(self.closed_by(after).len());
-        let since = self.lifted_since().map(|(_, it)| dates(it.max(date_in_utc(after)), through));
+        let since = self.end().map(|(_, it)| dates(it.max(date_in_utc(after)), through));
         let closed = closed.filter_map(|day| day.date.parse().ok());
         before.chain(closed).chain(since.into_iter().flatten()).collect()
     }

@@ -1,12 +1,10 @@
 //! What a new list of business days makes of the calendar.
 //!
-//! **Invariant:** the days that have closed by an offset are the same under every later list.
-//! So a movement stays in the one statement that has booked it. Only a [rehearsal](Calendar::is_rehearsal) is forgotten.
-
-use jiff::civil::Date;
+//! **Invariant:** no list changes the date of an offset that has passed, or where that date began.
+//! So a movement has one value date, and stays in the one statement that books it.
 
 use crate::calendar::dates::{DAY, date_in_utc, midnight};
-use crate::{BusinessDay, Calendar, Code, Offset, Problem};
+use crate::{BusinessDay, Calendar, Code, Date, Offset, Problem};
 
 impl Calendar {
     /// The days that have closed by that offset.
@@ -23,84 +21,154 @@ impl Calendar {
         last.map_or(Offset::ZERO, |day| day.closes_at)
     }
 
-    /// The calendar once governance has `listed` these days, `now`. Days that have closed stay as they
-    /// were, and only the one that is under way can be given a close that has passed.
-    /// A first list may have past days.
+    /// The calendar once governance has `listed` these days, `now`. It keeps the invariant whatever they are.
+    /// If they leave out the date that has begun, that becomes a holiday.
     pub fn followed_by(&self, listed: &Self, founded_at: Offset, now: Offset) -> Self {
-        let mut days = self.closed_by(now).to_vec();
-        if listed.days().is_empty() {
-            return if self.is_rehearsal(now) { Self::default() } else { Self(days).lifted() };
-        }
-        let under_way = self.days().get(days.len()).filter(|day| day.opens_at <= now);
-        if let Some(last) = days.last() {
-            let while_lifted = self.dates_closing(last.closes_at, now);
-            days.extend(while_lifted.into_iter().filter_map(|date| self.whole_day(date)));
-        }
-        let end_of_utc = midnight(date_in_utc(now.min(self.start())));
-        if days.is_empty() && founded_at.max(listed.start()) < end_of_utc {
-            days.extend(self.whole_day(date_in_utc(Offset(end_of_utc.0 - 1))));
-        } else if self.0.is_empty() {
-            return listed.clone();
-        }
-        for mut day in listed.0.iter().cloned() {
-            let is_under_way = under_way.is_some_and(|it| it.date == day.date);
-            let last = days.last();
-            let past = if self.0.is_empty() { end_of_utc } else { now };
-            let earliest = last.map_or(Offset::ZERO, |it| it.closes_at);
-            if (is_under_way || past < day.closes_at)
-                && earliest < day.closes_at
-                && last.is_none_or(|it| it.date < day.date)
-            {
-                day.opens_at = day.opens_at.max(earliest);
-                day.cash_cut_off = day.cash_cut_off.max(just_after(day.opens_at));
-                days.push(day);
+        let today = self.date_at(now);
+        let began = |it: &Self| it.span_of(today).map(|span| span.start.max(founded_at)).ok();
+        let keeps_today = |next: &Self| next.date_at(now) == today && began(next) == began(self);
+        let mut days = self.days_over_by(now);
+        let plain = match listed.days() {
+            [] => Some(Self(days.clone()).lifted()),
+            // Days that closed before the founding have no statements to lose.
+            _ if days.is_empty() && listed.closed_by(now) == listed.closed_by(founded_at) => {
+                Some(listed.clone())
             }
+            _ => None,
+        };
+        if let Some(plain) = plain.filter(keeps_today) {
+            return plain;
         }
-        Self(days)
+        let ahead = match listed.days() {
+            [] => Vec::from_iter(self.whole_day(today).map(|it| it.closing_at_midnight(today))),
+            _ => listed.days_from(today),
+        };
+        if days.is_empty() && began(&Self(ahead.clone())) != began(self) {
+            let eve =
+                self.span_of(today).map(|it| date_in_utc(Offset(it.start.0.saturating_sub(1))));
+            days.extend(eve.ok().filter(|it| *it < today).and_then(|it| self.whole_day(it)));
+        }
+        for day in ahead {
+            let last_close = days.last().map_or(Offset::ZERO, |it| it.closes_at);
+            days.push(day.following(last_close, now));
+        }
+        if listed.days().is_empty() { Self(days).lifted() } else { Self(days) }
     }
 
-    /// Refuses a list that would have a day go on which has closed by `now`.
-    pub fn check_successor(&self, listed: &Self, now: Offset) -> Result<(), Problem> {
-        let next = listed.days().get(listed.closed_by(now).len());
-        let result = self.followed_by(listed, now, now);
-        match next.zip(result.closed_by(now).last()) {
-            Some((next, BusinessDay { date, .. })) if next.date <= *date => Err(Problem::new(
-                Code::InvalidRequest,
-                format!(
-                    "{date} has closed, and its statements are final. Only later days can change"
-                ),
-            )),
-            _ => Ok(()),
+    /// The days that have closed, with the dates that have ended since the last that was listed.
+    fn days_over_by(&self, now: Offset) -> Vec<BusinessDay> {
+        let closed = self.closed_by(now);
+        let since = closed.last().map(|it| self.dates_closing(it.closes_at, now));
+        let since = since.into_iter().flatten().filter_map(|date| self.whole_day(date));
+        let since = since.map(|day| match self.is_lifted() {
+            true => day,
+            false => BusinessDay::holiday(day.date, day.closes_at),
+        });
+        closed.iter().cloned().chain(since).collect()
+    }
+
+    /// Its days from that date on, which comes first in any case.
+    fn days_from(&self, date: Date) -> Vec<BusinessDay> {
+        let name = date.to_string();
+        let mut days = Vec::from_iter(self.days().iter().filter(|it| name <= it.date).cloned());
+        if days.first().is_none_or(|it| it.date != name) {
+            let next_opening = days.first().map_or(Offset::MAX, |it| it.opens_at);
+            days.insert(0, BusinessDay::holiday(name, midnight(date).plus(DAY).min(next_opening)));
         }
+        days
+    }
+
+    /// Refuses a list that [cannot come into force](Self::followed_by) `now` as it is. Otherwise this returns the offset
+    /// from which it must be checked again.
+    pub fn check_successor(&self, listed: &Self, now: Offset) -> Result<Offset, Problem> {
+        let refuse = |why: String| Err(Problem::new(Code::InvalidRequest, why));
+        let today = self.date_at(now);
+        let name = today.to_string();
+        let under_way = self.days().iter().find(|it| it.date == name && !it.is_holiday());
+        let mut check_again_at = self.span_of(today)?.end;
+        for BusinessDay { date, closes_at, .. } in
+            listed.days().iter().filter(|it| !it.is_holiday())
+        {
+            if *date < name && now < *closes_at {
+                return refuse(format!(
+                    "{date} has closed, and its statements are final. Only {today} and later days can change"
+                ));
+            }
+            // A list may add today although that is over. It then closes at once.
+            if name < *date || name == *date && under_way.is_some() {
+                if *closes_at <= now {
+                    return refuse(format!(
+                        "The close of {date} has passed. Give a time that is still to come"
+                    ));
+                }
+                check_again_at = check_again_at.min(*closes_at);
+            }
+        }
+        let is_dropped = !listed.days().is_empty() && listed.hours_of(today).is_err();
+        match under_way.filter(|_| is_dropped).map(|it| it.opens_at) {
+            Some(opening) if opening <= now => refuse(format!(
+                "{today} has opened, and must stay. To end it, give it an earlier close"
+            )),
+            opening => Ok(check_again_at.min(opening.unwrap_or(Offset::MAX))),
+        }
+    }
+
+    /// Refuses a day that is yet to close, and would before any time zone has reached its date. No earlier date could follow it.
+    pub fn check_closes_no_future_date(&self, now: Offset) -> Result<(), Problem> {
+        let is_ahead =
+            |it: &&BusinessDay| date_in_utc(it.closes_at.plus(DAY)).to_string() < it.date;
+        let Some(day) = self.days().iter().filter(|it| now < it.closes_at).find(is_ahead) else {
+            return Ok(());
+        };
+        let why = format!(
+            "{} would close on {}, and no date before it could be used again. Only a ledger that was \
+             founded with `for_tests = true` may rehearse future dates",
+            day.date,
+            date_in_utc(day.closes_at)
+        );
+        Err(Problem::new(Code::InvalidRequest, why))
     }
 
     /// What governance publishes for the days `listed`. A governor knows only the last list, so each begins
     /// with the last day that has closed.
     pub fn carried_into(&self, listed: &Self, now: Offset) -> Self {
-        let older = self.closed_by(now).len().saturating_sub(1);
         let mut next = self.followed_by(listed, now, now);
-        let older =
-            if self.is_lifted() { next.closed_by(now).len().saturating_sub(1) } else { older };
+        let older = self.days_over_by(now).len().saturating_sub(1);
         next.0.drain(..older.min(next.0.len()));
         next
     }
 
-    /// Whether a day has closed under a date that no time zone has reached. A ledger without a calendar
-    /// has yet to book the dates before it, so it cannot keep that day.
-    fn is_rehearsal(&self, now: Offset) -> bool {
-        let tomorrow = date_in_utc(now.plus(DAY)).to_string();
-        self.closed_by(now).last().is_some_and(|day| tomorrow < day.date)
-    }
-
     /// A date as a ledger that is always open has booked it.
-    fn whole_day(&self, date: Date) -> Option<BusinessDay> {
+    pub(super) fn whole_day(&self, date: Date) -> Option<BusinessDay> {
         let span = self.span_of(date).ok()?;
         let (date, opens_at) = (date.to_string(), span.start);
         Some(BusinessDay { date, opens_at, cash_cut_off: span.end, closes_at: span.end })
     }
 }
 
-fn just_after(at: Offset) -> Offset {
+impl BusinessDay {
+    fn closing_at_midnight(self, date: Date) -> Self {
+        let closes_at = midnight(date).plus(DAY);
+        Self { cash_cut_off: closes_at, closes_at, ..self }
+    }
+
+    /// It opens no earlier than the `last_close`, and closes after `now`.
+    fn following(self, last_close: Offset, now: Offset) -> Self {
+        let closes_at = self.closes_at.max(just_after(now.max(last_close)));
+        if self.is_holiday() {
+            return Self::holiday(self.date, closes_at);
+        }
+        let opens_at = self.opens_at.max(last_close);
+        Self {
+            opens_at,
+            cash_cut_off: self.cash_cut_off.max(just_after(opens_at)),
+            closes_at,
+            ..self
+        }
+    }
+}
+
+pub(super) fn just_after(at: Offset) -> Offset {
     Offset(at.0.saturating_add(1))
 }
 
@@ -137,22 +205,82 @@ mod tests {
         calendar.dates_closing(Offset::ZERO, now).into_iter().map(period).collect()
     }
 
+    /// Days of January 1970, with their hours from the beginning of that month.
+    fn list(days: &[(u8, u64, u64)]) -> Calendar {
+        let days = days.iter().map(|&(day, opens, closes)| {
+            let (opens_at, closes_at) = (Offset(opens * HOUR), Offset(closes * HOUR));
+            let date = format!("1970-01-{day:02}");
+            BusinessDay { date, opens_at, cash_cut_off: closes_at, closes_at }
+        });
+        Vec::from_iter(days).try_into().unwrap()
+    }
+
+    #[test]
+    fn a_date_that_has_begun_and_is_left_out_keeps_its_statement_without_business_hours() {
+        let (before, now) = (list(&[(2, 30, 40), (3, 54, 64), (4, 78, 88)]), Offset(45 * HOUR));
+        let listed = list(&[(4, 78, 88)]);
+        assert!(before.check_successor(&listed, now).is_ok());
+        let after = before.followed_by(&listed, Offset::ZERO, now);
+        assert_eq!(after, list(&[(2, 30, 40), (3, 72, 72), (4, 78, 88)]));
+        assert!(after.hours_of(Date::constant(1970, 1, 3)).is_err());
+        let window = crate::Window { from: now, hours: crate::Hours::UntilClose };
+        assert!(
+            !after.allows(window, Offset(60 * HOUR))
+                && !after.is_failing(window, Offset(80 * HOUR))
+        );
+    }
+
+    #[test]
+    fn dates_go_on_after_the_last_listed_close() {
+        let (ended, now) = (list(&[(2, 30, 40)]), Offset(100 * HOUR));
+        assert_eq!(ended.dates_closing(Offset(40 * HOUR), now).len(), 2);
+        let after = ended.followed_by(&list(&[(6, 126, 136)]), Offset::ZERO, now);
+        assert_eq!(
+            after,
+            list(&[(2, 30, 40), (3, 72, 72), (4, 96, 96), (5, 120, 120), (6, 126, 136)])
+        );
+    }
+
+    #[test]
+    fn a_list_is_refused_if_it_reopens_a_day_drops_an_open_one_or_closes_one_in_the_past() {
+        let (standing, now) = (list(&[(2, 30, 40), (3, 54, 64)]), Offset(60 * HOUR));
+        for (days, why) in [
+            (&[(2, 30, 61), (3, 62, 64)][..], "has closed"),
+            (&[(4, 78, 88)], "has opened"),
+            (&[(3, 64, 64)], "has opened"),
+            (&[(3, 54, 59)], "has passed"),
+        ] {
+            let refusal = standing.check_successor(&list(days), now).unwrap_err();
+            assert!(refusal.message.contains(why), "{days:?}: {refusal}");
+        }
+        for (close, check_again_at) in [(62, 62), (70, 64)] {
+            let listed = list(&[(2, 30, 40), (3, 54, close)]);
+            assert_eq!(standing.check_successor(&listed, now), Ok(Offset(check_again_at * HOUR)));
+        }
+    }
+
+    #[test]
+    fn a_day_may_close_on_its_eve_and_no_earlier() {
+        let check = |close| list(&[(4, 1, close)]).check_closes_no_future_date(Offset::ZERO);
+        assert_eq!([check(48).is_ok(), check(47).is_ok()], [true, false]);
+    }
+
     proptest! {
         #[test]
-        fn final_statements_never_change_and_leave_no_gap(
+        fn no_list_changes_a_value_date_or_a_final_statement_or_leaves_a_gap(
             changes in prop::collection::vec((prop::option::weighted(0.8, lists()), 1..60u64), 1..6),
         ) {
             let (mut calendar, mut now) = (Calendar::default(), Offset::ZERO);
             for (listed, hours) in changes {
                 now.0 += hours * HOUR;
-                if listed.is_none() && calendar.is_rehearsal(now) {
-                    continue;
-                }
                 let next = calendar.followed_by(&listed.unwrap_or_default(), Offset::ZERO, now);
                 let (earlier, shown) = next.parts();
-                prop_assert_eq!(&Calendar::of_parts(earlier, shown).unwrap(), &next);
+                prop_assert_eq!(&Calendar::of_parts(&earlier, &shown).unwrap(), &next);
                 prop_assert_eq!(&Calendar::try_from(next.0.clone()).unwrap(), &next);
                 prop_assert!(final_statements(&next, now).starts_with(&final_statements(&calendar, now)));
+                for hour in (0..=now.0 / HOUR).map(|it| Offset(it * HOUR)) {
+                    prop_assert_eq!(next.date_at(hour), calendar.date_at(hour));
+                }
                 let mut booked_through = Offset::ZERO;
                 for (date, after, through) in final_statements(&next, Offset(999 * HOUR)) {
                     prop_assert_eq!(after, booked_through);

@@ -318,6 +318,8 @@ pub const CUT_OFFER_DEADLINES: Table<OfferName, Offset> = Table::new(0x15);
 pub const CUT_ALLEGED_DEADLINES: Table<(InstructionKey, Party), Offset> = Table::new(0xd0);
 /// [The deadline](ledger::Obligation::earliest_deadline) that has ended an instruction before its own.
 pub const EARLY_DEADLINES: Table<InstructionKey, Offset> = Table::new(0xd1);
+/// The same, if it was [told too late](ledger::Obligation::late_deadline).
+pub const LATE_DEADLINES: Table<InstructionKey, Offset> = Table::new(0xb0);
 /// The offsets at which a resumed log has ordered lost changes of the directory again.
 pub const REPLAYS: Table<Offset, ()> = Table::new(0xd2);
 /// [The dates](ledger::Obligation::dates) of an instruction that has not always been due from its party's own.

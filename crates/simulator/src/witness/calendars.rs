@@ -32,7 +32,7 @@ impl Calendars {
         for sequenced in log.between(Offset::ZERO, offset) {
             let (at, change) = (sequenced.timestamp, digest(&sequenced.submission));
             let Some((_, listed)) = self.0.iter().find(|it| Some(it.0) == change) else { continue };
-            match at > follow_after && !days.in_force.is_empty() {
+            match at > follow_after {
                 true => days.replace_all_but_the_closed(listed, at),
                 false => days.in_force.clone_from(listed),
             }
@@ -44,17 +44,24 @@ impl Calendars {
 }
 
 impl Days {
+    /// Every list has all dates. No day closes before its list is in force, and the first opens no earlier.
     fn replace_all_but_the_closed(&mut self, listed: &[BusinessDay], now: Offset) {
-        let under_way = self.in_force.iter().find(|it| (it.opens_at..it.closes_at).contains(&now));
-        let under_way = under_way.map(|it| it.date.clone());
+        let after = |it: Offset| Offset(it.0 + 1);
+        let first_opening = self.in_force.is_empty().then(|| after(now));
         self.in_force.retain(|it| it.closes_at <= now);
         for day in listed {
             let last = self.in_force.last();
-            if (now < day.closes_at || under_way.as_ref() == Some(&day.date))
-                && last.is_none_or(|it| it.date < day.date && it.closes_at < day.closes_at)
-            {
-                let opens_at = last.map_or(day.opens_at, |it| it.closes_at.max(day.opens_at));
-                self.in_force.push(BusinessDay { opens_at, ..day.clone() });
+            if last.is_none_or(|it| it.date < day.date) {
+                let earliest = last.map(|it| it.closes_at).or(first_opening).unwrap_or_default();
+                let opens_at = day.opens_at.max(earliest);
+                let cash_cut_off = day.cash_cut_off.max(after(opens_at));
+                let closes_at = day.closes_at.max(after(earliest.max(now)));
+                self.in_force.push(BusinessDay {
+                    opens_at,
+                    cash_cut_off,
+                    closes_at,
+                    ..day.clone()
+                });
             }
         }
     }

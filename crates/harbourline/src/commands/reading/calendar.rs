@@ -26,7 +26,7 @@ pub fn run(Arguments { caller }: Arguments, output: Output) -> Result<ExitCode, 
         let calendar = connection.client.calendar().await?;
         let (_, days) = calendar.parts();
         let mut rows = table(["date", "opens", "cash cut-off", "closes"]);
-        for day in days {
+        for day in &days {
             rows.add_row([
                 day.date.clone(),
                 date(day.opens_at),
@@ -34,7 +34,7 @@ pub fn run(Arguments { caller }: Arguments, output: Output) -> Result<ExitCode, 
                 date(day.closes_at),
             ]);
         }
-        let text = match days {
+        let text = match days[..] {
             [] => "The calendar lists no days, so the ledger is always open.".to_owned(),
             _ => rows.to_string(),
         };

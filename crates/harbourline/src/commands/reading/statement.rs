@@ -6,7 +6,6 @@
 mod fails;
 mod printer;
 
-use std::ops::RangeInclusive;
 use std::process::ExitCode;
 
 use client::{Client, Holdings, ReadAt, UpdateBatch};
@@ -56,8 +55,10 @@ struct Statement<'a> {
     /// It has the commits after the first of these offsets, up to and including the second.
     opening: Offset,
     closing: Offset,
+    /// The last offset of the day before, which may be one that the ledger has given up.
+    day_before: Offset,
     /// A deadline at a close belongs to the day that closes, though its expiry is written after that.
-    deadlines: RangeInclusive<Offset>,
+    last_deadline: Offset,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
@@ -75,7 +76,8 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             instrument,
             opening: client.offset_at(opening).await?,
             closing,
-            deadlines: Offset(opening.0 + 2)..=Offset(closing.0 + u64::from(is_final)),
+            day_before: opening,
+            last_deadline: Offset(closing.0 + u64::from(is_final)),
         };
         let mut printer =
             Printer::new(client, output, csv, (party, date), (opening, closing, is_final));

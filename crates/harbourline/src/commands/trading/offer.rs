@@ -69,7 +69,7 @@ struct Details {
     /// Let it settle in parts of at least this quantity, if the counterparty allows parts too
     #[arg(long, value_parser = amount, value_name = "QUANTITY")]
     min_partial: Option<Amount>,
-    /// It expires at this time in UTC, or at the close of this date
+    /// It expires at this time, with its zone, or at the close of this date
     #[arg(long, value_name = "WHEN", required_unless_present = "settle_within")]
     settle_by: Option<When>,
     /// It expires after this long

@@ -20,9 +20,10 @@ use crate::state::cut_deadlines::{self, Subject};
 use crate::state::openings;
 use crate::state::schema::{
     ALLEGEMENTS, BUSINESS_DATES_SINCE, ControlRecord, DEADLINES, DUE_DATES, EARLY_DEADLINES, ERAS,
-    EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, OPENING_DATES, REPLAYS, Role,
-    Timer,
+    EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, LATE_DEADLINES,
+    OPENING_DATES, REPLAYS, Role, Timer,
 };
+use crate::state::table::Table;
 
 /// A hostile counterparty could allege one date after another.
 const MAX_DUE_DATES: usize = 256;
@@ -64,7 +65,10 @@ impl Step<'_> {
                 let founded_at = founding.map_or(*at, |it| it.0);
                 // A list that is played again may be from after the close of a day that it leaves out.
                 let listed_at = self.listed_at(*at)?.max(old.last_close_before(new, *at));
-                *new = Arc::new(old.followed_by(new, founded_at, listed_at));
+                *new = Arc::new(match protocol.allows(Feature::LiveRules) {
+                    true => old.followed_by(new, founded_at, listed_at),
+                    false => old.followed_in_format_6(new, founded_at, listed_at),
+                });
                 moves = Some(Moves {
                     taken_over: openings::note(&mut self.db, &old, new)?,
                     closes: openings::note_closes(&mut self.db, &old, new)?,
@@ -248,7 +252,7 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         match moves.closes.get(&deadline).copied() {
             Some(close) if moves.last_close < Some(close) && close < now && now < deadline => {
-                self.note_early_deadline(case, close)
+                self.keep_earliest(&EARLY_DEADLINES, case, close)
             }
             _ => Ok(()),
         }
@@ -261,12 +265,14 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         match ALLEGEMENTS.get(&self.db, row)? {
-            Some(alleged) => self.note_deadline_of(case, sender, alleged.term.end(), now),
+            Some(alleged) => {
+                self.note_deadline_of(&EARLY_DEADLINES, (case, sender), alleged.term.end(), now)
+            }
             None => Ok(()),
         }
     }
 
-    /// For a deadline that no allegement has shown. It does not count once a statement may have gone without it.
+    /// For a deadline that no allegement has shown. It is kept apart once a statement may have gone without it.
     pub(crate) fn note_told_deadline(
         &mut self,
         case: &InstructionKey,
@@ -274,18 +280,20 @@ impl Step<'_> {
         end: Offset,
         now: Offset,
     ) -> Result<(), StoreError> {
-        match INSTRUCTION_RECORDS.get(&self.db, case)? {
-            Some(life) if end <= now && now <= ledger::last_word_of_expiry(end, &life.attempts) => {
-                self.note_deadline_of(case, sender, end, now)
+        let Some(life) = INSTRUCTION_RECORDS.get(&self.db, case)? else { return Ok(()) };
+        match now <= ledger::last_word_of_expiry(end, &life.attempts) {
+            true => self.note_deadline_of(&EARLY_DEADLINES, (case, sender), end, now),
+            false if self.context.is_live() => {
+                self.note_deadline_of(&LATE_DEADLINES, (case, sender), end, now)
             }
-            _ => Ok(()),
+            false => Ok(()),
         }
     }
 
     fn note_deadline_of(
         &mut self,
-        case: &InstructionKey,
-        sender: &Party,
+        table: &Table<InstructionKey, Offset>,
+        (case, sender): (&InstructionKey, &Party),
         end: Offset,
         now: Offset,
     ) -> Result<(), StoreError> {
@@ -295,14 +303,19 @@ impl Step<'_> {
             && end < life.term.end()
             && MatchState::awaits(&self.db, case, sender, end)?
         {
-            self.note_early_deadline(case, end)?;
+            self.keep_earliest(table, case, end)?;
         }
         Ok(())
     }
 
-    fn note_early_deadline(&mut self, case: &InstructionKey, at: Offset) -> Result<(), StoreError> {
-        if EARLY_DEADLINES.get(&self.db, case)?.is_none_or(|it| at < it) {
-            EARLY_DEADLINES.put(&mut self.db, case, &at);
+    pub(crate) fn keep_earliest(
+        &mut self,
+        table: &Table<InstructionKey, Offset>,
+        case: &InstructionKey,
+        at: Offset,
+    ) -> Result<(), StoreError> {
+        if table.get(&self.db, case)?.is_none_or(|it| at < it) {
+            table.put(&mut self.db, case, &at);
         }
         Ok(())
     }

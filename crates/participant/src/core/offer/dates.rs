@@ -1,6 +1,7 @@
 //! Offers follow a new calendar [as instructions do](crate::core::instruction::dates).
 
-use ledger::Offset;
+use base::version::Feature;
+use ledger::{Obligation, Offset};
 use store::StoreError;
 
 use crate::core::Step;
@@ -9,9 +10,41 @@ use crate::core::offer::life_cycle::case_of;
 use crate::state::book::{Book, BookEntry, MatchingField};
 use crate::state::cut_deadlines::Subject;
 use crate::state::openings;
-use crate::state::schema::{ALLEGED_OFFERS, Advice, OFFERS, OPEN_OFFERS, OfferKey};
+use crate::state::schema::{
+    ALLEGED_OFFERS, Advice, InstructionKey, InstructionRecord, MATCH_TIMES, OFFERS, OPEN_OFFERS,
+    OfferKey, OfferRecord,
+};
 
 impl Step<'_> {
+    /// For statements, both sides count a match from the deliverer's answer or from the first attempt, whichever the
+    /// log has first. A deliverer shows as matched before that, so its row says "never" until then.
+    pub(super) fn note_match_time(
+        &mut self,
+        case: &InstructionKey,
+        record: &OfferRecord,
+        life: &InstructionRecord,
+        was_matched: bool,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let (delivers, was_attempted) = (record.offer.terms.delivers(), !life.attempts.is_empty());
+        let awaits_answer = delivers && self.context.is_live();
+        if !self.context.protocol().allows(Feature::BusinessDates)
+            || !(record.is_matched() || was_attempted)
+            || was_matched && !awaits_answer
+        {
+            return Ok(());
+        }
+        let counts = !awaits_answer || was_attempted || life.alleged_at.is_some();
+        let time = match MATCH_TIMES.get(&self.db, case)? {
+            None if was_matched => return Ok(()),
+            None | Some(Obligation::NEVER) if counts => now,
+            None => Obligation::NEVER,
+            Some(_) => return Ok(()),
+        };
+        MATCH_TIMES.put(&mut self.db, case, &time);
+        Ok(())
+    }
+
     /// Offers for two times may now be for one date, so each offer to receive looks for its match again, the oldest first.
     pub(crate) fn move_offers(&mut self, moves: &Moves, now: Offset) -> Result<(), StoreError> {
         let open: Vec<_> = OPEN_OFFERS.with_prefix(&self.db, &()).collect::<Result<_, _>>()?;

@@ -337,15 +337,7 @@ impl Step<'_> {
         }
         let was_matched = record.is_matched();
         record.pairing.iter_mut().for_each(|it| it.bond = it.bond.max(bond));
-        // The deliverer counts from the receiver's attempt, and says nothing while that is in flight.
-        if !was_matched
-            && (record.is_matched() || !life.attempts.is_empty())
-            && self.context.protocol().allows(Feature::BusinessDates)
-            && MATCH_TIMES.get(&self.db, case)?.is_none()
-        {
-            MATCH_TIMES.put(&mut self.db, case, &now);
-        }
-        Ok(())
+        self.note_match_time(case, record, life, was_matched, now)
     }
 
     /// The offer's instruction has ended in `state`, and nothing has settled.

@@ -7,8 +7,8 @@ use crate::matching::{MatchState, offer_link};
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::change_log::Changeable;
 use crate::state::schema::{
-    DUE_DATES, EARLY_DEADLINES, INSTRUCTION_RECORDS, InstructionKey, MATCH_TIMES, OFFERS,
-    OfferRecord,
+    DUE_DATES, EARLY_DEADLINES, INSTRUCTION_RECORDS, InstructionKey, LATE_DEADLINES, MATCH_TIMES,
+    OFFERS, OfferRecord,
 };
 
 impl LedgerSnapshot<'_> {
@@ -24,7 +24,9 @@ impl LedgerSnapshot<'_> {
             heard.values().map(|it| it.term.end()).filter(|it| may_lapse && *it <= self.offset);
         let earliest = lapsed.chain(EARLY_DEADLINES.get(self.db, case)?).min();
         let earliest_deadline = earliest.filter(|it| *it < life.term.end());
-        let mut obligation = Obligation { dates, earliest_deadline, ..Obligation::default() };
+        let late_deadline = LATE_DEADLINES.get(self.db, case)?;
+        let mut obligation =
+            Obligation { dates, earliest_deadline, late_deadline, ..Obligation::default() };
         let first_cancelled_at = |subject: Changeable| -> Answer<_> {
             if !life.state.is_final() || life.state == InstructionState::Settled {
                 return Ok(None);

@@ -11,8 +11,8 @@ use stream::{MemberId, Submission};
 use crate::offer_notice::restatement;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
-    EARLY_DEADLINES, INSTRUCTION_RECORDS, InstructionKey, UNLOGGED_CENSUS, UNSTATED_OFFERS,
-    UNTOLD_CANCELLATIONS, UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS,
+    EARLY_DEADLINES, INSTRUCTION_RECORDS, InstructionKey, LATE_DEADLINES, UNLOGGED_CENSUS,
+    UNSTATED_OFFERS, UNTOLD_CANCELLATIONS, UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS,
 };
 use crate::state::table::{Key, Row, Table};
 use crate::{Notice, OfferNotice};
@@ -86,6 +86,7 @@ impl LedgerSnapshot<'_> {
         let ((from, key), life) = (case.clone(), INSTRUCTION_RECORDS.get(self.db, case)?);
         let deadlines =
             life.map(|it| it.term.end()).into_iter().chain(EARLY_DEADLINES.get(self.db, case)?);
+        let deadlines = deadlines.chain(LATE_DEADLINES.get(self.db, case)?);
         let is_told = self.context.protocol().allows(Feature::BusinessDates);
         Ok(match deadlines.min().filter(|it| is_told && *it <= self.offset) {
             Some(deadline) => Notice::DatedExpiry { from, key, to, deadline },

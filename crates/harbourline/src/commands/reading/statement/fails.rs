@@ -48,7 +48,7 @@ impl Statement<'_> {
                     continue;
                 }
                 let Some(status) = self.instruction(&change.key).await? else { continue };
-                let is_of_this_date = *self.deadlines.start() <= status.deadline();
+                let is_of_this_date = status.fails_after(self.day_before);
                 match ending {
                     Some(reason) if is_of_this_date && status.was_owed(change.offset) => {
                         self.add_fail(change.offset, &status, reason, printer).await?;
@@ -73,7 +73,7 @@ impl Statement<'_> {
         &self,
         present: Offset,
     ) -> Result<(BTreeSet<TradeKey>, Offset), Problem> {
-        let (began, close) = (Instant::now(), *self.deadlines.end());
+        let (began, close) = (Instant::now(), self.last_deadline);
         'listing: while began.elapsed() < self.connection.timeout {
             let mut pages = self.client().instruction_pages(self.party, Show::OpenOrEnding);
             let (mut late, mut listed_at) = (BTreeSet::new(), present);
@@ -118,7 +118,7 @@ impl Statement<'_> {
     }
 
     fn was_out_of_time(&self, status: &InstructionStatus) -> bool {
-        status.deadline() <= *self.deadlines.end()
+        status.deadline() <= self.last_deadline
     }
 
     /// One that was out of time may still have had its last attempt in flight. This waits for that.

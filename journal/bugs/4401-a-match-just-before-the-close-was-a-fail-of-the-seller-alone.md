@@ -1,0 +1,13 @@
+# 4401: a match just before the close was a fail of the seller alone
+
+**Who found it.** It was a lead of an independent, model-run test. It was then shown on the simulator's stage.
+
+**How it showed.** Two offers matched 0.1 s before a close, and only the seller's statement had the trade as `UNSETTLED`.
+
+**The cause.** The deliverer counted the match from the receiver's allegement, and the receiver from the deliverer's answer.
+
+**The fix.** For statements, both count from that answer or from the first attempt. Counting from the allegement was rejected, since an offer that is never answered has not matched (4003).
+
+**Which test shows it.** `both_sides_count_a_match_from_the_same_offset` failed in 60 of its 64 cases without the fix.
+
+**What it cost.** A second write for each such match, and a read at each step of a deliverer's matched offer, neither timed. Logs before format 7 keep their times. If the seller's node is down from before the match until after the close, neither side lists the trade on that day.
