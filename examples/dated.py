@@ -45,7 +45,7 @@ def set_calendar(opening: int, close: int) -> None:
 
 def issue(issuer: Client, owner: Client, instrument: str, amount: int) -> None:
     until = owner.offset(timedelta(hours=1))
-    owner.grant(issuer.party, [instrument], rights=["receive"], until=until, limit=amount, total_limit=amount)
+    owner.grant(issuer.party, [instrument], rights=["receive"], until=until, limit=amount, total_limit=amount, renew=True)
     leg = Leg(issuer.party, owner.party, instrument, amount, kind="issue")
     if problem := issuer.submit(f"issue-{uuid.uuid4().hex}", [leg]).problem:
         sys.exit(f"Nothing was issued: {problem}")

@@ -25,8 +25,7 @@ for issuer, owner, instrument, amount in [
     (registrar, seller, "XS0001", 100),
 ]:
     until = owner.offset(timedelta(hours=1))
-    limits = {"limit": amount, "total_limit": amount}
-    owner.grant(issuer.party, [instrument], rights=["receive"], until=until, **limits)
+    owner.grant(issuer.party, [instrument], rights=["receive"], until=until, limit=amount, total_limit=amount, renew=True)
     leg = Leg(issuer.party, owner.party, instrument, amount, kind="issue")
     if problem := issuer.submit(f"{trade_id}-funds", [leg]).problem:
         sys.exit(f"Nothing was issued: {problem}")

@@ -35,8 +35,8 @@ def scenario():
     if not os.environ.get("CONTROL"):
         c.kill("registrar", number=signal.SIGTERM)
     time.sleep(3)
-    link = c.connect("a")
-    c.send(link, "a", "set-mandates", {"grantor": "a", "revoke": [{"grantee": "broker"}], "grant": grant(NAMES[-6000:])})
+    link, as_of = c.connect("a"), c.call("a", "offset")["offset"]
+    c.send(link, "a", "set-mandates", {"grantor": "a", "as_of": as_of, "revoke": [{"grantee": "broker"}], "grant": grant(NAMES[-6000:])})
     code, left = json.load(link.getresponse()).get("error", {}).get("code"), on_file()
     if code not in ("UNAVAILABLE", "INTERNAL") and left != (len(NAMES) if code else 6000):
         raise Broken("the one try was answered {}, and {} of the {} mandates are left".format(code or "as made", left, len(NAMES)))

@@ -2,7 +2,7 @@
 """docs/integrate/api.md: "A grant never undoes a change that its caller had not seen", and without `as_of` "the node takes the moment at which the request
 arrives". dates.md: without `if_revision`, a call "gets `ID_CONFLICT` if another change is sequenced after it has reached the node". (C15, A9, N48)
 
-A grant without `as_of`, as every client of format 5 sends it, and a release without a revision reach a replica. Before they get out, its machine is suspended for
+A grant without `as_of`, as every client of format 5 sends it, and a release reach a replica. Before they get out, its machine is suspended for
 2 s, so that its monotonic clock stands still. Meanwhile the twin confirms a revocation and a hold. The grant then brings the mandate back, and the release lifts the hold.
 
 The cause: `CallStart::reckon` (participant/src/commands/change_call.rs) takes the greatest `offset - age` as the start of the call, which is too late by any time that
@@ -94,9 +94,10 @@ def scenario():
     assert "error" not in c.call("bank-a", "coordinate", sides=["bank-a", "bank-b"], settle_by=FAR, **terms)
     links = [c.connect("bank-a"), c.connect("bank-a")]
     mandate = {"grantee": "bank-b", "instruments": ["EUR"], "limit": 1000, "expires_at": FAR}
+    as_of = c.call("bank-a", "offset", before_change=True)["offset"]
     uplink.flows.clear()
     c.send(links[0], "bank-a", "set-mandates", {"grantor": "bank-a", "grant": [mandate], "change_id": "g", "expires_at": int((time.time() + 30) * 1e6)})
-    c.send(links[1], "bank-a", "amend-instruction", dict(party="bank-a", hold="HOLD_OFF", change_id="r", **terms))
+    c.send(links[1], "bank-a", "amend-instruction", dict(party="bank-a", hold="HOLD_OFF", change_id="r", as_of=as_of, **terms))
     time.sleep(0.2)
     c.send_signal(signal.SIGSTOP, "bank-a")
     time.sleep(0.1)

@@ -1,12 +1,8 @@
 #!/usr/bin/env python3
-"""docs/integrate/dates.md, Amending: "Without `if_revision`, a call gets `ID_CONFLICT` if another change is sequenced after it has reached the node", and either
-replica takes the call. (E1, N36, N49)
+"""docs/integrate/dates.md, Amending: a call gets `ID_CONFLICT` only if its instruction was changed after its `as_of`, and either replica takes the call. (E1, N36, N49)
 
-One of a bank's replicas is 40 ms from the sequencers. A program lowers a priority at the near one, gets its answer, and gives an earlier deadline at the far one.
-That fails for good with `ID_CONFLICT`, "Another change has come since this call began", although none has. There is no fault, and no other caller.
-
-The cause: `CallStart::reckon` in commands/change_call.rs dates the call too early by the replica's delay, which no sounding removes, and `gives_way` takes that
-doubt for a fact. `AmendInstruction` has no `min_offset` with which to say what was seen. With CONTROL=1 both calls go to the far replica."""
+One of a bank's replicas is 40 ms from the sequencers. A program lowers a priority at the near one, gets its answer, and gives an earlier deadline at the far one,
+as of that answer. That must not conflict with the priority, as it did while a replica dated a call by its own round trips. With CONTROL=1 both calls go to the far replica."""
 import contextlib
 import queue
 import socket
@@ -65,8 +61,8 @@ def scenario():
     terms, refused = {"party": "bank-a", "coordinator": "bank-a", "trade_id": "t1"}, []
     assert "error" not in c.call("bank-a", "instruct", legs=[leg("bank-a", "bank-b", 100)], settle_by=FAR, **terms)
     for number in range(1, 21):
-        assert "error" not in c.call("bank-a", "amend-instruction", replica=int(CONTROL), priority="PRIORITY_LOW", **terms)
-        answer = c.call("bank-a", "amend-instruction", replica=1, settle_by=FAR - number * 10**6, **terms)
+        seen = c.call("bank-a", "amend-instruction", replica=int(CONTROL), priority="PRIORITY_LOW", **terms)["offset"]
+        answer = c.call("bank-a", "amend-instruction", replica=1, as_of=seen, settle_by=FAR - number * 10**6, **terms)
         if "error" in answer:
             assert answer["error"]["code"] == "ID_CONFLICT", answer
             refused.append(answer["error"]["message"])

@@ -19,7 +19,7 @@ def scenario():
     link, deadline = c.connect("bank-a"), int(c.call("bank-a", "offset")["now"]) + 10**6
     c.send_signal(signal.SIGSTOP, *SEQUENCERS)
     time.sleep(0.2)
-    c.send(link, "bank-a", "amend-instruction", dict(terms, settle_by=deadline))
+    c.send(link, "bank-a", "amend-instruction", dict(terms, settle_by=deadline, if_revision=0))
     time.sleep(1.3)
     c.send_signal(signal.SIGCONT, *SEQUENCERS)
     answer = json.load(link.getresponse())

@@ -59,7 +59,7 @@ def scenario():
     time.sleep(2)
     link = c.connect("seller")
     c.send_signal(signal.SIGSTOP, *sequencers)  # Only to place the outage.
-    c.send(link, "seller", "amend-offer", {"party": "seller", "reference": "R", "settle_by": close * 10**6})
+    c.send(link, "seller", "amend-offer", {"party": "seller", "reference": "R", "settle_by": close * 10**6, "if_revision": 0})
     time.sleep(0.25)
     if not CONTROL:
         c.send_signal(signal.SIGSTOP, "seller")

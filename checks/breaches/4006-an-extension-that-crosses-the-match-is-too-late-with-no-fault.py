@@ -42,7 +42,7 @@ def scenario():
         if not CONTROL:
             send("seller", "make-offer", number, **sale)
         time.sleep(random.uniform(0, 0.8) * round_trip)
-        send("buyer", "amend-offer", number, settle_by=FAR)
+        send("buyer", "amend-offer", number, settle_by=FAR, if_revision=0)
         if "error" not in answer("buyer"):
             extended.append(number)
         if CONTROL:

@@ -95,7 +95,7 @@ def scenario():
     c.up()
     c.fund("bank-a", 100, "XS1", "registrar")
     proxy = Proxy(c)
-    proxy.arm("S-17", 2)  # The first is the read of the revision.
+    proxy.arm("S-17", 1)
     answer = c.cli("offers", "amend", "S-17", "--release", "--profile", proxy.profile, check=False)
     code = re.search(r"error\[(\w+)", answer).group(1)
     terms = "--reference", "S-17", "--settle-within", "1h"
@@ -103,7 +103,8 @@ def scenario():
     c.cli("offer", "receive", "100", "XS1", "--from", "bank-a", *terms, "--as", "bank-b")
     time.sleep(2)
     assert c.balance("bank-b", "XS1") == 0
-    if proxy.caught.is_set() and not os.environ.get("CONTROL"):
+    assert proxy.caught.is_set()
+    if not os.environ.get("CONTROL"):
         proxy.deliver()
     if until(lambda: c.balance("bank-b", "XS1") == 100, 5):
         raise Broken(f"a release that had failed with {code} has lifted the hold of a later offer, and 100 bonds have gone")

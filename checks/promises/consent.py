@@ -24,7 +24,9 @@ class Consent:
         pb, fields = self.api.pb, {"change_id": canary(rng), "expires_at": int((time.time() + 3600) * 1e6)}
         if terms:
             wire = terms | {"rights": [f"RIGHT_{right}" for right in terms["rights"]]}
+            del wire["renews"]
             fields["grant"] = [pb.Mandate(grantee=grantee, instruments=[instrument], **wire)]
+            fields |= {"as_of": self.api.highest, "renew": terms["renews"]}
         else:
             fields["revoke"] = [pb.Revocation(grantee=grantee)]
         while not self.trading.stopping.is_set():
@@ -35,15 +37,12 @@ class Consent:
             time.sleep(0.3)
 
     def terms(self, rng, *mandate, **fixed):
-        """Half of all grants keep the expiry of the one before, and so must keep what it has used."""
+        """Half of all grants keep the expiry of the one before. Only one that renews it may forget what it has used."""
         if mandate not in self.expiries or rng.random() < 0.5:
             self.expiries[mandate] = int((time.time() + 86400) * 1e6)
         rights = rng.choice([[], ["RECEIVE"], RIGHTS, RIGHTS, rng.sample(RIGHTS, 2), rng.sample(RIGHTS, 3)])
         limits = {"limit": rng.choice([100, 1000, 1000]), "total_limit": rng.choice([0, 120, 300])}
-        terms = {"rights": rights, "expires_at": self.expiries[mandate]} | limits | fixed
-        if not (terms["total_limit"] or self.api.cluster.has_new_format):
-            del self.expiries[mandate]  # The old format ends a count here, and the new one does not.
-        return terms
+        return {"rights": rights, "expires_at": self.expiries[mandate], "renews": rng.random() < 0.3} | limits | fixed
 
     def trade(self, rng, grantee, legs):
         """Returns whether it committed, once it has ended."""

@@ -95,6 +95,7 @@ class History:
         """Makes a grant whose change lasts for an hour, and revokes it."""
         hour = int((time.time() + 3600) * 1e6)
         self.grant = {"grant": [self.trading.mandate(BROKER, 7, hour)], "change_id": canary(rng), "expires_at": hour}
+        self.grant["as_of"] = self.api.highest
         assert self._granted_after("central", **self.grant) is True, "the grant was not made"
         self.settled = self._granted_after("central", revoke=[self.api.pb.Revocation(grantee=BROKER)])
 

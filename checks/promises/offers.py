@@ -65,6 +65,8 @@ class Offers:
 
     def answer(self, rng: Random, caller: str, method: str, **fields: object) -> tuple[Any, str | None]:
         """Makes a call at either twin until it is answered, and returns its reply and its error."""
+        if method == "AmendOffer" and "if_revision" not in fields:
+            fields |= {"as_of": self.api.highest, "change_id": str(rng.getrandbits(64))}
         for _ in self.api.tries(self.stopping):
             node = rng.choice(REPLICAS[self.hosts[caller]])
             reply, error = self.api.call(node, caller, method, **fields)

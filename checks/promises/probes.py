@@ -138,7 +138,7 @@ def repeated_mandate(api, trading, rng):
     """Neither a copy of an old grant, at the other replica, nor an expired grant may undo a revocation."""
     grantor, now = ISSUER["CASH"], int(time.time() * 1e6)
     grant = {"grant": [trading.mandate(BROKER, 7, now + 10**9)], "change_id": canary(rng)}
-    grant["expires_at"] = now + api.patiently(10**7)
+    grant |= {"expires_at": now + api.patiently(10**7), "as_of": api.highest}
 
     def granted_after(node, **change):
         for _ in range(api.patiently(2)):  # A change whose outcome is unknown may yet take effect, at any step after it.

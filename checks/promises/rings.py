@@ -100,7 +100,7 @@ class Rings:
             time.sleep(rng.uniform(1, 4))
         if plot == "held":
             not_before = self.api.highest
-            self.insist(rng, banks[1], "AmendInstruction", party=banks[1], hold="HOLD_OFF", **names[0])
+            self.insist(rng, banks[1], "AmendInstruction", party=banks[1], hold="HOLD_OFF", if_revision=0, **names[0])
         for name, group in zip(names, groups) if plot == "short" else ():
             for party in {group[0].sender, group[0].receiver, name["coordinator"]}:
                 self.insist(rng, party, "CancelInstruction", party=party, **name)

@@ -14,7 +14,7 @@ class _Mandate:
     def __init__(self, terms, before):
         self.rights, self.limit = set(terms["rights"] or ["RECEIVE", "SEND"]), terms["limit"]
         self.total, self.expires_at = terms["total_limit"], terms["expires_at"]
-        keeps = before and before.expires_at == self.expires_at
+        keeps = before and not terms["renews"]
         self.users = before.users if keeps else []
 
     def used(self, books, direction, offset):

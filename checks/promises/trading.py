@@ -99,6 +99,7 @@ class Trading:
 
     def set_mandates(self, rng, grantor, **change):
         change = {"change_id": canary(rng), "expires_at": int((time.time() + 10) * 1e6)} | change
+        change["as_of"] = self.api.highest
         return self.api.call(rng.choice(nodes_of(grantor)), grantor, "SetMandates", 120, grantor=grantor, **change)
 
     def mandate(self, grantee, limit, expires_at, rights=()):

@@ -117,7 +117,7 @@ def holds_outlast_a_lost_log() -> str:
 
     amendments = [
         a.call("amend-instruction", party="bank-a", coordinator="bank-b", trade_id="held", hold="HOLD_ON"),
-        a.call("amend-instruction", party="bank-a", coordinator="bank-b", trade_id="shortened", settle_by=ahead(8)),
+        a.call("amend-instruction", party="bank-a", coordinator="bank-b", trade_id="shortened", settle_by=ahead(8), if_revision=0),
         a.call("amend-offer", party="bank-a", reference="held", hold="HOLD_ON"),
     ]
     assert not any("error" in answer for answer in amendments), amendments

@@ -14,6 +14,6 @@ before it was opened, and as long again before it was sent. Its token was not ch
 
 Amendments and offers had the same gap, and have the same rule. The token is checked after each wait.
 
-**What is left.** A cancellation at the other replica still knows nothing of the held call, as the manual says.
+**What that left.** A cancellation at the other replica knew nothing of the held call, which then went in. Now a cancellation that finds nothing [closes the id](../judging-a-change.md).
 
-**Which tests show it.** The three in `participant-node/src/deferred_calls.rs`.
+**Which tests show it.** The three in `participant-node/src/deferred_calls.rs`, and `a_cancellation_that_comes_before_its_instruction_closes_the_id`.

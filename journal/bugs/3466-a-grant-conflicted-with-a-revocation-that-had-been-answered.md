@@ -8,6 +8,7 @@
 
 **The fix.** Changes of mandates start from that offset, as amendments do.
 
-**Which tests show it.** Its script, and `a_bare_grant_has_seen_all_that_its_replica_had_read_when_it_arrived` in `simulator/tests/late_changes.rs`. That test needs the fix to compile, so it was not seen to fail.
+**Since then** a node [dates no call](../judging-a-change.md). A grant after a revocation must give `as_of`, so this bug's script and its test went with the reckoning.
+`a_revocation_that_its_caller_has_seen_stops_no_grant_whatever_else_has_changed` has what is left of them.
 
 **What it cost.** Nothing.

@@ -9,9 +9,9 @@
 **The fix.** The soundings now bound the call's start from both sides. If the other change lies between the bounds, an earlier deadline is taken, since it undoes no
 hold and gives no consent. Anything else still gets `ID_CONFLICT`, whose message no longer says that the other came later.
 
-**Which test shows it.** `only_an_earlier_deadline_passes_a_change_that_may_have_come_before_its_call` failed without the fix.
+**What that left.** An earlier deadline could pass a change that came up to one round trip after its call, and a raw release, extension or priority in that span was refused. The replica sees the same if the other change came just before the call and its way
+down is slow, or just after and its way up is.
 
-**What it cost.** An earlier deadline can pass a change that came up to one round trip after its call.
+**The second fix.** The soundings are gone. A request says what its caller saw, and [the rule for changes](../judging-a-change.md) goes by that.
 
-**What is left.** A raw release, extension or priority in that span is refused. The replica sees the same if the other change came just before the call and its way
-down is slow, or just after and its way up is. Taking it for an earlier one would let a release lift a later hold. The libraries give `if_revision`, and are not affected.
+**Which tests show it.** `a_deadline_passes_the_change_that_its_caller_saw_and_not_one_a_microsecond_later`, and its script, which now gives the offset of the last answer.

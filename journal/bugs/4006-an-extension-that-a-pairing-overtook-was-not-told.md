@@ -10,4 +10,7 @@
 
 **Which test shows it.** `an_extension_that_a_pairing_overtakes_is_confirmed_only_once_the_counterparty_has_it` failed without the fix. Two tests in `simulator/tests/offers.rs` had demanded that such an extension take effect untold, one of them although both offers then expired. They now demand the new rule.
 
-**What it cost.** Such an extension takes two revisions and two trips through the log, and is `TOO_LATE` if the second is. It waits for format 6.
+**What it cost.** Such an extension takes two trips through the log, and is `TOO_LATE` if the second is.
+
+**It also took two revisions,** which a model-run check of clients' records met in about two runs of five. It now takes one: see [the rule for changes](../judging-a-change.md). Putting the pairing into the tag was rejected, since two changes of one revision could then be sequenced.
+`an_extension_that_crosses_the_match_takes_one_revision` and `a_hold_that_lost_its_turn_to_such_an_extension_is_sent_again_at_once_and_ends_it` show it.

@@ -11,4 +11,5 @@ A first form gave all 40,000 their ids before it read any revision. On a very bu
 
 **Which test shows it.** `changeThatNeedsItsRevisionDoesNotWaitForAllLaterCalls`, which has been run only with the fix, and the script, which failed without it.
 
-**The cost.** None. Revisions are still read one at a time, so a release behind thousands of other amendments reads its own seconds after the call began.
+**What it left.** Revisions were still read one at a time, so a release behind thousands of other amendments read its own seconds after the call began.
+Under [the rule for changes](../judging-a-change.md) one read serves the whole exchange, as `oneReadServesEveryAmendmentAndCountsWithHoldsIfThereIsOne` shows.

@@ -6,9 +6,9 @@
 
 **The cause.** The command sees no count in the listing of a mandate without a total, so it takes the second run for a renewal.
 
-**The fix.** **This is open.** Keeping every expiry would stop a daily job from renewing a mandate. The listing would have to say that a count is running, which has not been built.
+**The fix.** [The count no longer hangs on the expiry](../a-mandates-count.md), and the node chooses one that a grant leaves out.
 The same test found that the fix of 4021 let a new total last as long as the mandate that it replaced, even a year. It now lasts a day at most.
 
-**Which test shows it.** Its script, which is expected to fail.
+**Which tests show it.** `a_grant_without_an_expiry_keeps_that_of_a_count_however_often_it_leaves_the_total_out`, and its script.
 
-**The cost.** None so far.
+**The cost.** A total is refilled only with `renew`.

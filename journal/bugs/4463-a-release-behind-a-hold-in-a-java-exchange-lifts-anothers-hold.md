@@ -4,6 +4,8 @@
 
 **How it showed.** If one Java exchange holds an offer and then releases it, that also lifts a hold which somebody else gave after the exchange began.
 
-**Why it stays.** The release reads its revision only after the exchange's own hold. It would have to read one at the start, and count its own changes. No fix has been attempted.
+**The cause.** The release read its revision only after the exchange's own hold.
 
-**Which test shows it.** Its script, which is expected to fail.
+**The fix.** An exchange reads one offset before it sends anything, and [the rule for changes](../judging-a-change.md) judges every amendment by that. The release now conflicts with the exchange's own hold too.
+
+**Which tests show it.** `releaseBehindHoldOfTheSameExchangeLiftsNoHold`, and its script.

@@ -6,6 +6,6 @@
 
 **The cause.** A node reckons a call's start from its arrival, and nothing in such a request says when it was made.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** Such a request is refused, by [the rule for changes](../judging-a-change.md). A grant without `as_of` is taken only where it can undo nothing.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which tests show it.** `a_release_that_says_nothing_of_what_its_caller_saw_lifts_no_hold`, `a_bare_grant_is_taken_only_if_its_mandate_has_never_existed_or_is_just_so`, and its script.

@@ -6,6 +6,6 @@
 
 **The cause.** That token cannot see the expiry on file, so the command gives a new one.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** [The count no longer hangs on the expiry](../a-mandates-count.md), and the node chooses one that a grant leaves out.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which tests show it.** `a_count_restarts_after_a_revocation_or_a_lapse_and_not_with_another_expiry`, and its script.

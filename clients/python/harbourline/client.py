@@ -331,8 +331,8 @@ class Client:
 
     def cancel_offer(self, reference: str) -> Offer:
         """Cancels an unmatched offer. A matched one is on hold until the counterparty cancels too."""
-        request = {"party": self.party, "reference": reference}
-        return parse(Offer, self._call_tied("/v1/cancel-offer", request, "change_id", uuid.uuid4().hex))
+        request = {"party": self.party, "reference": reference, "change_id": uuid.uuid4().hex}
+        return parse(Offer, self._persist("/v1/cancel-offer", request, lambda answer: True))
 
     def offer(self, reference: str, *, at_least: int = 0) -> Offer:
         return parse(Offer, self._ask("/v1/offer", at_least, reference=reference))
@@ -448,14 +448,15 @@ class Client:
         instruments: Sequence[str],
         *,
         limit: int,
-        until: int,
+        until: int = 0,
         rights: Sequence[Right] = ("receive", "send"),
         total_limit: int | None = None,
+        renew: bool = False,
     ) -> int:
         """Gives `grantee` these rights, up to `limit` in each trade and `total_limit` in all.
 
-        Returns the offset from which it has them. If it replaces a mandate with the same `until`,
-        what has been used of the total stays used.
+        Returns the offset from which it has them. What has been used of a total stays used, unless
+        you `renew` it. Without `until`, a mandate that has a total keeps its expiry, and any other lasts a day.
         """
         # The API would take either for "not given", and so grant more than was meant.
         if not rights or total_limit == 0:
@@ -466,7 +467,7 @@ class Client:
             "total_limit": total_limit or 0,
             "expires_at": until,
         }
-        return self._set_mandates(grant=[{"grantee": grantee, "instruments": instruments, **terms}])
+        return self._set_mandates(grant=[{"grantee": grantee, "instruments": instruments, **terms}], renew=renew)
 
     def revoke(self, grantee: str, instruments: Sequence[str] = ()) -> int:
         """Without `instruments`, for all. Returns the offset from which `grantee` may no longer."""
@@ -644,8 +645,7 @@ class Client:
                 if path in CHANGES and not isinstance(problem, NotDialled):
                     may_be_out |= problem.code in ("UNAVAILABLE", "INTERNAL")
                 lacks_field = may_be_outdated(problem) and f"`{optional}`" in problem.message
-                # No hung twin may keep back a hold, and whatever lifts one names a revision too.
-                may_drop = bool(reduced) or not may_be_out or optional == "change_id"
+                may_drop = bool(reduced) or not may_be_out
                 if lacks_field and may_drop and replica not in reduced:
                     reduced[replica] = {name: value for name, value in request.items() if name != optional}
                     continue
@@ -709,26 +709,19 @@ class Client:
         return parse(list[BusinessDay], self._call_tied("/v1/calendar", {}, "before_change", True)["days"])
 
     def _amend(self, path: str, amendment: Json, **name: str) -> Json:
-        """Every try has one id and, unless it is a hold without a deadline, one revision, by which the log decides."""
-        name["party"] = self.party
+        """Every try has one id and, unless it is a hold without a deadline, one `as_of`, by which the log decides."""
+        tie: Json = {"party": self.party, "change_id": uuid.uuid4().hex}
         if "if_revision" not in amendment and (amendment["hold"] != "HOLD_ON" or amendment["settle_by"]):
-            counts_with_holds = amendment.get("settle_by") and amendment["hold"] != "HOLD_OFF"
-            purpose = "before_change" if counts_with_holds else "before_ordinary_change"
-            try:
-                revision = self._call_tied(path.replace("amend-", ""), name, purpose, True)["revision"]
-            except Problem as problem:
-                if problem.code not in ("UNKNOWN_INSTRUCTION", "UNKNOWN_OFFER"):
-                    raise
-                revision = 0  # It may be on its way to the log.
-            amendment = amendment | {"if_revision": revision}
-        return self._call_tied(path, amendment | name, "change_id", uuid.uuid4().hex)
+            counts_with_holds = bool(amendment.get("settle_by")) and amendment["hold"] != "HOLD_OFF"
+            tie["as_of"] = self._offset_before_change(counts_with_holds)
+        return self._persist(path, amendment | name | tie, lambda answer: True)
 
-    def _set_mandates(self, **change: list[Json]) -> int:
-        as_of = self._offset_before_change() if "grant" in change else 0
+    def _set_mandates(self, **change: list[Json] | bool) -> int:
+        as_of = self._offset_before_change(counts_with_holds=False) if "grant" in change else 0
         expires_at = self.offset(LIFETIME) if "grant" in change else self._expiry_of_revocation()
-        once = {"change_id": uuid.uuid4().hex, "expires_at": expires_at}
-        request = {"grantor": self.party, **change, **once}
-        return int(self._call_tied("/v1/set-mandates", request, "as_of", as_of)["offset"])
+        tie = {"change_id": uuid.uuid4().hex, "expires_at": expires_at, "as_of": as_of}
+        request = {"grantor": self.party, **change, **tie}
+        return int(self._persist("/v1/set-mandates", request, lambda answer: True)["offset"])
 
     def _expiry_of_revocation(self) -> int:
         """No quota may hold a revocation up, so the node chooses if the clock cannot be read."""
@@ -740,15 +733,10 @@ class Client:
             return 0
         return int(clock["now"]) + LIFETIME // timedelta(microseconds=1)
 
-    def _offset_before_change(self) -> int:
-        request = {"grantor": self.party, "grantee": self.party}
-        try:
-            return int(self._call_tied("/v1/mandates", request, "before_change", True)["offset"])
-        except Problem as problem:
-            # The change itself will be denied too, unless the node is of a release that has no `as_of`.
-            if problem.code != "PERMISSION_DENIED":
-                raise
-            return 0
+    def _offset_before_change(self, counts_with_holds: bool) -> int:
+        """An offset that follows every change which was confirmed before this call."""
+        purpose = "before_change" if counts_with_holds else "before_ordinary_change"
+        return int(self._persist("/v1/offset", {purpose: True}, lambda answer: True)["offset"])
 
     def _call_tied(self, path: str, request: Json, field: str, value: object) -> Json:
         """Adds a field by which the log orders changes. A node that does not know it is asked without."""

@@ -35,22 +35,6 @@ class FreshnessTest(unittest.TestCase):
             client("bank-c").call("/v1/balances", party="bank-c", at={"at_most": 1})
         self.assertEqual(refusal.exception.code, "INVALID_REQUEST")
 
-    def test_a_hold_reaches_an_old_twin_while_the_new_one_hangs(self) -> None:
-        holder, transport = client("bank-c"), mock.Mock(replica=0, replica_count=2)
-
-        def hung_and_old(_path: str, request: Json) -> Iterator[Json]:
-            is_hung, transport.replica = transport.replica == 0, 1 - transport.replica
-            if is_hung:
-                raise unavailable("It did not answer")
-            if "change_id" in request:
-                raise Problem("INVALID_REQUEST", "`change_id` is not one of its fields")
-            yield {"reference": request["reference"], "hold": request["hold"] == "HOLD_ON"}
-
-        with mock.patch.object(holder, "_transport", transport):
-            transport.lines = hung_and_old
-            hold = {"reference": "held", "hold": "HOLD_ON"}
-            self.assertTrue(holder._call_tied("/v1/amend-offer", hold, "change_id", "1")["hold"])
-
     def test_a_field_that_one_twin_does_not_know_still_reaches_the_other(self) -> None:
         grantor, sent = client("bank-c"), []
         unknown = Problem("INVALID_REQUEST", "`as_of` is not one of its fields")

@@ -86,7 +86,7 @@ impl Member {
             instruments: vec![instrument.parse()?],
             terms: MandateTerms::new(right, amount, in_an_hour).with_total_limit(amount),
         };
-        self.client.set_mandates(&self.party, &[mandate], &[]).await.map(drop)
+        self.client.renew_mandates(&self.party, &[mandate]).await.map(drop)
     }
 
     fn sends(&self, amount: u64, instrument: &str, receiver: &Self) -> Result<Leg, Problem> {

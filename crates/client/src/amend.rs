@@ -1,31 +1,32 @@
-//! What a change takes along on every try, so that the log can decide on it: an id, and the revision that it follows.
+//! What a change takes along on every try, so that the log can decide on it: an id, and what its caller had seen.
 
-use ledger::{Amendment, Code, Problem};
+use api::v1;
+use ledger::{Amendment, Offset, Problem};
+
+use crate::Client;
+use crate::client::rpc;
 
 pub fn new_change_id() -> String {
     rand::random::<u128>().to_string()
 }
 
-/// The read of its revision counts against the same quota.
-pub(crate) fn counts_with_holds(amendment: Amendment) -> bool {
-    api::counts_with_holds(amendment.hold.into(), amendment.settle_by.is_some())
-}
-
-/// Ties an amendment to the present `revision`. A hold that names no deadline stays as it is, since nothing may
-/// delay or refuse it.
-pub(crate) async fn tie(
-    amendment: Amendment,
-    revision: impl Future<Output = Result<u32, Problem>>,
-) -> Result<Amendment, Problem> {
-    if amendment.if_revision.is_some()
-        || amendment.hold == Some(true) && amendment.settle_by.is_none()
-    {
-        return Ok(amendment);
+impl Client {
+    /// An offset that follows every change which was confirmed before this call. The read counts against the
+    /// quota of holds if the change does.
+    pub(crate) async fn offset_before_change(&self, counts_with_holds: bool) -> Result<Offset, Problem> {
+        let request = v1::GetOffsetRequest {
+            before_change: counts_with_holds,
+            before_ordinary_change: !counts_with_holds,
+        };
+        Ok(self.observe(self.call(request, rpc!(get_offset)).await?.offset))
     }
-    let revision = match revision.await {
-        // It may be on its way to the log.
-        Err(Problem { code: Code::UnknownInstruction | Code::UnknownOffer, .. }) => 0,
-        read => read?,
-    };
-    Ok(Amendment { if_revision: Some(revision), ..amendment })
+
+    /// Nothing may delay a plain hold, and one that names a revision has said what its caller saw.
+    pub(crate) async fn as_of(&self, amendment: &Amendment) -> Result<u64, Problem> {
+        if amendment.is_plain_hold() || amendment.if_revision.is_some() {
+            return Ok(0);
+        }
+        let is_urgent = api::counts_with_holds(amendment.hold.into(), amendment.settle_by.is_some());
+        Ok(self.offset_before_change(is_urgent).await?.0)
+    }
 }

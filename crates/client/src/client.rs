@@ -53,7 +53,6 @@ pub struct Client {
     pub(crate) shared: Arc<Shared>,
     timeout: Duration,
     brief: bool,
-    needs_ties: bool,
     closes_ids: bool,
     pub(crate) is_before_change: bool,
 }
@@ -137,7 +136,6 @@ impl Client {
             shared,
             timeout: DEFAULT_TIMEOUT,
             brief: false,
-            needs_ties: true,
             closes_ids: false,
             is_before_change: false,
         }
@@ -152,12 +150,6 @@ impl Client {
     /// updates anyway. When it hands in a trade, the answer has no legs and no contracts.
     pub fn with_brief_answers(&self) -> Self {
         Self { brief: true, ..self.clone() }
-    }
-
-    /// A handle on the same connections, which sends a change even to a node of format 5. That passes over
-    /// its `change_id` and `as_of`, so a retry or a late copy can undo a later change there.
-    pub fn with_optional_ties(&self) -> Self {
-        Self { needs_ties: false, ..self.clone() }
     }
 
     /// A handle on the same connections, for reading the calendar, names or an offer before a hold, a new deadline or a
@@ -352,7 +344,7 @@ impl Client {
         doubt: &Doubt,
         send: &impl Fn(&Connection) -> F,
     ) -> Result<A, Miss> {
-        if let Some(need) = need.filter(|it| self.needs_ties || !it.is_tie()) {
+        if let Some(need) = need {
             connection.check(need, || self.authorized(())).await?;
         }
         send(connection).await.inspect_err(|miss| {
@@ -391,7 +383,7 @@ impl Client {
     pub(crate) async fn lag_of(&self, replica: usize) -> Option<Duration> {
         let replica = &self.shared.replicas[replica];
         let connection = replica.connection().await.ok()?;
-        let answer = connection.stub().get_offset(self.authorized(v1::GetOffsetRequest {})).await;
+        let answer = connection.stub().get_offset(self.authorized(v1::GetOffsetRequest::default())).await;
         let answer = answer.map_err(|status| {
             if let Miss::Broken(_) = status.into() {
                 replica.discard(&connection);

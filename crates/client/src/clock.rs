@@ -44,13 +44,13 @@ impl Reading {
 impl Client {
     /// Asks the node how far it has read. That is never less than this client has seen.
     pub async fn offset(&self) -> Result<Offset, Problem> {
-        let ask = || self.call(v1::GetOffsetRequest {}, rpc!(get_offset));
+        let ask = || self.call(v1::GetOffsetRequest::default(), rpc!(get_offset));
         Ok(self.observe(self.not_behind(ask, |it| it.offset).await?.offset))
     }
 
     /// Asks the node what time it is at the sequencer. That is later than its offset if it lags.
     pub(crate) async fn read_clock(&self) -> Result<Offset, Problem> {
-        let answer = self.call(v1::GetOffsetRequest {}, rpc!(get_offset)).await?;
+        let answer = self.call(v1::GetOffsetRequest::default(), rpc!(get_offset)).await?;
         Ok(self.observe(answer.offset).max(Offset(answer.now)))
     }
 

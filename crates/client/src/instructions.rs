@@ -8,7 +8,6 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledger::{Amendment, Calendar, InstructionStatus, Offset, Party, Problem, TradeKey};
 
-use crate::amend::{counts_with_holds, tie};
 use crate::client::rpc;
 use crate::doubt::Doubt;
 use crate::{AsOf, Client, new_change_id};
@@ -96,16 +95,6 @@ impl Client {
         key: &TradeKey,
         amendment: Amendment,
     ) -> Result<InstructionStatus, Problem> {
-        let read = v1::GetInstructionRequest {
-            party: party.to_string(),
-            coordinator: key.submitter.to_string(),
-            trade_id: key.id.to_string(),
-            min_offset: self.floor().unwrap_or_default().0,
-            before_change: counts_with_holds(amendment),
-            before_ordinary_change: !counts_with_holds(amendment),
-        };
-        let revision = async { Ok(self.call(read, rpc!(get_instruction)).await?.revision) };
-        let amendment = tie(amendment, revision).await?;
         let request = v1::AmendInstructionRequest {
             party: party.to_string(),
             coordinator: key.submitter.to_string(),
@@ -115,6 +104,7 @@ impl Client {
             settle_by: amendment.settle_by.map_or(0, |it| it.0.max(1)),
             if_revision: amendment.if_revision,
             change_id: new_change_id(),
+            as_of: self.as_of(&amendment).await?,
         };
         let (doubt, TradeKey { submitter, id }) = (Doubt::default(), key);
         let status =

@@ -24,10 +24,15 @@ impl Client {
         grant: &[Mandate],
         revoke: &[Revocation],
     ) -> Result<Offset, Problem> {
-        self.with_optional_ties().set_mandates_as_of(None, grantor, grant, revoke).await
+        self.set_mandates_as_of(None, grantor, grant, revoke).await
     }
 
-    /// The same for grants that were decided on [a listing](Self::mandates) with this offset. Any later change of
+    /// Grants these as if they had been revoked first, so that their totals count from zero.
+    pub async fn renew_mandates(&self, grantor: &Party, grant: &[Mandate]) -> Result<Offset, Problem> {
+        self.set_mandates(grantor, grant, &Vec::from_iter(grant.iter().map(Mandate::revocation))).await
+    }
+
+    /// The same as [`Self::set_mandates`], for grants that were decided on [a listing](Self::mandates) with this offset. Any later change of
     /// those mandates is a conflict.
     pub async fn set_mandates_as_of(
         &self,
@@ -41,7 +46,7 @@ impl Client {
             return Err(Problem::new(Code::InvalidRequest, "A mandate needs at least one right"));
         }
         let as_of = match as_of {
-            None if !grant.is_empty() => self.offset_before_change(grantor).await?,
+            None if !grant.is_empty() => self.offset_before_change(false).await?,
             given => given.unwrap_or_default(),
         };
         let expires_at = match self.now().await {
@@ -56,6 +61,7 @@ impl Client {
             revoke: convert_all(revoke.iter().cloned()),
             change_id: id.clone(),
             as_of: as_of.0,
+            renew: false,
             expires_at: expires_at.0,
         };
         let doubt = Doubt::default();
@@ -76,20 +82,6 @@ impl Client {
                 );
                 Err(doubt.explain(last, subject))
             }
-        }
-    }
-
-    async fn offset_before_change(&self, grantor: &Party) -> Result<Offset, Problem> {
-        let request = v1::ListMandatesRequest {
-            grantor: grantor.to_string(),
-            grantee: grantor.to_string(),
-            before_change: true,
-            ..Default::default()
-        };
-        match self.call(request, rpc!(list_mandates)).await {
-            // The change itself will be denied too, unless the node is of a release that has no `as_of`.
-            Err(Problem { code: Code::PermissionDenied, .. }) => Ok(Offset::ZERO),
-            answer => Ok(self.observe(answer?.offset)),
         }
     }
 

@@ -7,7 +7,6 @@ use api::{try_convert_all, v1};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledger::{Amendment, Offer, OfferFilter, OfferStatus, Offset, Party, Problem, Reference};
 
-use crate::amend::{counts_with_holds, tie};
 use crate::client::rpc;
 use crate::doubt::Doubt;
 use crate::span::{has_span, mark};
@@ -96,7 +95,7 @@ impl Client {
         party: &Party,
         reference: &Reference,
     ) -> Result<OfferStatus, Problem> {
-        self.with_optional_ties().cancel_offer_as(&new_change_id(), party, reference).await
+        self.cancel_offer_as(&new_change_id(), party, reference).await
     }
 
     /// The same under an id that you have stored. All calls with that id take effect once.
@@ -123,30 +122,10 @@ impl Client {
         reference: &Reference,
         amendment: Amendment,
     ) -> Result<OfferStatus, Problem> {
-        let amendment = self.tie_to_offer(party, reference, amendment).await?;
-        self.with_optional_ties()
-            .amend_offer_as(&new_change_id(), party, reference, amendment)
-            .await
+        self.amend_offer_as(&new_change_id(), party, reference, amendment).await
     }
 
-    /// Gives an amendment other than a hold the offer's present revision, so that it can undo no later change.
-    pub async fn tie_to_offer(
-        &self,
-        party: &Party,
-        reference: &Reference,
-        amendment: Amendment,
-    ) -> Result<Amendment, Problem> {
-        let read = v1::GetOfferRequest {
-            party: party.to_string(),
-            reference: reference.to_string(),
-            min_offset: self.floor().unwrap_or_default().0,
-            before_change: counts_with_holds(amendment),
-            before_ordinary_change: !counts_with_holds(amendment),
-        };
-        tie(amendment, async { Ok(self.call(read, rpc!(get_offer)).await?.revision) }).await
-    }
-
-    /// Sends a [tied](Self::tie_to_offer) amendment that you have stored with its id. All such calls take effect once.
+    /// The same under an id that you have stored, with the revision on which you decided. All such calls take effect once.
     pub async fn amend_offer_as(
         &self,
         change_id: &str,
@@ -176,6 +155,7 @@ impl Client {
             settle_by: amendment.settle_by.map_or(0, |it| it.0.max(1)),
             if_revision: amendment.if_revision,
             change_id: change_id.into(),
+            as_of: self.as_of(&amendment).await?,
         };
         let doubt = Doubt::default();
         self.accept_offer(self.hand_in(Call::AmendOffer(request), &doubt).await, &doubt)

@@ -45,9 +45,7 @@ impl Need {
             GetRegistryRequest { page_token }
         }
         since! { request, 6,
-            AmendOfferRequest { withdraw_cancellation, change_id }
-            CancelOfferRequest { change_id }
-            SetMandatesRequest { as_of }
+            AmendOfferRequest { withdraw_cancellation }
         }
         None
     }
@@ -61,10 +59,6 @@ impl Need {
             Call::CancelOffer(it) => Self::of(it),
             _ => None,
         }
-    }
-
-    pub fn is_tie(self) -> bool {
-        matches!(self.field, "change_id" | "as_of")
     }
 
     pub fn refusal(self) -> Problem {

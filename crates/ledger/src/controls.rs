@@ -159,6 +159,11 @@ impl Amendment {
         Ok(())
     }
 
+    /// Such an amendment can undo nothing but consent, so its caller need not say what it has seen.
+    pub fn is_plain_hold(&self) -> bool {
+        self.hold == Some(true) && self.settle_by.is_none()
+    }
+
     /// The controls of the next revision.
     pub fn apply(&self, controls: Controls) -> Controls {
         Controls {

@@ -18,6 +18,13 @@ pub struct Mandate {
     pub terms: MandateTerms,
 }
 
+impl Mandate {
+    /// A change that has this beside the grant renews the mandate.
+    pub fn revocation(&self) -> Revocation {
+        Revocation { grantee: self.grantee.clone(), instruments: self.instruments.clone() }
+    }
+}
+
 /// They apply to each instrument by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MandateTerms {
@@ -25,9 +32,9 @@ pub struct MandateTerms {
     /// The most that one trade may take from the grantor, or bring to it.
     pub limit: Amount,
     /// The most that all trades together may take from the grantor, and the most that they may
-    /// bring to it. A grant with the same expiry as the one that it replaces keeps what has been
-    /// used, so repeating or amending a grant never refills it.
+    /// bring to it. A grant keeps what has been used. Only a revocation or a lapse starts the count afresh.
     pub total_limit: Option<Amount>,
+    /// In a grant, zero keeps the expiry of a mandate that has a total. Any other then lasts a day.
     pub expires_at: Offset,
 }
 

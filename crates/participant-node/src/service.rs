@@ -476,6 +476,11 @@ impl Ledger for Service {
         &self,
         request: Request<v1::GetOffsetRequest>,
     ) -> Reply<v1::GetOffsetResponse> {
+        let request = with_purpose(request, |it| match it.before_change {
+            true => Purpose::Retraction,
+            false if it.before_ordinary_change => Purpose::Change,
+            false => Purpose::Ordinary,
+        });
         self.answer(request, consortium::get_offset).await
     }
 }

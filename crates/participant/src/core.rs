@@ -180,7 +180,6 @@ impl Participant {
                 backlog: Duration::ZERO,
                 earmarks: instructions.scheduler.waitlists.earmarks.clone(),
                 may_have_high_needs,
-                revocation_times: Arc::default(),
             },
             position,
             new_epochs: None,

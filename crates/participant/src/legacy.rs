@@ -6,6 +6,7 @@
 
 mod census;
 mod repetitions;
+mod changes;
 pub(crate) mod restatements;
 
 use base::version::{Feature, Protocol};
@@ -23,6 +24,7 @@ impl Step<'_> {
         notice: &Notice,
         delivery: &Delivery,
     ) -> Result<bool, StoreError> {
+        let now = delivery.timestamp;
         let speaks_for = |party| self.context.directory.is_hosted_by(party, delivery.sender);
         let is_own = |party| speaks_for(party) && self.context.hosts(party);
         match notice {
@@ -36,6 +38,14 @@ impl Step<'_> {
             | Notice::CancelledEarlier { .. }
             | Notice::CancelledInTime { .. }
             | Notice::OfferCancelledInTime { .. } => self.on_repetition(notice, delivery)?,
+            Notice::Amendment { party, key, amendment, barrier } if is_own(party) => {
+                self.on_amendment_notice(&(party.clone(), key.clone()), amendment, *barrier, now)?;
+                barrier.map_or(Ok(()), |it| self.pass_barrier(it))?;
+            }
+            Notice::Offer(notice) if delivery.sender == self.context.me() => {
+                return self.replay_offer_change(notice, now);
+            }
+            Notice::Closure { .. } => {}
             _ => return Ok(false),
         }
         Ok(true)

@@ -32,7 +32,7 @@ mod topic;
 pub mod warm_up;
 
 pub use commands::{
-    Amend, Announce, Cancellation, ChangeCall, ChangeMandates, ChangeOffer, Command,
+    Amend, Announce, Cancellation, ChangeMandates, ChangeOffer, Command,
     MAX_STANDSTILL, MakeOffer, Node, PendingCommand, Poll, ReadBarrier, Step, SubmitCommand,
     SubmitResult,
 };
@@ -52,6 +52,7 @@ pub use snapshot::{
     OfferQuery, Page, Progress, Subscription, TradeCommand, UpdatePage,
 };
 pub use state::announcements::Announcement;
+pub use state::change_rule::Tie;
 pub use state::context::Context;
 pub use state::{GROWING_TABLES, State};
 pub use sweep::{Pruning, Sweep, pruned_keys};

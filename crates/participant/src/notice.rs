@@ -83,7 +83,7 @@ pub enum Notice {
         controls: Controls,
         release: Option<Release>,
     },
-    /// From a party's host to itself. It may serve as the read barrier of its call.
+    /// From a party's host to itself. `barrier` is its nonce.
     Amendment { party: Party, key: TradeKey, amendment: Amendment, barrier: Option<u64> },
     /// In place of an allegement, if the instruction is dated, held or amended. It replaces an earlier one.
     RevisedAllegement {
@@ -138,6 +138,8 @@ pub enum Notice {
     CancelledInTime { party: Party, key: TradeKey, at: Offset },
     /// The same for an offer.
     OfferCancelledInTime { party: Party, reference: Reference, at: Offset },
+    /// From a party's host to itself, in place of the instruction that it has cancelled.
+    Closure { party: Party, key: TradeKey },
 }
 
 /// What a coordination adds to its coordinator's own instruction, which has the same id and settle-by time.

@@ -26,7 +26,7 @@ pub enum OfferNotice {
     /// From a deliverer's host to itself and to the receiver's, with its contribution for that quantity.
     Part { from: Party, key: TradeKey, quantity: u64, release: Release },
     /// From a party's host to itself. `told` is what the advice that goes with it discloses.
-    /// It also serves as its call's read barrier.
+    /// `barrier` is its nonce.
     ChangedByName {
         name: OfferName,
         change: OfferChange,
@@ -41,6 +41,8 @@ pub enum OfferNotice {
     Census(Census),
     /// The same, if two of those have differed.
     Restated(Vec<Restatement>),
+    /// From a party's host to itself, in place of the offer that it has cancelled.
+    Closure(OfferName),
 }
 
 /// How an offer stands at one replica.

@@ -503,7 +503,7 @@ fn a_deadline_that_passes_on_its_way_is_too_late_though_nothing_is_in_flight() {
         market.instruct("b", 0, 99).unwrap();
         market.stage.delay("b");
         let soon = market.stage.now().plus(Duration::from_millis(500));
-        let to = Amendment { settle_by: Some(soon), ..Amendment::default() };
+        let to = Amendment { settle_by: Some(soon), if_revision: Some(0), ..Amendment::NONE };
         let mut call = PendingCommand::new(amend(to), Duration::ZERO);
         let mut refusal = |stage: &mut Stage| {
             stage.poll_at(member("b"), &mut call, Duration::ZERO).err().map(|it| it.code)
@@ -598,7 +598,7 @@ fn an_earlier_deadline_reaches_the_counterparty_although_its_node_sends_nothing_
         });
         ["a", "b"].into_iter().for_each(|it| market.instruct(it, 0, 30).unwrap());
         market.pass_to(3);
-        let to = Amendment { settle_by: Some(market.at(10)), ..Amendment::default() };
+        let to = Amendment { settle_by: Some(market.at(10)), if_revision: Some(0), ..Amendment::NONE };
         market.stage.pause(side);
         market.begin(side, Amend::new(party(side), key("c/t"), to));
         market.begin(side, ChangeOffer::amend(party(side), reference.parse().unwrap(), to));

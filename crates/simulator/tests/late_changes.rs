@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use harbourline_simulator::stage::{Stage, key, legs, member, offer, party, trade};
 use ledger::{
-    Amendment, Amount, BusinessDay, Code, Controls, Instruction, Mandate, MandateTerms, Offer,
+    Amendment, Amount, BusinessDay, Code, Controls, Instruction, InstructionState, Mandate, MandateTerms, Offer,
     Offset, Outcome, Rights, Term,
 };
-use participant::{Amend, ChangeCall, ChangeMandates, ChangeOffer, Command, PendingCommand, Poll};
+use participant::{Amend, Cancellation, MakeOffer, ChangeMandates, ChangeOffer, Command, PendingCommand, Poll, Tie};
 
 const MOMENT: Duration = Duration::from_millis(20);
 const HOLD: Amendment = Amendment { hold: Some(true), ..Amendment::NONE };
@@ -45,16 +45,28 @@ fn run<C: Command>(stage: &mut Stage, command: C) -> Result<(), Code> {
     Call::begin(stage, command).finish(stage).map(drop)
 }
 
-fn under(id: &str) -> ChangeCall {
-    ChangeCall { id: id.into(), ..ChangeCall::default() }
+fn tie(id: &str, as_of: Offset) -> Tie {
+    Tie { id: id.into(), as_of: Some(as_of) }
 }
 
-fn of_instruction(id: &str, to: Amendment) -> Amend {
-    Amend::new(party("a"), key("c/t"), to).for_call(under(id))
+fn of_instruction(tie: Tie, to: Amendment) -> Amend {
+    Amend::new(party("a"), key("c/t"), to).tied(tie)
 }
 
-fn of_offer(id: &str, to: Amendment) -> ChangeOffer {
-    ChangeOffer::amend(party("a"), "s".parse().unwrap(), to).for_call(under(id))
+fn of_offer(tie: Tie, to: Amendment) -> ChangeOffer {
+    ChangeOffer::amend(party("a"), "s".parse().unwrap(), to).tied(tie)
+}
+
+fn cancel_offer() -> ChangeOffer {
+    ChangeOffer::cancel(party("a"), "s".parse().unwrap())
+}
+
+fn pass(stage: &mut Stage, moments: usize) {
+    (0..moments).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
+}
+
+fn until(settle_by: Offset) -> Amendment {
+    Amendment { settle_by: Some(settle_by), ..Amendment::NONE }
 }
 
 /// `a` has an instruction and a matched offer on hold.
@@ -76,11 +88,24 @@ fn give_on_hold(stage: &mut Stage) {
     stage.instruct_with(side, term, controls).unwrap();
     stage.make_offer(Offer { controls, ..offer("s", "a delivers b 1 BOND for 9 EUR") }).unwrap();
     stage.make_offer(offer("p", "b receives a 1 BOND for 9 EUR")).unwrap();
-    (0..100).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
+    pass(stage, 100);
 }
 
+fn amend_both_with(stage: &mut Stage, tie: Tie, to: Amendment) -> [Result<(), Code>; 2] {
+    [run(stage, of_instruction(tie.clone(), to)), run(stage, of_offer(tie, to))]
+}
+
+/// Its caller has seen all that the log has.
 fn amend_both(stage: &mut Stage, id: &str, to: Amendment) -> [Result<(), Code>; 2] {
-    [run(stage, of_instruction(id, to)), run(stage, of_offer(id, to))]
+    amend_both_with(stage, tie(id, stage.now()), to)
+}
+
+fn amend_offer(stage: &mut Stage, to: Amendment) {
+    run(stage, of_offer(stage.tie(), to)).unwrap();
+}
+
+fn withdraw_request(stage: &mut Stage) {
+    run(stage, of_offer(stage.tie(), RELEASE).keeping_own_hold_if(true)).unwrap();
 }
 
 /// Whether each is on hold, and its revision.
@@ -97,6 +122,7 @@ fn a_late_copy_of_a_release_or_a_hold_succeeds_and_changes_nothing() {
         ("2", HOLD, (true, 2)),
         ("1", FIRST_RELEASE, (true, 2)),
         ("1", Amendment { if_revision: Some(2), ..RELEASE }, (true, 2)),
+        ("1", RELEASE, (true, 2)),
         ("3", RELEASE, (false, 3)),
         ("2", HOLD, (false, 3)),
     ] {
@@ -114,32 +140,57 @@ fn an_id_outlasts_hundreds_of_other_changes() {
     assert_eq!(standing(&stage), [(false, 301); 2]);
 }
 
+/// Each recording has a hold under the id 1, and then a release.
+#[test]
+fn an_id_outlasts_the_upgrade() {
+    let recordings =
+        [&include_bytes!("formats/stages/ids-5.bin")[..], include_bytes!("formats/stages/ids-6.bin")];
+    for mut stage in recordings.map(Stage::after) {
+        stage.upgrade();
+        assert_eq!(amend_both(&mut stage, "1", HOLD), [Ok(()); 2]);
+        assert_eq!(standing(&stage), [(false, 2); 2]);
+    }
+}
+
 #[test]
 fn a_hold_on_what_is_held_ends_a_release_that_was_given_up() {
     let mut stage = held();
+    let decided = tie("late", stage.now());
     assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
     assert_eq!(amend_both(&mut stage, "", FIRST_RELEASE), [Err(Code::IdConflict); 2]);
+    assert_eq!(amend_both_with(&mut stage, decided, RELEASE), [Err(Code::IdConflict); 2]);
     assert_eq!(standing(&stage), [(true, 1); 2]);
 }
 
 #[test]
-fn a_bare_release_gives_way_to_a_hold_that_came_after_its_call() {
+fn a_release_that_says_nothing_of_what_its_caller_saw_lifts_no_hold() {
     let mut stage = held();
-    let first = Call::begin(&stage, of_instruction("", RELEASE));
-    let second = Call::begin(&stage, of_offer("", RELEASE));
-    assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
-    let answers = [first.finish(&mut stage).err(), second.finish(&mut stage).err()];
-    assert_eq!((answers, standing(&stage)), ([Some(Code::IdConflict); 2], [(true, 1); 2]));
+    assert_eq!(amend_both_with(&mut stage, Tie::default(), RELEASE), [Err(Code::IdConflict); 2]);
+    assert_eq!(amend_both_with(&mut stage, Tie::default(), HOLD), [Ok(()); 2]);
+    assert_eq!(standing(&stage), [(true, 1); 2]);
 }
 
 #[test]
-fn a_bare_release_lifts_an_earlier_hold_that_its_replica_had_not_read() {
+fn a_release_that_was_decided_before_its_subject_was_made_does_not_lift_its_hold() {
+    let mut stage = Stage::default();
+    let decided = tie("early", stage.now());
+    let unknown = [Err(Code::UnknownInstruction), Err(Code::UnknownOffer)];
+    assert_eq!(amend_both_with(&mut stage, decided.clone(), RELEASE), unknown);
+    give_on_hold(&mut stage);
+    for late in [RELEASE, FIRST_RELEASE] {
+        assert_eq!(amend_both_with(&mut stage, decided.clone(), late), [Err(Code::IdConflict); 2]);
+    }
+    assert_eq!(standing(&stage), [(true, 0); 2]);
+}
+
+#[test]
+fn a_release_lifts_an_earlier_hold_that_its_replica_had_not_read() {
     let mut stage = held();
     stage.pause("a");
     let [_, release] = [HOLD, RELEASE].map(|to| {
-        let mut call = Call::begin(&stage, of_instruction("", to));
+        let mut call = Call::begin(&stage, of_instruction(stage.tie(), to));
         stage.poll_at(member("a"), &mut call.0, Duration::ZERO).unwrap();
-        stage.pass_to(stage.now().plus(MOMENT));
+        pass(&mut stage, 1);
         call
     });
     assert_eq!(standing(&stage)[0], (true, 0));
@@ -148,31 +199,128 @@ fn a_bare_release_lifts_an_earlier_hold_that_its_replica_had_not_read() {
     assert_eq!(standing(&stage)[0], (false, 2));
 }
 
+/// No round trip and no clock has a say.
+#[test]
+fn a_deadline_passes_the_change_that_its_caller_saw_and_not_one_a_microsecond_later() {
+    for seconds in [60, 900] {
+        for (unseen_us, answer) in [(0, Ok(())), (1, Err(Code::IdConflict))] {
+            let mut stage = held();
+            let [first, second] =
+                [600, seconds].map(|it| until(stage.now().plus(Duration::from_secs(it))));
+            let before = stage.now();
+            amend_offer(&mut stage, first);
+            let changed_at = stage.offer_changes("a", before).unwrap()[0].offset;
+            let seen = tie("", Offset(changed_at.0 - unseen_us));
+            assert_eq!(run(&mut stage, of_offer(seen, second)), answer);
+        }
+    }
+}
+
+#[test]
+fn a_change_is_the_sole_one_only_until_another_follows_and_never_if_it_passes_any() {
+    let mut stage = held();
+    let is_sole = |stage: &Stage, tie: &Tie, to| {
+        stage.ask(&party("a"), |it| of_instruction(tie.clone(), to).is_sole_change(it)).unwrap()
+    };
+    let release = tie("1", stage.now());
+    run(&mut stage, of_instruction(release.clone(), RELEASE)).unwrap();
+    assert!(is_sole(&stage, &release, RELEASE));
+    let hold = tie("2", stage.now());
+    run(&mut stage, of_instruction(hold.clone(), HOLD)).unwrap();
+    assert!(!is_sole(&stage, &release, RELEASE) && !is_sole(&stage, &hold, HOLD));
+}
+
 #[test]
 fn a_late_copy_of_a_request_to_cancel_does_not_undo_its_withdrawal() {
     let mut stage = held();
-    let cancel = || ChangeOffer::cancel(party("a"), "s".parse().unwrap()).for_call(under("1"));
+    let cancel = || cancel_offer().tied(Tie { id: "1".into(), as_of: None });
     run(&mut stage, cancel()).unwrap();
     assert!(stage.offer("a", "s").is_cancel_requested);
-    run(&mut stage, of_offer("", RELEASE)).unwrap();
+    amend_offer(&mut stage, RELEASE);
     run(&mut stage, cancel()).unwrap();
     assert!(!stage.offer("a", "s").is_cancel_requested);
 }
 
+/// `None` stands for the request.
 #[test]
 fn withdrawing_a_request_to_cancel_lifts_only_the_hold_that_the_request_put_on() {
-    let cancel = || ChangeOffer::cancel(party("a"), "s".parse().unwrap());
     for (changes, stays_held) in [
-        (vec![cancel()], true),
-        (vec![of_offer("", RELEASE), cancel()], false),
-        (vec![of_offer("", RELEASE), cancel(), of_offer("", HOLD)], true),
-        (vec![of_offer("", RELEASE)], false),
+        (vec![None], true),
+        (vec![Some(RELEASE), None], false),
+        (vec![Some(RELEASE), None, Some(HOLD)], true),
+        (vec![Some(RELEASE), None, Some(Amendment { if_revision: Some(1), ..HOLD })], true),
+        (vec![Some(RELEASE)], false),
     ] {
         let mut stage = held();
-        changes.into_iter().for_each(|it| run(&mut stage, it).unwrap());
-        run(&mut stage, of_offer("", RELEASE).keeping_own_hold_if(true)).unwrap();
+        for change in changes {
+            match change {
+                Some(to) => amend_offer(&mut stage, to),
+                None => run(&mut stage, cancel_offer()).unwrap(),
+            }
+        }
+        withdraw_request(&mut stage);
         let status = stage.offer("a", "s");
         assert_eq!((status.is_cancel_requested, status.controls.is_held), (false, stays_held));
+    }
+}
+
+#[test]
+fn a_cancellation_that_comes_before_its_instruction_closes_the_id() {
+    let hour = Some(Duration::from_secs(3600));
+    for (name, span) in [("b/t", hour), ("a/t", hour), ("b/t", None)] {
+        let mut stage = Stage::default();
+        stage.fund("a", "1 EUR");
+        let payment = || trade(name, "a pays b 1 EUR");
+        for _ in 0..2 {
+            let cancellation = Cancellation::new(party("a"), key(name));
+            assert_eq!(run(&mut stage, cancellation), Err(Code::UnknownInstruction));
+        }
+        let shown = stage.instruction("a", name).err().map(|it| it.code);
+        assert_eq!(shown, Some(Code::UnknownInstruction));
+
+        stage.instruct_within(span, "b", payment()).unwrap();
+        let coordinated = stage.coordinate_within(span, name, &["a", "b"]).err().map(|it| it.code);
+        assert_eq!(coordinated, (name == "a/t").then_some(Code::Cancelled));
+        let instructed = stage.instruct_within(span, "a", payment());
+        assert_eq!(instructed.err().map(|it| it.code), Some(Code::Cancelled), "{name}");
+        pass(&mut stage, 100);
+        assert_eq!(stage.balance("a", "EUR", "a"), 1);
+    }
+}
+
+#[test]
+fn a_cancellation_that_comes_before_its_offer_closes_the_reference() {
+    let mut stage = Stage::default();
+    assert_eq!(run(&mut stage, cancel_offer()), Err(Code::UnknownOffer));
+    let late = MakeOffer::new(offer("s", "a delivers b 1 BOND"), false);
+    assert_eq!(run(&mut stage, late), Err(Code::Cancelled));
+    assert_eq!(run(&mut stage, cancel_offer()), Err(Code::UnknownOffer));
+}
+
+/// The node has read neither when it sends both, as twins would.
+#[test]
+fn of_an_offer_and_a_cancellation_that_cross_the_log_takes_one_and_both_answers_are_true() {
+    for cancels_first in [false, true] {
+        let mut stage = Stage::default();
+        stage.pause("a");
+        let mut making = Call::begin(&stage, MakeOffer::new(offer("s", "a delivers b 1 BOND"), false));
+        let mut cancelling = Call::begin(&stage, cancel_offer());
+        for cancels in [cancels_first, !cancels_first] {
+            match cancels {
+                true => drop(stage.poll_at(member("a"), &mut cancelling.0, Duration::ZERO).unwrap()),
+                false => drop(stage.poll_at(member("a"), &mut making.0, Duration::ZERO).unwrap()),
+            }
+            pass(&mut stage, 1);
+        }
+        stage.wake("a");
+        let answers = (making.finish(&mut stage).err(), cancelling.finish(&mut stage).map(|it| it.state));
+        match cancels_first {
+            true => assert_eq!(answers, (Some(Code::Cancelled), Err(Code::UnknownOffer))),
+            false => assert_eq!(answers, (None, Ok(InstructionState::Cancelled))),
+        }
+        pass(&mut stage, 50);
+        let alleged = stage.offers("b", ledger::OfferFilter::default());
+        assert!(alleged.iter().all(|it| it.state.is_final()), "{alleged:?}");
     }
 }
 
@@ -191,134 +339,21 @@ fn a_change_that_crosses_an_earlier_close_does_not_put_the_deadline_back() {
     stage.make_offer(Offer { settle_by, ..offer("s", "a delivers b 1 BOND for 9 EUR") }).unwrap();
     stage.pause("a");
     let earlier = close_after(&mut stage, 60);
-    let mut call = Call::begin(&stage, of_offer("", HOLD));
+    let mut call = Call::begin(&stage, of_offer(stage.tie(), HOLD));
     stage.poll_at(member("a"), &mut call.0, Duration::ZERO).unwrap();
     stage.wake("a");
     let status = call.finish(&mut stage).unwrap();
     assert_eq!((status.controls.is_held, status.settle_by), (true, earlier));
 }
 
-fn terms(total: u64, expires_at: Offset) -> MandateTerms {
-    MandateTerms {
-        total_limit: Amount::new(total).ok(),
-        ..MandateTerms::new(Rights::TRANSFER, Amount::MAX, expires_at)
-    }
-}
-
-fn grant(stage: &mut Stage, grantee: &str, total: u64) -> ChangeMandates {
-    let instruments = vec!["EUR".parse().unwrap()];
-    let mandate =
-        Mandate { grantee: party(grantee), instruments, terms: terms(total, Offset::MAX) };
-    ChangeMandates::new(stage.mandate_change("a", Vec::new(), vec![mandate]))
-}
-
-fn has_mandate(stage: &Stage) -> bool {
-    !stage.ask(&party("a"), |it| it.mandates(&party("a"), Some(&party("b")))).unwrap().is_empty()
-}
-
-#[test]
-fn a_grant_fails_if_its_own_mandate_has_been_revoked_since_its_listing() {
-    let mut stage = held();
-    stage.grant("a", "b", terms(1000, Offset::MAX));
-    let listed_at = Some(stage.now());
-    stage.revoke("a", "b");
-    let [lowered, other] = ["b", "c"].map(|it| grant(&mut stage, it, 800).as_of(listed_at));
-    assert_eq!((run(&mut stage, lowered), has_mandate(&stage)), (Err(Code::IdConflict), false));
-    assert_eq!(run(&mut stage, other), Ok(()));
-}
-
-#[test]
-fn a_bare_grant_gives_way_to_a_later_revocation_that_found_nothing_on_file() {
-    let mut stage = Stage::default();
-    let late = grant(&mut stage, "b", 100);
-    let late = Call::begin(&stage, late);
-    stage.revoke("a", "b");
-    assert_eq!((late.finish(&mut stage), has_mandate(&stage)), (Err(Code::IdConflict), false));
-    let next = grant(&mut stage, "b", 100);
-    assert_eq!((run(&mut stage, next), has_mandate(&stage)), (Ok(()), true));
-}
-
-#[test]
-fn a_grant_without_a_total_ends_the_count_only_if_it_has_another_expiry() {
-    let mut stage = Stage::default();
-    stage.fund("a", "1000 EUR");
-    stage.grant("a", "b", terms(100, Offset::MAX));
-    stage.submit(&trade("b/first", "a pays b 100 EUR")).unwrap();
-    let later = stage.now().plus(Duration::from_secs(3600));
-    for (expires_at, outcome) in
-        [(Offset::MAX, Outcome::Aborted(Code::NoMandate)), (later, Outcome::Committed)]
-    {
-        let mut stage = stage.fork();
-        [0, 100].into_iter().for_each(|total| stage.grant("a", "b", terms(total, expires_at)));
-        stage.submit(&trade("b/second", "a pays b 100 EUR")).unwrap();
-        assert_eq!(stage.outcome("b", "b/second"), Some(outcome));
-    }
-}
-
-#[test]
-fn a_revocation_that_its_caller_has_seen_stops_no_grant_whatever_else_has_changed() {
-    let mut stage = held();
-    for restarts in [false, true] {
-        stage.grant("a", "b", terms(1000, Offset::MAX));
-        stage.revoke("a", "b");
-        let listed_at = Some(stage.now());
-        if restarts {
-            stage.restart("a", stage.disk("a"));
-        }
-        stage.grant("a", "c", terms(1000, Offset::MAX));
-        let afresh = grant(&mut stage, "b", 800).as_of(listed_at);
-        assert_eq!((run(&mut stage, afresh), has_mandate(&stage)), (Ok(()), true));
-    }
-}
-
-#[test]
-fn a_restart_lets_no_grant_pass_over_a_revocation_that_its_caller_had_not_seen() {
-    let mut stage = held();
-    stage.grant("a", "b", terms(1000, Offset::MAX));
-    let listed_at = Some(stage.now());
-    stage.revoke("a", "b");
-    stage.restart("a", stage.disk("a"));
-    for _ in 0..2 {
-        let lowered = grant(&mut stage, "b", 800).as_of(listed_at);
-        assert_eq!(run(&mut stage, lowered), Err(Code::IdConflict));
-        stage.grant("a", "c", terms(1000, Offset::MAX));
-    }
-}
-
 #[test]
 fn a_new_hold_that_names_the_revision_before_still_ends_a_release_that_was_given_up() {
-    let mut stage = held();
-    for id in ["first", "second"] {
-        let hold = Amendment { if_revision: Some(0), ..HOLD };
-        assert_eq!(amend_both(&mut stage, id, hold), [Ok(()); 2]);
-    }
-    let late = Amendment { if_revision: Some(1), ..RELEASE };
-    assert_eq!(amend_both(&mut stage, "late", late), [Err(Code::IdConflict); 2]);
-    assert_eq!(standing(&stage), [(true, 2); 2]);
-}
-
-#[test]
-fn a_coordinator_that_instructs_on_hold_ends_a_release_that_was_given_up() {
-    let mut stage = Stage::default();
-    stage.coordinate_within(Some(Duration::from_secs(3600)), "a/t", &["a", "b"]).unwrap();
-    assert!(stage.amend("a", "a/t", HOLD).unwrap());
-    let late = [RELEASE, Amendment { if_revision: Some(1), ..RELEASE }]
-        .map(|to| Call::begin(&stage, Amend::new(party("a"), key("a/t"), to)));
-    let legs = legs("a pays b 1 EUR");
-    let side = Instruction { party: party("a"), key: key("a/t"), legs, sides: None };
-    let term = stage.instruction("a", "a/t").unwrap().term.unwrap();
-    stage.instruct_with(side, term, Controls { is_held: true, ..Controls::default() }).unwrap();
-    assert_eq!(late.map(|it| it.finish(&mut stage).err()), [Some(Code::IdConflict); 2]);
-    assert!(stage.instruction("a", "a/t").unwrap().controls.is_held);
-}
-
-#[test]
-fn a_hold_without_an_id_ends_a_release_that_was_given_up_however_often_it_is_repeated() {
-    let mut stage = held();
-    assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
-    for _ in 0..3 {
-        let hold = Amendment { if_revision: Some(0), ..HOLD };
-        assert_eq!(amend_both(&mut stage, "", hold), [Ok(()); 2]);
+    for ids in [["first", "second"], ["", ""]] {
+        let mut stage = held();
+        for id in ids {
+            let hold = Amendment { if_revision: Some(0), ..HOLD };
+            assert_eq!(amend_both(&mut stage, id, hold), [Ok(()); 2]);
+        }
         let late = Amendment { if_revision: Some(1), ..RELEASE };
         assert_eq!(amend_both(&mut stage, "late", late), [Err(Code::IdConflict); 2]);
         assert_eq!(standing(&stage), [(true, 2); 2]);
@@ -326,67 +361,44 @@ fn a_hold_without_an_id_ends_a_release_that_was_given_up_however_often_it_is_rep
 }
 
 #[test]
+fn a_coordinator_that_instructs_on_hold_ends_a_release_that_was_given_up() {
+    for was_held in [true, false] {
+        let mut stage = Stage::default();
+        stage.coordinate_within(Some(Duration::from_secs(3600)), "a/t", &["a", "b"]).unwrap();
+        assert!(!was_held || stage.amend("a", "a/t", HOLD).unwrap());
+        let named = Amendment { if_revision: Some(was_held.into()), ..RELEASE };
+        let late = [(RELEASE, stage.tie()), (named, Tie::default())]
+            .map(|(to, tie)| Call::begin(&stage, Amend::new(party("a"), key("a/t"), to).tied(tie)));
+        let legs = legs("a pays b 1 EUR");
+        let side = Instruction { party: party("a"), key: key("a/t"), legs, sides: None };
+        let term = stage.instruction("a", "a/t").unwrap().term.unwrap();
+        stage.instruct_with(side, term, Controls { is_held: true, ..Controls::default() }).unwrap();
+        assert_eq!(late.map(|it| it.finish(&mut stage).err()), [Some(Code::IdConflict); 2]);
+        assert!(stage.instruction("a", "a/t").unwrap().controls.is_held);
+    }
+}
+
+#[test]
 fn a_late_hold_that_also_extends_does_not_undo_an_earlier_deadline() {
     let mut stage = held();
     let [soon, later] = [60, 7200].map(|it| stage.now().plus(Duration::from_secs(it)));
-    let extending = Amendment { settle_by: Some(later), ..HOLD };
-    let first = Call::begin(&stage, of_instruction("", extending));
-    let second = Call::begin(&stage, of_offer("", extending));
-    let shortening = Amendment { settle_by: Some(soon), ..Amendment::default() };
-    assert_eq!(amend_both(&mut stage, "", shortening), [Ok(()); 2]);
-    let answers = [first.finish(&mut stage).err(), second.finish(&mut stage).err()];
-    assert_eq!((answers, stage.offer("a", "s").settle_by), ([Some(Code::IdConflict); 2], soon));
+    let (decided, extending) = (stage.tie(), Amendment { settle_by: Some(later), ..HOLD });
+    assert_eq!(amend_both(&mut stage, "", until(soon)), [Ok(()); 2]);
+    let answers = amend_both_with(&mut stage, decided, extending);
+    assert_eq!((answers, stage.offer("a", "s").settle_by), ([Err(Code::IdConflict); 2], soon));
 }
 
 #[test]
-fn a_bare_grant_has_seen_all_that_its_replica_had_read_when_it_arrived() {
-    let mut stage = held();
-    stage.grant("a", "b", terms(1000, Offset::MAX));
-    stage.revoke("a", "b");
-    // The call ages while the log seems to stand still, as it does behind a link that has slowed.
-    let call = ChangeCall { seen: stage.now(), waited: 3 * MOMENT, ..ChangeCall::default() };
-    let afresh = grant(&mut stage, "b", 100).for_call(&call);
-    assert_eq!((run(&mut stage, afresh), has_mandate(&stage)), (Ok(()), true));
-}
-
-#[test]
-fn a_call_gives_way_to_what_came_while_its_node_s_clock_stood_still() {
-    fn finish<C: Command>(call: Call<C>, stage: &mut Stage) -> Option<Code> {
-        Call(call.0, stage.now()).finish(stage).err()
-    }
-    let mut stage = held();
-    let now = stage.now();
-    let arrival = || ChangeCall { seen: now, reckoned: Some(now), ..ChangeCall::default() };
-    let granting = grant(&mut stage, "b", 100).for_call(&arrival());
-    let granting = Call::begin(&stage, granting);
-    let release = Call::begin(&stage, of_instruction("", RELEASE).for_call(arrival()));
-    stage.revoke("a", "b");
-    run(&mut stage, of_instruction("", HOLD)).unwrap();
-    assert_eq!(
-        [finish(granting, &mut stage), finish(release, &mut stage)],
-        [Some(Code::IdConflict); 2]
-    );
-}
-
-#[test]
-fn a_hold_outlasts_the_request_to_cancel_before_it_whatever_it_names() {
-    let mut stage = held();
-    run(&mut stage, of_offer("", RELEASE)).unwrap();
-    stage.cancel_offer("a", "s").unwrap();
-    run(&mut stage, of_offer("", Amendment { if_revision: Some(1), ..HOLD })).unwrap();
-    run(&mut stage, of_offer("", RELEASE).keeping_own_hold_if(true)).unwrap();
-    assert!(stage.offer("a", "s").controls.is_held);
-}
-
-#[test]
-fn a_grant_that_was_decided_before_a_history_was_given_up_must_be_decided_again() {
-    let mut stage = held();
-    let listed_at = stage.now();
-    stage.pass_to(listed_at.plus(MOMENT));
-    stage.abandon(stream::Abandoned::between(listed_at, stage.now()));
-    for (as_of, answer) in [(listed_at, Err(Code::IdConflict)), (stage.now(), Ok(()))] {
-        let call = grant(&mut stage, "b", 100).as_of(Some(as_of));
-        assert_eq!((run(&mut stage, call), has_mandate(&stage)), (answer, answer.is_ok()));
+fn a_release_that_succeeded_because_another_had_done_its_work_lifts_no_later_hold() {
+    for release in [FIRST_RELEASE, RELEASE] {
+        let mut stage = held();
+        let decided = stage.now();
+        for id in ["1", "2"] {
+            assert_eq!(amend_both_with(&mut stage, tie(id, decided), release), [Ok(()); 2]);
+        }
+        assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
+        assert_eq!(amend_both(&mut stage, "2", RELEASE), [Ok(()); 2]);
+        assert_eq!(standing(&stage), [(true, 2); 2]);
     }
 }
 
@@ -394,8 +406,7 @@ fn a_grant_that_was_decided_before_a_history_was_given_up_must_be_decided_again(
 fn a_matched_offer_shows_its_counterparty_s_present_deadline() {
     let mut stage = held();
     let soon = stage.now().plus(Duration::from_secs(60));
-    run(&mut stage, of_offer("", Amendment { settle_by: Some(soon), ..Amendment::default() }))
-        .unwrap();
+    amend_offer(&mut stage, until(soon));
     let [sale, purchase] = [("a", "s"), ("b", "p")].map(|(party, name)| stage.offer(party, name));
     assert_eq!(sale.counterparty_settle_by, Some(purchase.settle_by));
     assert_eq!(purchase.counterparty_settle_by, Some(soon));
@@ -416,7 +427,193 @@ fn an_extension_that_crosses_the_match_reaches_the_counterparty_with_no_later_me
     stage.pause("b");
     stage.let_through("b");
     (0..200).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
-    assert_eq!(stage.offer("a", "s").state, ledger::InstructionState::Pending);
+    assert_eq!(stage.offer("a", "s").state, InstructionState::Pending);
+}
+
+#[test]
+fn an_extension_that_a_pairing_overtakes_is_confirmed_only_once_the_counterparty_has_it() {
+    let mut stage = Stage::default();
+    let [soon, later] = [2, 600].map(|it| stage.now().plus(Duration::from_secs(it)));
+    stage.make_offer(Offer { settle_by: soon, ..offer("s", "a receives b 1 BOND") }).unwrap();
+    stage.delay("a");
+    let extension = Amendment { settle_by: Some(later), ..Amendment::default() };
+    let mut call = Call::begin(&stage, of_offer(stage.tie(), extension));
+    stage.poll_at(member("a"), &mut call.0, Duration::ZERO).unwrap();
+    stage.make_offer(offer("p", "b delivers a 1 BOND")).unwrap();
+    stage.pause("a");
+    stage.let_through("a");
+    stage.delay("a");
+    stage.wake("a");
+    if let Poll::Pending(_) = stage.poll_at(member("a"), &mut call.0, Duration::ZERO).unwrap() {
+        stage.let_through("a");
+        call.finish(&mut stage).unwrap();
+    }
+    stage.pause("a");
+    (0..200).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
+    assert_eq!(stage.offer("b", "p").state, InstructionState::Pending);
+}
+
+/// The offer of `a` is paired, and the log then takes an extension that was made before that.
+fn cross_the_match(stage: &mut Stage, if_revision: Option<u32>) -> Call<ChangeOffer> {
+    stage.make_offer(offer("s", "a receives b 1 BOND")).unwrap();
+    stage.delay("a");
+    let extension = Amendment { if_revision, ..until(Offset::MAX) };
+    let mut call = Call::begin(stage, of_offer(tie("1", stage.now()), extension));
+    stage.poll_at(member("a"), &mut call.0, Duration::ZERO).unwrap();
+    stage.make_offer(offer("p", "b delivers a 1 BOND")).unwrap();
+    call
+}
+
+#[test]
+fn an_extension_that_crosses_the_match_takes_one_revision() {
+    for if_revision in [None, Some(0)] {
+        let mut stage = Stage::default();
+        let extension = cross_the_match(&mut stage, if_revision);
+        stage.let_through("a");
+        assert_eq!(stage.offer("a", "s").controls.revision, 0);
+        let status = extension.finish(&mut stage).unwrap();
+        assert_eq!((status.settle_by, status.controls.revision), (Offset::MAX, 1));
+    }
+}
+
+#[test]
+fn a_hold_that_lost_its_turn_to_such_an_extension_is_sent_again_at_once_and_ends_it() {
+    for if_revision in [None, Some(0)] {
+        let mut stage = Stage::default();
+        let extension = cross_the_match(&mut stage, if_revision);
+        let hold = Amendment { if_revision, ..HOLD };
+        let mut hold = Call::begin(&stage, of_offer(tie("2", stage.now()), hold));
+        stage.poll_at(member("a"), &mut hold.0, Duration::ZERO).unwrap();
+        stage.let_through("a");
+        let controls = hold.finish(&mut stage).unwrap().controls;
+        assert_eq!((controls.is_held, controls.revision), (true, 1));
+        assert_eq!(extension.finish(&mut stage).err(), Some(Code::IdConflict));
+    }
+}
+
+fn terms(total: u64, expires_at: Offset) -> MandateTerms {
+    MandateTerms {
+        total_limit: Amount::new(total).ok(),
+        ..MandateTerms::new(Rights::TRANSFER, Amount::MAX, expires_at)
+    }
+}
+
+fn grant(stage: &mut Stage, grantee: &str, total: u64) -> ChangeMandates {
+    grant_until(stage, grantee, terms(total, Offset::MAX))
+}
+
+fn grant_until(stage: &mut Stage, grantee: &str, terms: MandateTerms) -> ChangeMandates {
+    let mandate =
+        Mandate { grantee: party(grantee), instruments: vec!["EUR".parse().unwrap()], terms };
+    ChangeMandates::new(stage.mandate_change("a", Vec::new(), vec![mandate]))
+}
+
+fn has_mandate(stage: &Stage) -> bool {
+    !stage.ask(&party("a"), |it| it.mandates(&party("a"), Some(&party("b")))).unwrap().is_empty()
+}
+
+#[test]
+fn a_grant_fails_if_its_own_mandate_has_been_revoked_since_its_listing() {
+    for restarts in [false, true] {
+        let mut stage = Stage::default();
+        stage.grant("a", "b", terms(1000, Offset::MAX));
+        let listed_at = Some(stage.now());
+        stage.revoke("a", "b");
+        if restarts {
+            stage.restart("a", stage.disk("a"));
+        }
+        let [lowered, other] = ["b", "c"].map(|it| grant(&mut stage, it, 800).as_of(listed_at));
+        assert_eq!(run(&mut stage, other), Ok(()));
+        assert_eq!((run(&mut stage, lowered), has_mandate(&stage)), (Err(Code::IdConflict), false));
+    }
+}
+
+#[test]
+fn a_revocation_that_its_caller_has_seen_stops_no_grant_whatever_else_has_changed() {
+    let mut stage = Stage::default();
+    stage.grant("a", "b", terms(1000, Offset::MAX));
+    stage.revoke("a", "b");
+    let listed_at = Some(stage.now());
+    stage.grant("a", "c", terms(1000, Offset::MAX));
+    let afresh = grant(&mut stage, "b", 800).as_of(listed_at);
+    assert_eq!((run(&mut stage, afresh), has_mandate(&stage)), (Ok(()), true));
+}
+
+#[test]
+fn a_bare_grant_is_taken_only_if_its_mandate_has_never_existed_or_is_just_so() {
+    let mut stage = Stage::default();
+    let bare = |stage: &mut Stage, grantee, total| {
+        let call = grant(stage, grantee, total);
+        run(stage, call)
+    };
+    let answers = [100, 100, 200].map(|total| bare(&mut stage, "b", total));
+    assert_eq!(answers, [Ok(()), Ok(()), Err(Code::IdConflict)]);
+    // The revocation for `c` finds nothing on file.
+    for grantee in ["b", "c"] {
+        stage.revoke("a", grantee);
+        assert_eq!(bare(&mut stage, grantee, 100), Err(Code::IdConflict));
+    }
+    assert!(!has_mandate(&stage));
+}
+
+#[test]
+fn a_grant_that_was_decided_before_a_history_was_given_up_must_be_decided_again() {
+    let mut stage = Stage::default();
+        let listed_at = stage.now();
+        stage.pass_to(listed_at.plus(MOMENT));
+        stage.abandon(stream::Abandoned::between(listed_at, stage.now()));
+        for (as_of, answer) in [(listed_at, Err(Code::IdConflict)), (stage.now(), Ok(()))] {
+            let call = grant(&mut stage, "b", 100).as_of(Some(as_of));
+            assert_eq!((run(&mut stage, call), has_mandate(&stage)), (answer, answer.is_ok()));
+        }
+}
+
+/// `b` has used up a total of 100, whose mandate lasts for a minute.
+fn used_up() -> (Stage, Offset) {
+    let mut stage = Stage::default();
+    stage.fund("a", "1000 EUR");
+    let expires_at = stage.now().plus(Duration::from_secs(60));
+    stage.grant("a", "b", terms(100, expires_at));
+    stage.submit(&trade("b/first", "a pays b 100 EUR")).unwrap();
+    (stage, expires_at)
+}
+
+/// Only a commit shows that the issuer's node has started its count afresh too.
+#[test]
+fn a_count_restarts_after_a_revocation_or_a_lapse_and_not_with_another_expiry() {
+    type Meanwhile = fn(&mut Stage, Offset);
+    let steps: [(Meanwhile, Outcome); 4] = [
+        (|_, _| {}, Outcome::Aborted(Code::NoMandate)),
+        (|it, _| it.grant("a", "b", terms(0, Offset::MAX)), Outcome::Aborted(Code::NoMandate)),
+        (|it, _| it.revoke("a", "b"), Outcome::Committed),
+        (|it, expires_at| it.pass_to(expires_at.plus(MOMENT)), Outcome::Committed),
+    ];
+    for (step, outcome) in steps {
+        let (mut stage, expires_at) = used_up();
+        step(&mut stage, expires_at);
+        stage.grant("a", "b", terms(100, expires_at.plus(Duration::from_secs(3600))));
+        stage.submit(&trade("b/second", "a pays b 100 EUR")).unwrap();
+        assert_eq!(stage.outcome("b", "b/second"), Some(outcome));
+    }
+}
+
+#[test]
+fn a_grant_without_an_expiry_keeps_that_of_a_count_however_often_it_leaves_the_total_out() {
+    let (mut stage, expires_at) = used_up();
+    let regrant = |stage: &mut Stage, total| {
+        let call = grant_until(stage, "b", terms(total, Offset::ZERO)).as_of(Some(stage.now()));
+        run(stage, call).unwrap();
+        let listed = stage.ask(&party("a"), |it| it.mandates(&party("a"), Some(&party("b"))));
+        let is_cash = |it: &ledger::MandateStatus| it.mandate.instruments[0].as_str() == "EUR";
+        listed.unwrap().into_iter().find(is_cash).unwrap().mandate.terms.expires_at
+    };
+    assert_eq!([0, 0, 100].map(|total| regrant(&mut stage, total)), [expires_at; 3]);
+    stage.submit(&trade("b/second", "a pays b 1 EUR")).unwrap();
+    assert_eq!(stage.outcome("b", "b/second"), Some(Outcome::Aborted(Code::NoMandate)));
+
+    stage.revoke("a", "b");
+    let in_a_day = stage.now().plus(Duration::from_secs(86_400));
+    assert!((in_a_day.minus(MOMENT)..in_a_day.plus(MOMENT)).contains(&regrant(&mut stage, 100)));
 }
 
 #[test]
@@ -437,68 +634,4 @@ fn a_trade_that_was_sealed_with_the_names_of_a_lost_history_is_sealed_again() {
         });
         assert_eq!(progress.err().map(|it| it.code), refusal);
     }
-}
-
-#[test]
-fn a_release_that_succeeded_because_another_had_done_its_work_lifts_no_later_hold() {
-    let mut stage = held();
-    assert_eq!(amend_both(&mut stage, "1", FIRST_RELEASE), [Ok(()); 2]);
-    assert_eq!(amend_both(&mut stage, "2", FIRST_RELEASE), [Ok(()); 2]);
-    assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
-    assert_eq!(amend_both(&mut stage, "2", RELEASE), [Ok(()); 2]);
-    assert_eq!(standing(&stage), [(true, 2); 2]);
-}
-
-#[test]
-fn nor_does_one_that_another_had_overtaken() {
-    let mut stage = held();
-    let first = Call::begin(&stage, of_instruction("2", RELEASE));
-    let second = Call::begin(&stage, of_offer("2", RELEASE));
-    assert_eq!(amend_both(&mut stage, "1", RELEASE), [Ok(()); 2]);
-    assert_eq!([first.finish(&mut stage).err(), second.finish(&mut stage).err()], [None; 2]);
-    assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
-    assert_eq!(amend_both(&mut stage, "2", RELEASE), [Ok(()); 2]);
-    assert_eq!(standing(&stage).map(|it| it.0), [true; 2]);
-}
-
-/// A read barrier takes a [`MOMENT`], so the replica can date a call no more closely.
-#[test]
-fn only_an_earlier_deadline_passes_a_change_that_may_have_come_before_its_call() {
-    let within = |stage: &Stage, seconds| Amendment {
-        settle_by: Some(stage.now().plus(Duration::from_secs(seconds))),
-        ..Amendment::default()
-    };
-    for (waited, seconds, answer) in [
-        (MOMENT / 2, 60, Ok(())),
-        (MOMENT / 2, 900, Err(Code::IdConflict)),
-        (MOMENT * 2, 60, Err(Code::IdConflict)),
-    ] {
-        let mut stage = held();
-        assert!(stage.amend("a", "c/t", within(&stage, 600)).unwrap());
-        let call = of_instruction("", within(&stage, seconds));
-        assert_eq!(run(&mut stage, call.for_call(ChangeCall { waited, ..under("") })), answer);
-    }
-}
-
-#[test]
-fn an_extension_that_a_pairing_overtakes_is_confirmed_only_once_the_counterparty_has_it() {
-    let mut stage = Stage::default();
-    let [soon, later] = [2, 600].map(|it| stage.now().plus(Duration::from_secs(it)));
-    stage.make_offer(Offer { settle_by: soon, ..offer("s", "a receives b 1 BOND") }).unwrap();
-    stage.delay("a");
-    let extension = Amendment { settle_by: Some(later), ..Amendment::default() };
-    let mut call = Call::begin(&stage, of_offer("", extension));
-    stage.poll_at(member("a"), &mut call.0, Duration::ZERO).unwrap();
-    stage.make_offer(offer("p", "b delivers a 1 BOND")).unwrap();
-    stage.pause("a");
-    stage.let_through("a");
-    stage.delay("a");
-    stage.wake("a");
-    if let Poll::Pending(_) = stage.poll_at(member("a"), &mut call.0, Duration::ZERO).unwrap() {
-        stage.let_through("a");
-        call.finish(&mut stage).unwrap();
-    }
-    stage.pause("a");
-    (0..200).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
-    assert_eq!(stage.offer("b", "p").state, ledger::InstructionState::Pending);
 }

@@ -162,10 +162,12 @@ fn repeating_or_amending_a_grant_keeps_what_is_used_and_in_flight() {
 }
 
 #[test]
-fn another_expiry_or_a_revocation_starts_a_total_that_earlier_trades_do_not_use() {
+fn a_renewal_or_a_revocation_starts_a_total_that_earlier_trades_do_not_use() {
     let renewals: [fn(&mut Stage); 2] = [
         |stage| {
-            stage.grant("a", "b", MandateTerms { expires_at: Offset(u64::MAX - 1), ..in_all(100) })
+            let instruments = vec!["EUR".parse().unwrap()];
+            let new = Mandate { grantee: party("b"), instruments, terms: in_all(100) };
+            stage.change_mandates("a", vec![new.revocation()], vec![new])
         },
         |stage| {
             stage.revoke("a", "b");

@@ -487,7 +487,7 @@ fn one_release_of_an_offer_lifts_one_hold() {
     let mut stage = market("10 BOND", "95 EUR");
     make(&mut stage, [held(offer("s", SALE))]);
     let release = participant::ChangeOffer::amend(party("a"), "s".parse().unwrap(), hold(false));
-    let mut call = participant::PendingCommand::new(release, Duration::ZERO);
+    let mut call = participant::PendingCommand::new(release.tied(stage.tie()), Duration::ZERO);
     stage.poll_at(member("a"), &mut call, Duration::ZERO).unwrap();
     pass(&mut stage, 100);
     stage.amend_offer("a", "s", Amendment { if_revision: Some(1), ..hold(true) }).unwrap();

@@ -97,6 +97,7 @@ impl From<InstructionStatus> for v1::InstructionStatus {
         let (state, problem) = state_fields(status.state);
         let (expires_at, settle_by) = status.term.map(term_fields).unwrap_or_default();
         Self {
+            sole_change: false,
             offset: status.offset.0,
             party: status.party.to_string(),
             coordinator: status.key.submitter.to_string(),

@@ -119,6 +119,7 @@ impl From<OfferStatus> for v1::Offer {
             trade_id: key.id.to_string(),
         });
         Self {
+            sole_change: false,
             offset: status.offset.0,
             party: terms.party.to_string(),
             reference: or_empty(status.reference),

@@ -122,11 +122,11 @@ const fieldsOf = (mandate, instrument) => ({
 });
 
 /** In words, if these fields would let the grantee move again what a total limit has counted. */
-function refill(mandate, { instrument, total_limit, seconds }) {
+function refill(mandate, { instrument, total_limit, renew }) {
   if (!mandate?.used) return undefined;
   if (!total_limit) return `This removes the total limit of ${quantity(mandate.total_limit, instrument)}.`;
-  if (seconds === SAME_EXPIRY) return undefined;
-  return `A new expiry starts the count at zero, so ${mandate.grantee} can move the whole total again.`;
+  if (!renew) return undefined;
+  return `Renewing it starts the count at zero, so ${mandate.grantee} can move the whole total again.`;
 }
 
 function Grant({ api, party, registry, mandates, onChanged }) {
@@ -158,7 +158,7 @@ function Grant({ api, party, registry, mandates, onChanged }) {
       total_limit: digitsOf(fields.total_limit, instrument) || "0",
       expires_at: seconds === SAME_EXPIRY ? fields.expires_at : after(now, seconds),
     };
-    return { grant: [mandate], as_of: latest.offset };
+    return { grant: [mandate], as_of: latest.offset, renew: !!(onFile?.used && fields.renew) };
   };
   const grant = async (event) => {
     event.preventDefault();
@@ -226,6 +226,20 @@ function Grant({ api, party, registry, mandates, onChanged }) {
             </select>
           </label>
         </div>
+        ${
+          onFile?.used &&
+          html`
+            <label class="choice">
+              <input
+                type="checkbox"
+                name="renew"
+                checked=${!!fields.renew}
+                onChange=${(event) => edit("renew", event.target.checked)}
+              />
+              Renew it, and count the total from zero
+            </label>
+          `
+        }
         ${warning && html`<p class="caution" role="status">${warning}</p>`}
         <${SendProblem} sending=${sending} refused="Not accepted" />
       <//>

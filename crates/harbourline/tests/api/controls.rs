@@ -163,12 +163,18 @@ async fn a_token_that_may_only_act_ties_its_release_and_learns_nothing_else() {
     let seen = post(&actor, "instruction", before.clone()).await.ok();
     assert!(seen["revision"] == 1 && !seen.to_string().contains("EUR"), "{seen}");
     let stranger = curl_with(Parties::Only([].into()), Parties::Only([].into()));
-    assert_eq!(post(&stranger, "instruction", before).await.error().1, "PERMISSION_DENIED");
+    assert_eq!(post(&stranger, "instruction", before.clone()).await.error().1, "PERMISSION_DENIED");
+    assert_eq!(stranger.post("/v1/offset", &before).await.error().1, "PERMISSION_DENIED");
+    let as_of = actor.post("/v1/offset", &before).await.ok()["offset"].clone();
+    let bare = post(&actor, "amend-instruction", json!({ "hold": "HOLD_OFF" })).await;
+    assert_eq!(bare.error().1, "INVALID_REQUEST");
 
     let release = json!({ "hold": "HOLD_OFF", "if_revision": 1, "change_id": "once" });
     assert_eq!(post(&actor, "amend-instruction", release.clone()).await.ok()["hold"], false);
     post(&actor, "amend-instruction", hold).await.ok();
     assert_eq!(post(&actor, "amend-instruction", release).await.ok()["hold"], true);
+    let late = json!({ "hold": "HOLD_OFF", "as_of": as_of });
+    assert_eq!(post(&actor, "amend-instruction", late).await.error().1, "ID_CONFLICT");
 }
 
 /// A market in which today has closed. Returns the days after it, by their distance.

@@ -26,7 +26,7 @@ async fn silent_connections_leave_a_node_its_files_and_its_callers() {
     const OPEN_FILES: u64 = 320;
     let test = market().await;
     let known = Raw::connect(test.profile("bank-a")).await;
-    let ask = async || known.stub().get_offset(known.request(v1::GetOffsetRequest {})).await;
+    let ask = async || known.stub().get_offset(known.request(v1::GetOffsetRequest::default())).await;
     ask().await.unwrap();
     let limit = Rlimit { current: Some(OPEN_FILES), maximum: Some(OPEN_FILES) };
     let pid = Pid::from_raw(test.nodes.pid("bank-a").unwrap() as i32);
@@ -255,7 +255,7 @@ async fn a_stranger_cannot_have_bad_tokens_checked_without_end() {
     let checked = AtomicUsize::new(0);
     let flood = join_all((0..AT_ONCE).map(async |_| {
         loop {
-            let request = stranger.request(v1::GetOffsetRequest {});
+            let request = stranger.request(v1::GetOffsetRequest::default());
             let code = stranger.stub().get_offset(request).await.unwrap_err().code();
             checked.fetch_add(usize::from(code == tonic::Code::Unauthenticated), Relaxed);
         }
@@ -264,7 +264,7 @@ async fn a_stranger_cannot_have_bad_tokens_checked_without_end() {
     let watch = async {
         while checked.load(Relaxed) < 4_000 {
             let newcomer = Raw::connect(test.profile("bank-a")).await;
-            newcomer.stub().get_offset(newcomer.request(v1::GetOffsetRequest {})).await.unwrap();
+            newcomer.stub().get_offset(newcomer.request(v1::GetOffsetRequest::default())).await.unwrap();
             let (checked, elapsed) = (checked.load(Relaxed), began.elapsed());
             let allowed = 2_000 + elapsed.as_millis() as usize;
             assert!(checked < allowed, "{checked} were checked in {elapsed:?}");

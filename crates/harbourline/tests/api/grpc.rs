@@ -59,7 +59,7 @@ async fn a_burst_of_small_calls_is_not_taken_for_an_attack() {
     let raw = Raw::connect(test.profile("bank-a")).await;
     let mut callers = tokio::task::JoinSet::new();
     for _ in 0..10_000 {
-        let requests = [(); 4].map(|()| raw.request(api::v1::GetOffsetRequest {}));
+        let requests = [(); 4].map(|()| raw.request(api::v1::GetOffsetRequest::default()));
         let mut stub = raw.stub();
         callers.spawn(async move {
             for request in requests {

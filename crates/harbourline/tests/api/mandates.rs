@@ -127,26 +127,34 @@ async fn a_late_copy_of_a_grant_cannot_undo_its_revocation() {
     let test = market().await;
     let (grantor, grantee) = (test.client("bank-a").await, test.client("bank-c").await);
     let raw = Raw::connect(test.profile("bank-a")).await;
-    let send = async |change_id: &str, expires_at: Offset| {
+    let send = async |change_id: &str, as_of: u64, expires_at: Offset| {
         let request = api::v1::SetMandatesRequest {
             grantor: "bank-a".into(),
             grant: vec![mandate(100, Offset::MAX).into()],
             revoke: Vec::new(),
             change_id: change_id.into(),
             expires_at: expires_at.0,
-            as_of: 0,
+            as_of,
+            renew: false,
         };
         raw.stub().set_mandates(raw.request(request)).await
     };
-    let granted_at = send("first", Offset::MAX).await.unwrap().into_inner().offset;
+    let granted_at = send("first", 0, Offset::MAX).await.unwrap().into_inner().offset;
     assert_eq!(collect(&grantee, "granted", &[1]).await, Outcome::Committed);
     let all = Revocation { grantee: party("bank-c"), instruments: Vec::new() };
     let revoked_at = grantor.set_mandates(&party("bank-a"), &[], &[all]).await.unwrap();
 
     // Long enough for the sequencer to have forgotten the first copy.
     pass(&grantor, Offset(granted_at).plus(stream::ONCE_WINDOW)).await;
-    assert_eq!(send("first", Offset::MAX).await.unwrap().into_inner().offset, granted_at);
-    assert_eq!(trailer(send("held-up", revoked_at).await).code, Code::Expired);
+    assert_eq!(send("first", 0, Offset::MAX).await.unwrap().into_inner().offset, granted_at);
+    for (as_of, expires_at, code) in [
+        (revoked_at.0, revoked_at, Code::Expired),
+        (granted_at, Offset::MAX, Code::IdConflict),
+        (0, Offset::MAX, Code::IdConflict),
+        (u64::MAX, Offset::MAX, Code::InvalidRequest),
+    ] {
+        assert_eq!(trailer(send("held-up", as_of, expires_at).await).code, code);
+    }
     assert_eq!(collect(&grantee, "revoked", &[1]).await, DENIED);
 }
 
@@ -168,7 +176,7 @@ async fn a_late_copy_of_a_revocation_of_everything_cannot_undo_a_later_grant() {
 }
 
 #[tokio::test]
-async fn the_command_line_refills_a_total_only_if_it_is_given_a_new_expiry() {
+async fn the_command_line_refills_a_total_only_if_it_is_told_to_renew() {
     let test = market().await;
     let grantee = test.client("bank-c").await;
     let grant = |terms: &str| {
@@ -185,14 +193,19 @@ async fn the_command_line_refills_a_total_only_if_it_is_given_a_new_expiry() {
     assert_eq!(grant("EUR --total-limit 80")["amended"], serde_json::json!(["EUR"]));
     assert_eq!(collect(&grantee, "repeated", &[1]).await, DENIED);
 
-    for terms in ["EUR --limit 50", "EUR --total-limit 80"] {
+    for terms in ["EUR --limit 50", "EUR --limit 50", "EUR --limit 4", "EUR --total-limit 80"] {
         assert_eq!(grant(terms)["expires_at"], first["expires_at"], "{terms}");
     }
     assert_eq!(collect(&grantee, "put-back", &[1]).await, DENIED);
 
-    assert_eq!(grant("EUR --total-limit 80 --for 1d")["amended"], serde_json::json!([]));
+    assert!(grant("EUR --total-limit 80 --for 2d")["expires_at"].as_u64() > first["expires_at"].as_u64());
+    assert_eq!(collect(&grantee, "prolonged", &[1]).await, DENIED);
+
+    assert_eq!(grant("EUR --total-limit 80 --renew")["amended"], serde_json::json!([]));
     assert_eq!(collect(&grantee, "renewed", &[80]).await, Outcome::Committed);
 
+    let uncounted = grant("LU0001 --limit 5 --for 1h")["expires_at"].as_u64();
+    assert!(uncounted < grant("LU0001 --limit 5")["expires_at"].as_u64());
     let long = grant("LU0001 --limit 5 --for 365d")["expires_at"].as_u64();
     assert!(grant("LU0001 --total-limit 80")["expires_at"].as_u64() < long);
 }

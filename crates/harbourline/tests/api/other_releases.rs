@@ -133,22 +133,6 @@ async fn a_node_of_format_4_is_sent_nothing_that_it_would_pass_over() {
     assert_eq!(calls.load(SeqCst), 1);
 }
 
-#[tokio::test]
-async fn a_node_of_format_5_is_sent_no_tie_that_the_caller_relies_on() {
-    let test = market().await;
-    let (profile, calls) = released(&test, 5).await;
-    let (client, own) = (Client::connect(&profile).await.unwrap(), party("bank-a"));
-    let reference = "P-1".parse().unwrap();
-    let codes = [
-        failed(client.cancel_offer_as("stored", &own, &reference).await),
-        failed(client.set_mandates_as_of(Some(Offset(1)), &own, &[], &[]).await),
-    ];
-    assert_eq!((codes, calls.load(SeqCst)), ([Code::InvalidRequest; 2], 0));
-    // The stand-in's answer is no offer.
-    assert_eq!(failed(client.cancel_offer(&own, &reference).await), Code::Unavailable);
-    assert_ne!(calls.load(SeqCst), 0);
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_netted_trades_receipt_is_exported_in_the_version_that_the_node_gave() {
     let test = market().await;

@@ -173,9 +173,9 @@ async fn no_other_token_on_its_connection_keeps_a_revoked_tokens_calls_open() {
     let (stolen, own) = (test.profile("bank-b"), test.profile("pension-fund"));
     let [thief, proxy] = [Raw::connect(stolen.clone()).await, Raw::connect(stolen.clone()).await];
     let mut kept = thief.stub().exchange(thief.request(futures::stream::pending())).await.unwrap();
-    proxy.stub().get_offset(proxy.request(v1::GetOffsetRequest {})).await.unwrap();
+    proxy.stub().get_offset(proxy.request(v1::GetOffsetRequest::default())).await.unwrap();
     let own = Raw::connect(own).await;
-    thief.stub().get_offset(own.request(v1::GetOffsetRequest {})).await.unwrap();
+    thief.stub().get_offset(own.request(v1::GetOffsetRequest::default())).await.unwrap();
     let follow = v1::FollowUpdatesRequest { party: "pension-fund".into(), ..Default::default() };
     let mut innocent = proxy.stub().follow_updates(own.request(follow)).await.unwrap();
 

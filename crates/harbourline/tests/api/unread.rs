@@ -159,7 +159,7 @@ async fn unread_reflection_ends_its_connection_whether_or_not_a_token_was_shown_
     assert!(reflections_kept(&stranger.channel, limit).await < limit);
 
     let (known, limit) = (deaf_connection_that_dials_once(&test).await, most(5 * BUDGET_BYTES));
-    known.stub().get_offset(known.request(v1::GetOffsetRequest {})).await.unwrap();
+    known.stub().get_offset(known.request(v1::GetOffsetRequest::default())).await.unwrap();
     assert!(reflections_kept(&known.channel, limit).await < limit);
 }
 

@@ -48,6 +48,7 @@ async fn lowering_a_total_keeps_what_is_used_and_every_other_term() {
 async fn a_grant_that_refills_a_total_asks_first() {
     let (_test, browser) = amending().await;
     browser.fill("[name=seconds]", "30 days").await;
+    browser.press("Renew it").await;
     browser.press("Grant").await;
     browser.sees("dialog", &["bank-c can move the whole total again"]).await;
     browser.sees("Granted by bank-a", &["600 of 1,000"]).await;

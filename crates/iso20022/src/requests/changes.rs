@@ -63,7 +63,7 @@ impl Session {
             return Ok(());
         }
         let (party, reference, name) = (&owner.party, &request.reference, case.name());
-        let client = self.client.with_optional_ties().before_change();
+        let client = self.client.before_change();
         let standing = self.latest_through(&client, request, owner).await;
         if standing.is_err() {
             self.check_served(owner).await?;
@@ -188,10 +188,12 @@ impl Session {
         key: Option<[u8; 32]>,
     ) -> Result<(Verdict, OfferStatus), Stop> {
         let reference = &case.request.reference;
-        let noted =
-            Amendment { if_revision: case.task.revision.or(amendment.if_revision), ..amendment };
-        let tied =
-            self.persist(|| self.client.tie_to_offer(&owner.party, reference, noted)).await?;
+        let mut if_revision = case.task.revision.or(amendment.if_revision);
+        if if_revision.is_none() && !amendment.is_plain_hold() {
+            self.present().await?;
+            if_revision = Some(self.latest(&case.request, owner).await?.controls.revision);
+        }
+        let tied = Amendment { if_revision, ..amendment };
         self.note_revision(case, tied.if_revision).await?;
         // A hold that is noted later than this takes effect after the tie, which then guards its priority.
         let replaces_it = |it: &Passer| it.sets_priority && it.has_taken_effect;
@@ -201,8 +203,7 @@ impl Session {
             return Ok((if is_over { too_late(offer.state) } else { Verdict::Done }, offer));
         }
         let id = change_id(case, key);
-        let client = self.client.with_optional_ties();
-        let send = || client.amend_offer_as(&id, &owner.party, reference, tied);
+        let send = || self.client.amend_offer_as(&id, &owner.party, reference, tied);
         match self.persist(send).await {
             Err(Problem { code: Code::TooLate, .. }) => {
                 let offer = self.latest(&case.request, owner).await?;
@@ -261,7 +262,7 @@ impl Session {
         };
         let withdraws = offer.is_cancel_requested && !overruled.by_cancellation;
         if withdraws || amendment.priority.is_some() {
-            let (id, client) = (change_id(case, key), self.client.with_optional_ties());
+            let (id, client) = (change_id(case, key), &self.client);
             let rest = Amendment { hold: None, if_revision, ..amendment };
             let send = || client.amend_offer_withdrawing_if(withdraws, &id, party, reference, rest);
             offer = self.persist(send).await?;

@@ -4,8 +4,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::{Code, Offset, Problem};
-use participant::ChangeCall;
+use ledger::{Amendment, Code, Offset, Problem};
+use participant::Tie;
 use tokio::time::timeout;
 
 use crate::places::Purpose;
@@ -14,31 +14,39 @@ use crate::shared::Shared;
 
 const CHECK_QUOTA_EVERY: Duration = Duration::from_millis(250);
 
-/// When a change reached the node. It may have to wait, and must not count what comes meanwhile as seen.
-pub struct Arrival {
-    offset: Offset,
-    reckoned: Offset,
-    uptime: Duration,
+/// Reads what a request says that its caller had seen. An offset that the log has yet to reach would cover any change.
+pub async fn parse_as_of(
+    shared: &Arc<Shared>,
+    caller: &Caller,
+    as_of: u64,
+) -> Result<Option<Offset>, Problem> {
+    let (as_of, is_ahead) = (Offset(as_of), || shared.ask(|it| Ok(it.offset().0 < as_of)));
+    if is_ahead()? {
+        reach_present(shared, caller, 0).await?;
+    }
+    if is_ahead()? {
+        let rule = "The log has not reached `as_of`. Give an offset that a node has reported";
+        return Err(Problem::new(Code::InvalidRequest, rule));
+    }
+    Ok(Some(as_of).filter(|it| *it != Offset::ZERO))
 }
 
-impl Arrival {
-    pub fn now(shared: &Shared) -> Result<Self, Problem> {
-        Ok(Self {
-            offset: shared.ask(|it| Ok(it.offset()))?,
-            reckoned: shared.now(),
-            uptime: shared.uptime(),
-        })
+/// An amendment that says nothing of what its caller had seen could undo any hold that comes while it is on its way.
+pub async fn parse_tie(
+    shared: &Arc<Shared>,
+    caller: &Caller,
+    amendment: &Amendment,
+    (id, as_of): (String, u64),
+) -> Result<Tie, Problem> {
+    if amendment.is_plain_hold() {
+        return Ok(Tie { id, as_of: None });
     }
-
-    pub fn into_call(self, shared: &Shared, id: String, min_offset: u64) -> ChangeCall {
-        let seen = self.offset.max(Offset(min_offset));
-        ChangeCall {
-            id,
-            seen,
-            reckoned: Some(self.reckoned),
-            waited: shared.uptime() - self.uptime,
-        }
+    if as_of == 0 && amendment.if_revision.is_none() {
+        let rule = "A release, a priority or a deadline needs `as_of` or `if_revision`. Give the \
+                    `offset` or the `revision` of the status on which you decided";
+        return Err(Problem::new(Code::InvalidRequest, rule));
     }
+    Ok(Tie { id, as_of: parse_as_of(shared, caller, as_of).await? })
 }
 
 /// Waits for a change's `min_offset`. A client that has seen a lost history may still take its consent back.
@@ -54,8 +62,8 @@ pub async fn reach_for(
     }
 }
 
-/// For the read of a revision, which may be for an earlier deadline, so that no quota may hold it up. While a
-/// barrier would have to wait, the node goes by its clock. A revision that is too old can only cause a conflict.
+/// For the read before a change, which may be an earlier deadline, so that no quota may hold it up. While a
+/// barrier would have to wait, the node goes by its clock. An offset that is too old can only cause a conflict.
 pub async fn reach_present(
     shared: &Arc<Shared>,
     caller: &Caller,

@@ -132,9 +132,15 @@ pub async fn get_access(
 
 pub async fn get_offset(
     shared: &Arc<Shared>,
-    _: Caller,
-    _: v1::GetOffsetRequest,
+    caller: Caller,
+    body: v1::GetOffsetRequest,
 ) -> Result<v1::GetOffsetResponse, Problem> {
+    if body.before_change || body.before_ordinary_change {
+        if caller.claims.act == api::token::Parties::NONE {
+            return Err(Problem::new(ledger::Code::PermissionDenied, "The token acts for no party"));
+        }
+        super::changes::reach_present(shared, &caller, 0).await?;
+    }
     let offset = shared.ask(|snapshot| Ok(snapshot.offset()))?;
     let lag_ms = shared.lag(offset)?.as_millis().try_into().unwrap_or(u32::MAX);
     Ok(v1::GetOffsetResponse { offset: offset.0, lag_ms, now: shared.now().max(offset).0 })

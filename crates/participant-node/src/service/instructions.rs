@@ -7,7 +7,7 @@ use ledger::{InstructionStatus, Party, Problem, TradeKey};
 use participant::{Amend, Cancellation, InstructionQuery, LedgerSnapshot, Topic};
 
 use crate::places::Purpose;
-use crate::service::changes::{Arrival, reach_for, reach_present};
+use crate::service::changes::{parse_tie, reach_for, reach_present};
 use crate::service::paging::{Listing, PageSizes};
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
@@ -84,21 +84,18 @@ pub async fn amend_instruction(
     shared: &Arc<Shared>,
     caller: Caller,
     body: v1::AmendInstructionRequest,
-) -> Result<InstructionStatus, Problem> {
+) -> Result<v1::InstructionStatus, Problem> {
     let party = caller.acting_for(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
     let v1::AmendInstructionRequest { hold, priority, settle_by, if_revision, .. } = body;
     let amendment =
         api::parse_amendment(hold, priority, settle_by, if_revision, shared.timeline()?)?;
-    let arrival = Arrival::now(shared)?;
+    let tie = parse_tie(shared, &caller, &amendment, (body.change_id, body.as_of)).await?;
     let_in(shared, &party, &key).await;
-    let command = Amend::new(party.clone(), key.clone(), amendment).for_call(arrival.into_call(
-        shared,
-        body.change_id,
-        0,
-    ));
-    let call = shared.run(&caller.account, command);
-    call.await.map(|it| caller.shown_instruction(it))
+    let command = || Amend::new(party.clone(), key.clone(), amendment).tied(tie.clone());
+    let status = shared.run(&caller.account, command()).await?;
+    let sole_change = shared.ask(|it| command().is_sole_change(it)).unwrap_or_default();
+    Ok(v1::InstructionStatus { sole_change, ..caller.shown_instruction(status).into() })
 }
 
 /// Waits for the instruction, if a deferred call has yet to hand it in.

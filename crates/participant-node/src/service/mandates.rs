@@ -6,7 +6,7 @@ use api::{ReadAt, convert_all, optional, try_convert_all, v1};
 use ledger::{Mandate, Offset, Problem};
 use participant::{ChangeMandates, LedgerSnapshot, MandateChange};
 
-use crate::service::changes::Arrival;
+use crate::service::changes::parse_as_of;
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
 
@@ -16,19 +16,19 @@ pub async fn set_mandates(
     body: v1::SetMandatesRequest,
 ) -> Result<v1::SetMandatesResponse, Problem> {
     let grantor = caller.acting_for(&body.grantor)?;
-    let arrival = Arrival::now(shared)?;
-    let (revoke, grant) = (try_convert_all(body.revoke)?, try_convert_all(body.grant)?);
+    let (mut revoke, grant): (Vec<_>, _) = (try_convert_all(body.revoke)?, try_convert_all(body.grant)?);
     let timeline = shared.timeline()?;
     let expires_at = timeline.deadline("`expires_at`", Offset(body.expires_at))?;
     for Mandate { terms, .. } in &grant {
         timeline.deadline("A mandate's `expires_at`", terms.expires_at)?;
     }
+    if body.renew {
+        revoke.extend(grant.iter().map(Mandate::revocation));
+    }
     let id = Some(body.change_id).filter(|id| !id.is_empty());
     let id = id.unwrap_or_else(|| rand::random::<u128>().to_string());
     let change = MandateChange { grantor, revoke, grant, id, expires_at };
-    let as_of = timeline.lower_bound("`as_of`", Offset(body.as_of))?;
-    let command = ChangeMandates::new(change).as_of(Some(as_of).filter(|it| *it != Offset::ZERO));
-    let command = command.for_call(&arrival.into_call(shared, String::new(), 0));
+    let command = ChangeMandates::new(change).as_of(parse_as_of(shared, &caller, body.as_of).await?);
     let offset = shared.run(&caller.account, command).await?;
     Ok(v1::SetMandatesResponse { offset: offset.0 })
 }

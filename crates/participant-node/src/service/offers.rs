@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
 use ledger::{Code, Offer, OfferStatus, Party, Problem, Reference};
-use participant::{ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, Topic, admission};
+use participant::{
+    ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, Tie, Topic, admission,
+};
 
 use crate::deferred_calls::Subject;
 use crate::places::Purpose;
-use crate::service::changes::{Arrival, reach_for, reach_present};
+use crate::service::changes::{parse_tie, reach_for, reach_present};
 use crate::service::paging::{Listing, PageSizes};
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
@@ -95,11 +97,10 @@ pub async fn cancel_offer(
     body: v1::CancelOfferRequest,
 ) -> Result<OfferStatus, Problem> {
     let (party, reference) = (caller.acting_for(&body.party)?, body.reference.parse()?);
-    let arrival = Arrival::now(shared)?;
     let_in(shared, &party, &reference).await;
     let command = ChangeOffer::cancel(party.clone(), reference.clone());
     reach_for(Purpose::Retraction, shared, &caller, body.min_offset).await?;
-    let command = command.for_call(arrival.into_call(shared, body.change_id, body.min_offset));
+    let command = command.tied(Tie { id: body.change_id, as_of: None });
     let call = shared.run(&caller.account, command);
     call.await.map(|it| caller.shown_offer(it))
 }
@@ -108,7 +109,7 @@ pub async fn amend_offer(
     shared: &Arc<Shared>,
     caller: Caller,
     body: v1::AmendOfferRequest,
-) -> Result<OfferStatus, Problem> {
+) -> Result<v1::Offer, Problem> {
     let (party, timeline) = (caller.acting_for(&body.party)?, shared.timeline()?);
     let hold = match (body.withdraw_cancellation, body.hold) {
         (false, hold) => hold,
@@ -121,15 +122,18 @@ pub async fn amend_offer(
     let amendment =
         api::parse_amendment(hold, body.priority, body.settle_by, body.if_revision, timeline)?;
     let reference = body.reference.parse()?;
-    let arrival = Arrival::now(shared)?;
+    let tie = parse_tie(shared, &caller, &amendment, (body.change_id.clone(), body.as_of)).await?;
     let_in(shared, &party, &reference).await;
-    let command = ChangeOffer::amend(party.clone(), reference.clone(), amendment)
-        .keeping_own_hold_if(body.withdraw_cancellation);
     reach_for(Purpose::of_amendment(body.hold(), body.settle_by), shared, &caller, body.min_offset)
         .await?;
-    let command = command.for_call(arrival.into_call(shared, body.change_id, body.min_offset));
-    let call = shared.run(&caller.account, command);
-    call.await.map(|it| caller.shown_offer(it))
+    let command = || {
+        ChangeOffer::amend(party.clone(), reference.clone(), amendment)
+            .keeping_own_hold_if(body.withdraw_cancellation)
+            .tied(tie.clone())
+    };
+    let status = shared.run(&caller.account, command()).await?;
+    let sole_change = shared.ask(|it| command().is_sole_change(it)).unwrap_or_default();
+    Ok(v1::Offer { sole_change, ..caller.shown_offer(status).into() })
 }
 
 fn subject(party: &Party, reference: &Reference) -> Subject {

@@ -1,4 +1,4 @@
-//! Amending an instruction by [the rule for changes](super::revising), and waiting until the log has the amendment.
+//! Amending an instruction by [the rule for changes](crate::state::change_rule), and waiting until the log has the amendment.
 
 use std::time::Duration;
 
@@ -6,9 +6,9 @@ use ledger::{Amendment, Code, InstructionState, InstructionStatus, Party, Proble
 use rand::CryptoRng;
 
 use super::revising::{Found, Next, Revising};
-use super::{ChangeCall, Command, Node, ReadBarrier, Step};
+use super::{Command, Node, ReadBarrier, Step};
 use crate::state::change_log::Changeable;
-use crate::{CallError, LedgerSnapshot, Topic};
+use crate::{CallError, LedgerSnapshot, Tie, Topic};
 
 pub struct Amend {
     party: Party,
@@ -23,9 +23,14 @@ impl Amend {
         Self { party, key, change }
     }
 
-    pub fn for_call(mut self, call: ChangeCall) -> Self {
-        self.change.set_call(call);
+    pub fn tied(mut self, tie: Tie) -> Self {
+        self.change.tie = tie;
         self
+    }
+
+    /// Whether this change has been made, and no other has since its `as_of`.
+    pub fn is_sole_change(&self, snapshot: &LedgerSnapshot) -> Result<bool, CallError> {
+        self.change.has_seen_all(snapshot)
     }
 }
 
@@ -40,38 +45,31 @@ fn look(
     let (life, now) = (&match_state.life, snapshot.offset());
     let (controls, settle_by, fate) = (life.controls(), life.term.end(), life.fate(now));
     let is_ending = snapshot.is_ending(&match_state);
-    let has_taken_effect = change.has_taken_effect(controls.revision, is_ending);
-    let is_met = has_taken_effect || amendment.is_met_by(controls, settle_by);
-    let came_late = has_taken_effect && change.came_late(controls.revision, settle_by, now);
-    let stops = match has_taken_effect {
-        true => change.stops() && controls.is_held || came_late,
-        false => change.stops(),
-    };
+    let is_met = change.is_made || amendment.is_met_by(controls, settle_by);
+    let came_late = change.came_late(settle_by, now);
+    let stops = change.stops() && (controls.is_held || !change.is_made) || came_late;
     let end = fate.filter(|it| it.is_final());
     if let Some(state) = end.filter(|it| !is_met || came_late || stops && *it == State::Settled) {
         let what = format!("The instruction is {}", state.as_str());
-        return Err(Problem::new(Code::TooLate, what).into());
+        return Ok(Found::Final(Err(Problem::new(Code::TooLate, what))));
     }
-    let next = match has_taken_effect {
-        true => Next::Answer,
-        false if !is_met && settle_by <= now => Next::Wait,
-        false => change.next(snapshot, controls.revision, settle_by, is_met)?,
+    let turn = (controls.revision, None);
+    let next = match !is_met && settle_by <= now {
+        true => Next::Wait,
+        false => change.next(snapshot, snapshot.first_filed_at(&match_state)?, turn, is_met)?,
     };
     Ok(match next {
         Next::Send if !is_ending => {
             if let Some(at) = amendment.settle_by.filter(|_| !is_met && !change.has_sent_change()) {
                 snapshot.check_new_deadline(party, key, at)?;
             }
-            Found::Send(
-                snapshot.amendment(&match_state, amendment, change.nonce)?,
-                controls.revision,
-            )
+            Found::Send(snapshot.amendment(&match_state, amendment, change.nonce)?, turn)
         }
         Next::Wait if !is_ending => Found::Waits,
         _ if !is_met || stops && fate == Some(State::InFlight) => Found::Waits,
         _ => {
             let status = snapshot.instruction(party, key, &|_| false)?.into();
-            if has_taken_effect || is_ending { Found::Done(status) } else { Found::Met(status) }
+            if change.is_made || is_ending { Found::Done(status) } else { Found::Met(status) }
         }
     })
 }
@@ -90,11 +88,11 @@ impl Command for Amend {
     fn step(
         &mut self,
         node: &mut impl Node,
-        age: Duration,
+        _: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<InstructionStatus>, Problem> {
         let Self { party, key, change } = self;
         let filing_tag = |it: &LedgerSnapshot| it.instruction_tag(party, key);
-        change.step(node, age, rng, filing_tag, |change, it| look(change, it, party, key))
+        change.step(node, rng, filing_tag, |change, it| look(change, it, party, key))
     }
 }

@@ -1,13 +1,12 @@
 //! Changing mandates by compare-and-set: a change that another overtakes is made again, unless it
-//! would grant over a change that its caller had not seen. Nothing stops one that only revokes.
+//! would grant against [the rule for changes](crate::state::change_rule). Nothing stops one that only revokes.
 
 use std::time::Duration;
 
 use ledger::{Code, Offset, Problem};
 use rand::CryptoRng;
 
-use super::change_call::CallStart;
-use super::{ChangeCall, Command, Node, Step};
+use super::{Command, Node, Step};
 use crate::snapshot::Withdrawal;
 use crate::{MandateChange, Topic};
 
@@ -15,7 +14,6 @@ pub struct ChangeMandates {
     change: MandateChange,
     sent: Option<Sent>,
     as_of: Option<Offset>,
-    start: CallStart,
 }
 
 /// The last send. It can be sequenced only directly after one change, and only until its expiry.
@@ -26,17 +24,12 @@ struct Sent {
 
 impl ChangeMandates {
     pub fn new(change: MandateChange) -> Self {
-        Self { change, sent: None, as_of: None, start: CallStart::default() }
+        Self { change, sent: None, as_of: None }
     }
 
-    /// How far the caller had seen the log. Without an offset, it has seen all that came before the call.
+    /// How far the caller had seen the log. Without an offset, it has seen nothing.
     pub fn as_of(self, as_of: Option<Offset>) -> Self {
         Self { as_of, ..self }
-    }
-
-    /// The change has its own id, so only the call's arrival counts.
-    pub fn for_call(self, call: &ChangeCall) -> Self {
-        Self { start: CallStart::of(call), ..self }
     }
 
     fn conflict(&self, node: &mut impl Node) -> Result<Step<Offset>, Problem> {
@@ -44,10 +37,16 @@ impl ChangeMandates {
             true => "only a part of this change was made",
             false => "nothing was changed",
         };
-        let message = format!(
-            "A mandate that this call grants may have been changed or revoked meanwhile, so {effect}. \
-             List the mandates again before you decide."
-        );
+        let message = match self.as_of {
+            Some(_) => format!(
+                "A mandate that this call grants may have been changed or revoked meanwhile, so \
+                 {effect}. List the mandates again before you decide."
+            ),
+            None => format!(
+                "A mandate that this call grants has been granted or revoked before, so {effect}. \
+                 List the mandates, and give that listing's `offset` as `as_of`."
+            ),
+        };
         Err(Problem { message, ..Code::IdConflict.into() })
     }
 }
@@ -67,15 +66,14 @@ impl Command for ChangeMandates {
     fn step(
         &mut self,
         node: &mut impl Node,
-        age: Duration,
-        rng: &mut impl CryptoRng,
+        _: Duration,
+        _: &mut impl CryptoRng,
     ) -> Result<Step<Offset>, Problem> {
         let found = node.ask(|snapshot| {
             if let Some(changed_at) = snapshot.mandates_changed_at(&self.change)? {
                 return Ok(Some((Step::Done(changed_at), None)));
             }
-            let began = self.start.reckon(snapshot.offset(), age);
-            if snapshot.grants_over_unseen(&self.change, self.as_of.unwrap_or(began))? {
+            if snapshot.grants_over_unseen(&self.change, self.as_of)? {
                 return Ok(None);
             }
             if self.change.expires_at == Offset::ZERO {
@@ -98,14 +96,7 @@ impl Command for ChangeMandates {
             };
             Ok(Some((Step::WaitingAt(offset), send)))
         })?;
-        let Some((step, send)) = found else {
-            if self.as_of.is_none()
-                && let Some(step) = self.start.sound(node, age, rng)?
-            {
-                return Ok(step);
-            }
-            return self.conflict(node);
-        };
+        let Some((step, send)) = found else { return self.conflict(node) };
         if let Some((follows, Withdrawal { whole, alone })) = send {
             let expires_at = whole.expires_at;
             node.send(whole)?;

@@ -1,4 +1,4 @@
-//! Making an offer, and changing it by [the rule for changes](super::revising).
+//! Making an offer, and changing it by [the rule for changes](crate::state::change_rule).
 
 use std::time::Duration;
 
@@ -8,14 +8,15 @@ use ledger::{
 };
 use rand::CryptoRng;
 
+use super::closing::Closing;
 use super::revising::{Found, Next, Revising};
-use super::{ChangeCall, Command, Node, ReadBarrier, Step};
+use super::{Command, Node, ReadBarrier, Step};
 use crate::offer_notice::OfferChange;
 use crate::snapshot::queries::offers::unknown;
 use crate::snapshot::submissions::admission;
 use crate::state::change_log::Changeable;
 use crate::state::schema::OfferRecord;
-use crate::{CallError, LedgerSnapshot, Topic};
+use crate::{CallError, LedgerSnapshot, Tie, Topic};
 
 pub struct MakeOffer {
     offer: Offer,
@@ -95,6 +96,10 @@ impl Command for MakeOffer {
                     false => (Step::Done(snapshot.describe_offer(&key, record, &|_| false)?), None),
                 });
             }
+            if snapshot.is_closed(&offer.terms.party, &offer.reference)? {
+                let what = "The reference was cancelled before any offer had been made under it";
+                return Err(Problem::new(Code::Cancelled, what).into());
+            }
             bad_tolerance.map_or(Ok(()), Err)?;
             snapshot.check_offer(offer)?;
             if offer.settle_by <= snapshot.offset() {
@@ -126,12 +131,14 @@ pub struct ChangeOffer {
     party: Party,
     reference: Reference,
     change: Revising,
+    closing: Closing,
 }
 
 impl ChangeOffer {
     pub fn amend(party: Party, reference: Reference, amendment: Amendment) -> Self {
         let subject = Changeable::offer(&party, &reference);
-        Self { party, reference, change: Revising::new(subject, amendment, ReadBarrier::default()) }
+        let change = Revising::new(subject, amendment, ReadBarrier::default());
+        Self { party, reference, change, closing: Closing::default() }
     }
 
     /// It answers once the offer is cancelled, or is on hold with the request and has no attempt in flight.
@@ -147,9 +154,14 @@ impl ChangeOffer {
         self
     }
 
-    pub fn for_call(mut self, call: ChangeCall) -> Self {
-        self.change.set_call(call);
+    pub fn tied(mut self, tie: Tie) -> Self {
+        self.change.tie = tie;
         self
+    }
+
+    /// Whether this change has been made, and no other has since its `as_of`.
+    pub fn is_sole_change(&self, snapshot: &LedgerSnapshot) -> Result<bool, CallError> {
+        self.change.has_seen_all(snapshot)
     }
 }
 
@@ -176,16 +188,12 @@ fn look(
     reference: &Reference,
 ) -> Result<Found<OfferStatus>, CallError> {
     use InstructionState as State;
-    if let Err(problem) = snapshot.check_hosts(party) {
-        return Ok(Found::Final(Err(problem)));
-    }
     let (key, record) = snapshot.find_offer(party, reference)?.ok_or_else(|| unknown(party))?;
     let status = snapshot.describe_offer(&key, record.clone(), &|_| false)?;
     let (controls, now) = (status.controls, snapshot.offset());
     let is_ending = status.state.is_final() || status.settle_by <= now;
-    let has_taken_effect = call.has_taken_effect(controls.revision, is_ending);
-    let came_late = has_taken_effect && call.came_late(controls.revision, status.settle_by, now);
-    let (change, stops) = match has_taken_effect {
+    let came_late = call.came_late(status.settle_by, now);
+    let (change, stops) = match call.is_made {
         true => (None, call.stops() && controls.is_held),
         false => (change_of(call, snapshot, &record)?, call.stops()),
     };
@@ -200,12 +208,11 @@ fn look(
         let message = format!("The offer is {}, and stays so.", status.state.as_str());
         return Ok(Found::Final(Err(Problem { message, ..Code::TooLate.into() })));
     }
-    let next = match has_taken_effect {
-        true if came_late => return Ok(Found::Waits),
-        true => Next::Answer,
-        false if change.is_some() && is_ending => return Ok(Found::Waits),
-        false => call.next(snapshot, controls.revision, status.settle_by, change.is_none())?,
-    };
+    if came_late || change.is_some() && is_ending {
+        return Ok(Found::Waits);
+    }
+    let turn = (controls.revision, snapshot.put_off_at(&key)?);
+    let next = call.next(snapshot, record.made_at, turn, change.is_none())?;
     Ok(match next {
         Next::Send if !is_ending => {
             // A date may have moved beyond the deadline, and that must not block a hold.
@@ -226,13 +233,13 @@ fn look(
                     stops,
                     call.nonce,
                 )?,
-                controls.revision,
+                turn,
             )
         }
         Next::Wait if !is_ending => Found::Waits,
         _ if stops && status.state == State::InFlight => Found::Waits,
         _ if status.state.is_final() => Found::Final(Ok(status.into())),
-        _ if has_taken_effect || is_ending => Found::Done(status.into()),
+        _ if call.is_made || is_ending => Found::Done(status.into()),
         _ => Found::Met(status.into()),
     })
 }
@@ -245,17 +252,25 @@ impl Command for ChangeOffer {
     }
 
     fn was_sent(&self) -> bool {
-        self.change.was_sent()
+        self.change.was_sent() || self.closing.was_sent()
     }
 
     fn step(
         &mut self,
         node: &mut impl Node,
-        age: Duration,
+        _: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<OfferStatus>, Problem> {
-        let Self { party, reference, change } = self;
+        let Self { party, reference, change, closing } = self;
+        let unknown = node.ask(|it| {
+            it.check_hosts(party)?;
+            let closes = change.cancels && it.find_offer(party, reference)?.is_none();
+            closes.then(|| Ok((it.offer_closure(party, reference)?, it.offset()))).transpose()
+        })?;
+        if let Some((closure, offset)) = unknown {
+            return closing.send(closure, offset, node).map(|()| Step::WaitingAt(offset));
+        }
         let filing_tag = |it: &LedgerSnapshot| it.offer_tag(party, reference);
-        change.step(node, age, rng, filing_tag, |call, it| look(call, it, party, reference))
+        change.step(node, rng, filing_tag, |call, it| look(call, it, party, reference))
     }
 }

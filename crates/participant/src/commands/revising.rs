@@ -1,49 +1,37 @@
-//! The one rule for amending an instruction or an offer, and for asking to cancel an offer.
+//! Seeing an amendment, or a request to cancel an offer, through [the rule for changes](crate::state::change_rule).
 //!
-//! **Invariant: a change takes effect at most once, never over one that its caller had not seen, and its answer
-//! says what it did.** Each notice is for one revision, and the log takes one for each. The core records its
-//! nonce, which all copies of a change share, so whichever replica reads the next revision knows whose it is.
-//! A change takes a revision even if it alters nothing, which ends all copies of earlier ones. Only a request
-//! to cancel, or a hold that names no deadline, is made again over a change that came after its call.
-//! `models::changes` checks the rule.
-//!
-//! Until format 6 the nonce is remembered only among the read barriers, and the time of a change not at all.
+//! **Invariant: the answer says what the change did.** The core records its nonce, which all copies of a change
+//! share, so whichever replica reads the next revision knows whose it is.
 
-use std::time::Duration;
-
-use ledger::{Amendment, Code, Offset, Problem};
+use ledger::{Amendment, Code, Offset, Problem, Until};
 use rand::CryptoRng;
 use stream::{Class, DedupKey, Work};
 
-use super::change_call::{CallStart, ChangeCall};
 use super::{Command, Node, ReadBarrier, Step};
 use crate::snapshot::Withdrawal;
 use crate::snapshot::submissions::admission;
-use crate::state::change_log::{self, Changeable};
+use crate::state::change_log::Changeable;
+use crate::state::change_rule::{Asked, Past, Tie, Verdict, judge};
 use crate::{CallError, LedgerSnapshot};
 
-/// Until format 6, a hold that is in force is sent for so many revisions at most, as its nonce may be forgotten each time.
-const MAX_UNRECORDED_SENDS: u32 = 3;
-/// These bits of a nonce are the same for all holds that have no id and name one revision.
-const LIKENESS: u64 = 0xffff_ffff;
+/// What a change's tag names: the revision that it follows, and when a change of that was last put off.
+pub(super) type Turn = (u32, Option<Offset>);
 
 /// What a call finds at one snapshot.
 pub(super) enum Found<T> {
     Done(Box<T>),
-    /// The same, but the change has taken no revision, and a later copy of it still could.
+    /// The same, but the change has taken no revision, so the log has yet to record its id.
     Met(Box<T>),
     /// No later snapshot would answer otherwise.
     Final(Result<Box<T>, Problem>),
-    /// It is for this revision.
-    Send(Withdrawal, u32),
+    Send(Withdrawal, Turn),
     Waits,
 }
 
-/// What is left to do about a change that has not taken effect.
+/// What is left to do about a change.
 pub(super) enum Next {
     Send,
     Wait,
-    /// All is as it asks, and it may take no revision.
     Answer,
 }
 
@@ -52,31 +40,17 @@ pub(super) struct Revising {
     pub cancels: bool,
     /// It lifts only a hold that a request to cancel has put on.
     pub keeps_own_hold: bool,
-    /// The log has the change, from this call or from another copy.
-    is_logged: bool,
-    /// The core has recorded that it took a revision.
-    is_recorded: bool,
-    /// Whether it took the last one, if the store says.
-    is_last: Option<bool>,
+    pub tie: Tie,
     pub nonce: Option<u64>,
+    /// The core has recorded its nonce, from this call or from another copy.
+    pub is_made: bool,
+    /// The subject's last change, and its nonce.
+    last: Option<(Offset, Option<u64>)>,
     subject: Changeable,
-    id: String,
-    start: CallStart,
-    /// The last change may have come after the call began.
-    is_overtaken: bool,
-    /// By the closest reckoning that is to be had, the call may have begun after the last change.
-    may_be_later: bool,
-    /// It took effect in an abandoned history, and would now undo a change that came after that.
-    is_superseded: bool,
-    /// The last revision went to this very change, which has yet to take effect.
-    is_put_off: bool,
-    /// For a hold without an id: whether the last change was the very same request, if the store says.
-    follows_its_like: Option<bool>,
+    /// For which turn it was last sent, and until when that may yet be sequenced.
+    sent: Option<(Turn, Offset)>,
     /// Until then, the notice that the change was met may yet be sequenced.
-    receipt_until: Offset,
-    /// The revision for which it was last sent, and until when that may yet be sequenced.
-    sent: Option<(u32, Offset)>,
-    sends: u32,
+    receipt_until: Option<Offset>,
     barrier: ReadBarrier,
     is_fresh: bool,
 }
@@ -87,32 +61,20 @@ impl Revising {
             amendment,
             cancels: false,
             keeps_own_hold: false,
-            is_logged: false,
-            is_recorded: false,
-            is_last: None,
+            tie: Tie::default(),
             nonce: None,
+            is_made: false,
+            last: None,
             subject,
-            id: String::new(),
-            start: CallStart::default(),
-            is_overtaken: false,
-            is_superseded: false,
-            is_put_off: false,
-            follows_its_like: None,
-            receipt_until: Offset::ZERO,
-            may_be_later: false,
             sent: None,
-            sends: 0,
+            receipt_until: None,
             barrier,
             is_fresh: false,
         }
     }
 
-    pub fn set_call(&mut self, call: ChangeCall) {
-        (self.start, self.id) = (CallStart::of(&call), call.id);
-    }
-
     pub fn was_sent(&self) -> bool {
-        self.has_sent_change() || self.receipt_until > Offset::ZERO || self.barrier.was_sent()
+        self.has_sent_change() || self.receipt_until.is_some() || self.barrier.was_sent()
     }
 
     pub fn has_sent_change(&self) -> bool {
@@ -123,125 +85,77 @@ impl Revising {
         self.cancels || self.amendment.hold == Some(true)
     }
 
-    /// Nothing may drop such a change. A deadline could undo an earlier one that its caller had not seen.
     fn insists(&self) -> bool {
-        self.stops() && self.amendment.if_revision.is_none() && self.amendment.settle_by.is_none()
+        self.cancels || self.amendment.is_plain_hold()
     }
 
-    /// Until format 6, a notice that comes too late leaves its nonce all the same. So if what it changes
-    /// `is_ending`, its `revision` must have moved on as well.
-    pub fn has_taken_effect(&self, revision: u32, is_ending: bool) -> bool {
-        let is_sure = self.is_recorded || !is_ending;
-        self.is_logged && (is_sure || self.made_for().is_some_and(|it| it < revision))
-    }
-
-    /// For a change that has taken effect: whether its deadline passed on its way. That is stored as the time at
+    /// Whether it has taken effect with a deadline that passed on its way. That is stored as the time at
     /// which it was sequenced, and no change can follow it.
-    pub fn came_late(&self, revision: u32, settle_by: Offset, now: Offset) -> bool {
-        let is_last = self.is_last.unwrap_or(self.made_for() == revision.checked_sub(1));
-        is_last && self.amendment.settle_by.is_some_and(|it| it < settle_by && settle_by <= now)
+    pub fn came_late(&self, settle_by: Offset, now: Offset) -> bool {
+        self.last.is_some_and(|(_, by)| by == self.nonce)
+            && self.amendment.settle_by.is_some_and(|it| it < settle_by && settle_by <= now)
     }
 
-    fn made_for(&self) -> Option<u32> {
-        self.sent.map(|it| it.0).or(self.amendment.if_revision)
-    }
-
-    /// For something that has this `revision` and this deadline. If it `is_met`, it is as the change asks.
+    /// For a subject that was `made_at` that offset. If it `is_met`, it is as the change asks.
     pub fn next(
         &self,
         snapshot: &LedgerSnapshot,
-        revision: u32,
-        settle_by: Offset,
+        made_at: Offset,
+        turn @ (revision, _): Turn,
         is_met: bool,
     ) -> Result<Next, Problem> {
-        let passed = self.sent.map_or(0, |(sent_for, _)| revision.saturating_sub(sent_for));
-        let insists = self.insists();
-        if passed > 0 && !change_log::is_kept(snapshot.context()) {
-            if is_met && (!insists || self.sends >= MAX_UNRECORDED_SENDS) {
-                return Ok(Next::Answer);
-            }
-            // To take effect and be undone takes two revisions.
-            if passed > 1 && !insists {
-                let what =
-                    "The amendment is not in force, but may have been before others followed it";
-                return Err(Problem::new(Code::Unavailable, what));
-            }
+        if self.is_made {
+            return Ok(Next::Answer);
         }
-        let conflict = |why: &str| {
-            let message =
-                format!("{why}, so nothing was amended. Read the status again before you decide.");
-            Err(Problem { message, ..Code::IdConflict.into() })
-        };
-        // A retry may have no id, or a fresh one from a library. A hold that may be a new one takes a revision.
-        let may_be_retry = |named| is_met && revision.checked_sub(1) == Some(named);
-        let may_be_new_hold =
-            self.stops() && (!self.id.is_empty() || self.follows_its_like.is_some());
-        let undoes_nothing = self.amendment.settle_by.is_some_and(|it| it < settle_by)
-            && self.amendment.priority.is_none()
-            && self.amendment.hold != Some(false);
-        match self.amendment.if_revision.filter(|_| !self.is_put_off) {
-            _ if self.is_superseded && !is_met => {
-                conflict("This change was lost with the log, and another has followed it")
+        if self.sent.is_some_and(|(sent_for, until)| sent_for == turn && snapshot.offset() < until)
+        {
+            return Ok(Next::Wait);
+        }
+        let (as_of, if_revision) = (self.tie.as_of, self.amendment.if_revision);
+        let (stops, insists) = (self.stops(), self.insists());
+        let changed_at = self.last.map_or(made_at, |(at, _)| at);
+        let past = Past { changed_at: Some(changed_at), revision, ..snapshot.no_past() };
+        match judge(Asked { as_of, if_revision, stops, insists, is_met }, past) {
+            Verdict::Take => Ok(Next::Send),
+            Verdict::Met => Ok(Next::Answer),
+            Verdict::Conflict => {
+                let why = match if_revision.filter(|it| *it != revision) {
+                    Some(named) => format!("The revision is {revision} and not {named}"),
+                    None if as_of < Some(made_at) => {
+                        format!("It was made only at {made_at}, after this call's `as_of`")
+                    }
+                    None => "Another change has come since this call's `as_of`".into(),
+                };
+                let message = format!(
+                    "{why}, so nothing was amended. Read the status again before you decide."
+                );
+                Err(Problem { message, ..Code::IdConflict.into() })
             }
-            Some(_) if is_met && self.follows_its_like == Some(true) => Ok(Next::Answer),
-            Some(named) if may_be_retry(named) && !may_be_new_hold => Ok(Next::Answer),
-            Some(named) if named != revision && !may_be_retry(named) => {
-                conflict(&format!("The revision is {revision} and not {named}"))
-            }
-            None if self.gives_way() && is_met => Ok(Next::Answer),
-            None if self.gives_way() && !self.may_be_later => {
-                conflict("Another change has come since this call began")
-            }
-            None if self.gives_way() && !undoes_nothing => conflict(
-                "Another change came just as this call began, and the call names no revision",
-            ),
-            _ if self.sent.is_some_and(|it| it.0 == revision && snapshot.offset() < it.1) => {
-                Ok(Next::Wait)
-            }
-            _ => Ok(Next::Send),
         }
     }
 
-    fn gives_way(&self) -> bool {
-        self.is_overtaken
-            && !self.is_put_off
-            && !self.is_logged
-            && !self.insists()
-            && self.amendment.if_revision.is_none()
+    /// That of a change which has an id.
+    fn shared_nonce(&self, snapshot: &LedgerSnapshot) -> Option<u64> {
+        let (Amendment { hold, settle_by, until, .. }, id) = (self.amendment, &self.tie.id);
+        // It is made of what was given, and a date or a span may come to another offset each time.
+        let settle_by = settle_by.filter(|_| until == Until::Offset);
+        let hold = hold.filter(|_| !self.keeps_own_hold);
+        let asked = Amendment { hold, settle_by, if_revision: None, ..self.amendment };
+        (!id.is_empty()).then(|| snapshot.change_nonce(&(id, self.subject, asked, self.cancels)))
     }
 
-    fn read(
-        &mut self,
-        snapshot: &LedgerSnapshot,
-        age: Duration,
-        rng: &mut impl CryptoRng,
-    ) -> Result<(), CallError> {
-        let hold = self.amendment.hold.filter(|_| !self.keeps_own_hold);
-        let asked = Amendment { hold, if_revision: None, ..self.amendment };
-        let likeness = (self.id.is_empty() && self.stops() && self.amendment.if_revision.is_some())
-            .then(|| snapshot.change_nonce(&(self.subject, self.amendment)) & LIKENESS);
-        let nonce = *self.nonce.get_or_insert_with(|| match likeness {
-            Some(likeness) => rng.next_u64() & !LIKENESS | likeness,
-            None if self.id.is_empty() => rng.next_u64(),
-            None => snapshot.change_nonce(&(&self.id, self.subject, asked, self.cancels)),
-        });
-        let last = snapshot.last_change(self.subject)?;
-        self.is_last = last.map(|(_, by)| by == Some(nonce));
-        self.is_put_off =
-            last.is_some_and(|(_, by)| by == Some(change_log::nonce_of_put_off(nonce)));
-        if let Some(likeness) = likeness {
-            self.follows_its_like =
-                last.map(|(_, by)| by.is_some_and(|it| it & LIKENESS == likeness));
-        }
-        self.is_recorded |= snapshot.was_amended_by(self.subject, nonce)?;
-        self.is_logged |= self.is_recorded || snapshot.has_old_nonce(nonce)?;
-        self.is_superseded = snapshot.is_superseded(self.subject, nonce, &self.amendment)?;
-        let changed_at = snapshot.last_changed_at(self.subject)?;
-        self.is_overtaken = self.start.reckon(snapshot.offset(), age) < changed_at;
-        self.may_be_later = self.start.may_follow(changed_at);
-        self.is_fresh |= self.is_logged
-            || self.barrier.has_passed(snapshot)?
-            || snapshot.has_passed_barrier(nonce)?;
+    /// Whether it has an id, was judged by its `as_of`, and is still its subject's last change.
+    pub fn has_seen_all(&self, snapshot: &LedgerSnapshot) -> Result<bool, CallError> {
+        let last = snapshot.last_change(self.subject)?.and_then(|(_, by)| by);
+        Ok(self.tie.as_of.is_some() && !self.insists() && last.is_some() && last == self.shared_nonce(snapshot))
+    }
+
+    fn read(&mut self, snapshot: &LedgerSnapshot, rng: &mut impl CryptoRng) -> Result<(), CallError> {
+        let nonce = self.nonce.or_else(|| self.shared_nonce(snapshot));
+        let nonce = *self.nonce.insert(nonce.unwrap_or_else(|| rng.next_u64()));
+        self.last = snapshot.last_change(self.subject)?;
+        self.is_made = snapshot.was_amended_by(self.subject, nonce)?;
+        self.is_fresh |= self.is_made || self.barrier.has_passed(snapshot)?;
         Ok(())
     }
 
@@ -250,13 +164,12 @@ impl Revising {
     pub fn step<T>(
         &mut self,
         node: &mut impl Node,
-        age: Duration,
         rng: &mut impl CryptoRng,
         filing_tag: impl FnOnce(&LedgerSnapshot) -> DedupKey,
         look: impl FnOnce(&Self, &LedgerSnapshot) -> Result<Found<T>, CallError>,
     ) -> Result<Step<T>, Problem> {
         let (found, offset) = node.ask(|snapshot| {
-            self.read(snapshot, age, rng)?;
+            self.read(snapshot, rng)?;
             let found = match look(self, snapshot) {
                 Err(CallError::Problem(problem)) => Err(problem),
                 found => Ok(found?),
@@ -274,19 +187,17 @@ impl Revising {
                     return self.barrier.wait(offset, node, rng);
                 }
             }
-            Ok(Found::Met(_)) if !self.id.is_empty() => self.use_up_id(node, offset)?,
-            Ok(Found::Done(status) | Found::Met(status)) => {
-                return self.conclude(Ok(*status), node, age, rng);
-            }
-            Err(problem) => return self.conclude(Err(problem), node, age, rng),
-            Ok(Found::Send(Withdrawal { whole, alone }, revision)) => {
+            Ok(Found::Met(_)) if !self.tie.id.is_empty() => self.use_up_id(node, offset)?,
+            Ok(Found::Done(status) | Found::Met(status)) => return Ok(Step::Done(*status)),
+            Err(problem) => return Err(problem),
+            Ok(Found::Send(Withdrawal { whole, alone }, turn)) => {
                 // A refusal would say that nothing of this call is on its way.
                 if whole.class != Class::Urgent && !self.was_sent() {
                     node.admit(&whole, Work::Unpaced).map_err(|it| admission::refusal(it, rng))?;
                 }
                 let until = whole.expires_at;
                 node.send(whole)?;
-                (self.sent, self.sends) = (Some((revision, until)), self.sends + 1);
+                self.sent = Some((turn, until));
                 alone.map_or(Ok(()), |it| node.send(it))?;
             }
             Ok(Found::Waits) => {}
@@ -296,29 +207,12 @@ impl Revising {
 
     /// The call is answered only once the log has its nonce, so that no repeat passes for a new change.
     fn use_up_id(&mut self, node: &mut impl Node, offset: Offset) -> Result<(), Problem> {
-        if let Some(nonce) = self.nonce.filter(|_| self.receipt_until <= offset) {
+        if let Some(nonce) = self.nonce.filter(|_| self.receipt_until <= Some(offset)) {
             let receipt = node.ask(|it| it.met_change(self.subject, nonce))?;
             let until = receipt.expires_at;
             node.send(receipt)?;
-            self.receipt_until = until;
+            self.receipt_until = Some(until);
         }
         Ok(())
-    }
-
-    /// A change that seems to have overtaken the call may yet turn out to have come before it.
-    fn conclude<T>(
-        &mut self,
-        answer: Result<T, Problem>,
-        node: &mut impl Node,
-        age: Duration,
-        rng: &mut impl CryptoRng,
-    ) -> Result<Step<T>, Problem> {
-        self.start.note_caught_up(age);
-        if self.gives_way()
-            && let Some(step) = self.start.sound(node, age, rng)?
-        {
-            return Ok(step);
-        }
-        answer.map(Step::Done)
     }
 }

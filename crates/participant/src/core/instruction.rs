@@ -2,6 +2,7 @@
 
 pub(crate) mod allegements;
 pub mod batches;
+mod closures;
 mod contenders;
 pub(crate) mod contributions;
 mod controls;

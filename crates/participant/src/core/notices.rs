@@ -229,6 +229,9 @@ impl Step<'_> {
                     announcements::add(&mut self.db, party, *announcement.clone(), now)?;
                     self.effects.touched.push(Topic::Barrier);
                 }
+                Notice::Closure { party, key } if is_own(party) => {
+                    self.file_closure(&(party.clone(), key.clone()), now)?;
+                }
                 Notice::MetChange { subject, nonce } if delivery.sender == self.context.me() => {
                     subject.note_nonce(&mut self.db, *nonce);
                 }

@@ -106,7 +106,6 @@ impl<'a> Step<'a> {
         let has_strayed = [
             self.funds.1.take(),
             !self.context.decides_as(context),
-            !Arc::ptr_eq(&self.context.revocation_times, &context.revocation_times),
             self.last_theft.take().is_some(),
             self.gap.take().is_some(),
             !take(&mut self.changed).is_empty(),

@@ -4,6 +4,7 @@ pub mod admission;
 pub(crate) mod amend;
 pub(crate) mod cancel;
 mod change_log;
+mod closures;
 pub(crate) mod dedup;
 pub(crate) mod follow_up;
 pub(crate) mod held_coordinations;

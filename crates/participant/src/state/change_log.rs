@@ -142,8 +142,3 @@ pub fn is_kept(context: &Context) -> bool {
 pub fn nonce_of(tag: DedupKey) -> u64 {
     u64::from_be_bytes(*tag.0.first_chunk().expect("it has 16 bytes"))
 }
-
-/// What is recorded in place of a change's nonce, if the core has put that change off to the next revision.
-pub fn nonce_of_put_off(nonce: u64) -> u64 {
-    !nonce
-}

@@ -13,7 +13,6 @@ use stream::{Abandoned, MemberId};
 
 use crate::state::directory::{Backing, StoredDirectory};
 use crate::state::earmarks::Earmarks;
-use crate::state::revocation_times::RevocationTimes;
 use crate::state::schema::Names;
 
 #[derive(Clone)]
@@ -31,8 +30,6 @@ pub struct Context {
     pub(crate) earmarks: Arc<Earmarks>,
     /// If this is false, no instruction here has a high priority, and the others need not look for one.
     pub(crate) may_have_high_needs: bool,
-    /// Only calls read these.
-    pub(crate) revocation_times: Arc<RevocationTimes>,
 }
 
 impl Context {

@@ -274,6 +274,10 @@ pub const LAST_ALLEGED_AT: Table<Party, Offset> = Table::new(b'N');
 /// The offers that the parties here have made. A row is also the claim on its reference, so none is ever pruned.
 pub const OFFERS: Table<OfferKey, OfferRecord> = Table::new(b'0');
 pub const REFERENCES: Table<(Party, Reference), Serial> = Table::new(b'1');
+/// The references that were cancelled before any offer was made under them. None is ever pruned.
+pub const CLOSED_REFERENCES: Table<OfferName, ()> = Table::new(0xc1);
+/// When a change of an offer last used up its tag without taking effect.
+pub const PUT_OFF_CHANGES: Table<OfferKey, Offset> = Table::new(0xc2);
 /// The instructions that those have filed.
 pub const OFFER_LINKS: Table<InstructionKey, OfferLink> = Table::new(b'2');
 /// The quantity that a deliverer last released of each of those, once it may deliver a part.

@@ -71,9 +71,9 @@ struct Chore {
 }
 
 enum ChoreCall {
-    SubmitCommand(Call<SubmitCommand>),
+    SubmitCommand(Box<Call<SubmitCommand>>),
     /// With the time at which it began.
-    Cancel(Call<Cancellation>, Duration),
+    Cancel(Box<Call<Cancellation>>, Duration),
 }
 
 #[derive(Clone)]
@@ -364,7 +364,7 @@ impl Clients {
         let waiting = chore.call.take().filter(|it| it.is_alive(env) && env.dice.chance(60));
         let process =
             waiting.as_ref().map_or_else(|| pick_node(env, nodes, chore.party), ChoreCall::process);
-        let mut patience = env.dice.span(millis(1), millis(300));
+        let patience = env.dice.span(millis(1), millis(300));
         if let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) {
             let party = env.consortium.names.party(chore.party);
             let begin = |snapshot: &LedgerSnapshot| {
@@ -394,13 +394,13 @@ impl Clients {
                     Task::Cancel => {
                         let command = Cancellation::new(party.clone(), plan.key.clone());
                         return Ok(Some(ChoreCall::Cancel(
-                            Call::new(env, process, command),
+                            Call::new(env, process, command).into(),
                             env.now(),
                         )));
                     }
                 };
                 let call = Call::new(env, process, SubmitCommand::new(trade_command, false));
-                Ok(Some(ChoreCall::SubmitCommand(call)))
+                Ok(Some(ChoreCall::SubmitCommand(call.into())))
             };
             let mut call = if waiting.is_some() { Ok(waiting) } else { node.ask(begin)? };
             let asked = match &mut call {
@@ -447,7 +447,15 @@ impl Clients {
                         plan.is_cancelled = true;
                         try_other_terms(env, node, status)?;
                     }
-                    answer.map(|answer| answer.map(|_| true))
+                    match answer {
+                        // It came first, and has closed the id, unless a trade under mandates had.
+                        Err(problem) if problem.code == Code::UnknownInstruction => {
+                            env.tally.count(Group::Instructions, "ids closed by a cancellation");
+                            plan.is_cancelled |= plan.mixed_until.is_none();
+                            Ok(Some(true))
+                        }
+                        answer => answer.map(|answer| answer.map(|_| true)),
+                    }
                 }
                 Ok(None) => Ok(Some(true)),
                 Err(problem) => Err(problem.clone()),
@@ -457,13 +465,7 @@ impl Clients {
                 Ok(None) => chore.call = call.ok().flatten(),
                 Err(Problem { code: Code::UnknownParty | Code::UnknownInstrument, .. })
                     if env.scenario.grows => {}
-                // The instruction has yet to be given.
-                Err(problem) if problem.code == Code::UnknownInstruction => {
-                    let last_chance = plan.mixed_until.unwrap_or(plan.settle_by);
-                    chore.is_done = matches!(chore.task, Task::Look)
-                        || answer(node, |snapshot| Ok(snapshot.offset()))? > last_chance;
-                    patience = patience.min(millis(5));
-                }
+                Err(problem) if problem.code == Code::UnknownInstruction => chore.is_done = true,
                 Err(problem)
                     if problem.code == Code::TooLate && matches!(chore.task, Task::Cancel)
                         || problem.code == Code::Cancelled && plan.may_be_cancelled

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use base::version::Feature;
 use ledger::{Amount, Code, Mandate, MandateStatus, MandateTerms, Offset, Revocation, Right};
 use participant::{ChangeMandates, MandateChange};
 use seal::Directory;
@@ -201,15 +200,14 @@ impl Mandates {
     fn model<'a>(
         &'a self,
         trades: Vec<Decided<'a>>,
-        counts_kept_after: Offset,
     ) -> MandateModel<'a> {
         let confirmed = self.requests.iter().filter_map(|it| Some((it.confirmed_at?, &it.change)));
-        MandateModel::new(confirmed.collect(), trades, counts_kept_after)
+        MandateModel::new(confirmed.collect(), trades)
     }
 
     /// Holds the trades, and what every process lists, against the model.
     pub fn judge(&self, env: &mut Environment, nodes: &Nodes, trades: Vec<Decided>) -> Checked {
-        let model = self.model(trades, env.witness.log.start_of(Feature::OrderedChanges));
+        let model = self.model(trades);
         model.judge_trades(env)?;
         let consortium = env.consortium;
         for grantor in consortium.world.party_ids() {

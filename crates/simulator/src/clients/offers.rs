@@ -8,7 +8,7 @@ use ledger::{
     Amendment, Amount, Code, Coordination, Instruction, InstrumentKind, Leg, LegKind, Offer,
     OfferDirection, OfferStatus, OfferTerms, Offset, Party, Priority, Problem, Term, TradeKey,
 };
-use participant::{ChangeCall, ChangeOffer, MakeOffer, SubmitCommand};
+use participant::{ChangeOffer, MakeOffer, SubmitCommand, Tie};
 use seal::{Directory, Listing};
 use workload::trace::ParticipantId;
 
@@ -76,6 +76,8 @@ struct Script {
     desk: Desk,
     tasks: VecDeque<(Task, Duration)>,
     call: Option<DeskCall>,
+    /// How far the desk had seen the log when it decided on the first task. Every try names that.
+    as_of: Option<Offset>,
 }
 
 #[derive(Debug)]
@@ -229,7 +231,7 @@ impl Desks {
         delay: Duration,
     ) {
         Event::DeskCall(self.scripts.len()).after(env, delay);
-        self.scripts.push(Script { desk, tasks, call: None });
+        self.scripts.push(Script { desk, tasks, call: None, as_of: None });
     }
 
     /// A desk waits for its call, or gives up and makes it again at either twin.
@@ -256,14 +258,15 @@ impl Desks {
         let process = waiting.as_ref().map_or_else(|| env.dice.pick(&twins), DeskCall::process);
         let mut patience = env.dice.span(millis(1), millis(100));
         if let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) {
+            let as_of = Some(*script.as_of.get_or_insert(env.witness.log.head().offset));
             let mut call =
-                waiting.map_or_else(|| task.begin(env, node, &twins, id), |it| Ok(Ok(it)))?;
+                waiting.map_or_else(|| task.begin(env, node, &twins, Tie { id, as_of }), |it| Ok(Ok(it)))?;
             match call.as_mut().map_or_else(|it| Ok(Err(it.clone())), |it| it.poll(env, node))? {
                 Ok(None) => script.call = call.ok(),
                 Err(problem) if problem.retryable() => {}
                 // The desk reads the status, and decides the same again.
                 Err(problem) if problem.code == Code::IdConflict && task.gives_way() => {
-                    task.name_revision(None)
+                    script.as_of = None
                 }
                 Ok(Some(_)) if late_copies::loses_the_answer(env) => {}
                 answer => {
@@ -298,6 +301,7 @@ impl Desks {
                     }
                     patience = *pause;
                     script.tasks.pop_front();
+                    script.as_of = None;
                 }
             }
         }
@@ -313,24 +317,14 @@ impl Desks {
 
 impl Task {
     fn begin(
-        &mut self,
+        &self,
         env: &mut Environment,
         node: &ParticipantNode,
         twins: &[ProcessId],
-        id: String,
+        tie: Tie,
     ) -> Checked<Result<DeskCall, Problem>> {
-        // As the libraries do, it reads the revision once, and names that in every try.
-        if let Self::Amend(offer, Amendment { if_revision: None, .. }) = &*self
-            && self.gives_way()
-            && env.scenario.has_late_copies
-        {
-            let shown =
-                node.ask(|it| it.offer(&offer.terms.party, &offer.reference, &|_| false))?;
-            self.name_revision(Some(shown.map_or(0, |it| it.controls.revision)));
-        }
         let mut change = |make: &dyn Fn() -> ChangeOffer| {
-            let command =
-                || make().for_call(ChangeCall { id: id.clone(), ..ChangeCall::default() });
+            let command = || make().tied(tie.clone());
             late_copies::duplicate(env, twins, command());
             Ok(DeskCall::Change(Call::new(env, node.process, command())))
         };
@@ -338,7 +332,7 @@ impl Task {
             DeskCall::Fund(Call::new(env, node.process, SubmitCommand::new(it, false)))
         };
         let term = Term::SettleBy(Offset::MAX);
-        Ok(match &*self {
+        Ok(match self {
             Self::Instruct(side) => {
                 node.ask(|it| it.instruct(side.clone(), term))?.map(|it| fund(env, it))
             }
@@ -357,12 +351,6 @@ impl Task {
                 change(&|| ChangeOffer::cancel(it.terms.party.clone(), it.reference.clone()))
             }
         })
-    }
-
-    fn name_revision(&mut self, revision: Option<u32>) {
-        if let Self::Amend(_, amendment) = self {
-            amendment.if_revision = revision;
-        }
     }
 
     /// A desk makes one change of an offer at a time, so the answer shows no later one.

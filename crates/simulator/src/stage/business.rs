@@ -172,11 +172,17 @@ impl Stage {
 
     /// Whether it is done, rather than on its way or waiting for an outcome.
     pub fn amend(&mut self, asker: &str, name: &str, to: Amendment) -> Result<bool, Problem> {
-        let mut call = PendingCommand::new(Amend::new(party(asker), key(name), to), Duration::ZERO);
+        let amend = Amend::new(party(asker), key(name), to).tied(self.tie());
+        let mut call = PendingCommand::new(amend, Duration::ZERO);
         let host = self.host(&party(asker));
         self.poll(host, &mut call)?;
         self.run();
         Ok(matches!(self.poll(host, &mut call)?, Poll::Ready(_)))
+    }
+
+    /// That of a change which has no id, and whose caller has seen all that the log has.
+    pub fn tie(&self) -> participant::Tie {
+        participant::Tie { id: String::new(), as_of: Some(self.now()) }
     }
 
     /// A node that is paused counts as silent.
@@ -231,8 +237,8 @@ impl Stage {
         self.change_mandates(grantor, vec![all], Vec::new());
     }
 
-    fn change_mandates(&mut self, grantor: &str, revoke: Vec<Revocation>, grant: Vec<Mandate>) {
-        let change = ChangeMandates::new(self.mandate_change(grantor, revoke, grant));
+    pub fn change_mandates(&mut self, grantor: &str, revoke: Vec<Revocation>, grant: Vec<Mandate>) {
+        let change = ChangeMandates::new(self.mandate_change(grantor, revoke, grant)).as_of(Some(self.now()));
         let mut call = PendingCommand::new(change, Duration::ZERO);
         let host = self.host(&party(grantor));
         self.poll(host, &mut call).expect("the node takes the change");

@@ -58,8 +58,6 @@ type Key = (PartyId, PartyId, InstrumentId);
 pub struct MandateModel<'a> {
     changes: BTreeMap<Offset, &'a Change>,
     trades: Vec<Decided<'a>>,
-    /// Until format 6 is in force, a grant without a total ends the count.
-    counts_kept_after: Offset,
 }
 
 /// What a trade asks of one party's mandate for one instrument, in one direction.
@@ -98,9 +96,8 @@ impl<'a> MandateModel<'a> {
     pub fn new(
         changes: BTreeMap<Offset, &'a Change>,
         trades: Vec<Decided<'a>>,
-        counts_kept_after: Offset,
     ) -> Self {
-        Self { changes, trades, counts_kept_after }
+        Self { changes, trades }
     }
 
     /// The terms at `at`, expired or not, and the offset from which their total counts.
@@ -112,8 +109,7 @@ impl<'a> MandateModel<'a> {
             }
             for (.., new) in change.grant.iter().filter(|it| (it.0, it.1) == (grantee, instrument))
             {
-                let may_keep = new.total_limit.is_some() || *offset > self.counts_kept_after;
-                let kept = filed.filter(|(old, _)| may_keep && old.expires_at == new.expires_at);
+                let kept = filed.filter(|(old, _)| *offset <= old.expires_at);
                 filed = Some((new, kept.map_or(*offset, |(_, since)| since)));
             }
         }

@@ -1,12 +1,12 @@
 //! `harbourline mandate`: who may submit trades in which a party sends or receives.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use client::{AsOf, Client};
 use ledger::{
-    Amount, Code, Instrument, Mandate, MandateStatus, MandateTerms, Offset, Party, Problem,
+    Amount, Instrument, Mandate, MandateStatus, MandateTerms, Offset, Party,
     Revocation, Right,
 };
 use serde_json::json;
@@ -16,8 +16,6 @@ use crate::calls::{self, Caller, render};
 use crate::failure::Failure;
 use crate::output::{Output, table};
 
-const DEFAULT_SPAN: Duration = Duration::from_secs(24 * 3600);
-
 #[derive(clap::Args)]
 #[command(after_help = "\
 Within its terms, the grantee can act for the grantor at will. So give only the rights that it needs:
@@ -26,7 +24,7 @@ Within its terms, the grantee can act for the grantor at will. So give only the 
   issue    your instruments can be issued in your name
   redeem   your holdings can be redeemed
 
-Repeating or amending a total limit keeps its expiry, and what has been used of it. To renew it, give --for.
+Repeating or amending a total limit keeps its expiry, and what has been used of it. To count from zero again, give --renew.
 
 Examples:
   harbourline mandate grant central-bank EUR --rights receive --total-limit 1_000_000 --as bank-b
@@ -64,12 +62,15 @@ struct Grant {
     /// The most of each instrument that all trades together may take from you, and the most that they may bring to you
     #[arg(long, value_parser = calls::amount, value_name = "AMOUNT")]
     total_limit: Option<Amount>,
-    /// How long it lasts. A new expiry starts the count of a total limit at zero [default: 1d, but a mandate that had a total limit keeps its expiry, and one that gets one is not prolonged]
+    /// How long it lasts [default: 1d, but a mandate that had a total limit keeps its expiry, and one that gets one is not prolonged]
     #[arg(long = "for", value_parser = humantime::parse_duration, value_name = "SPAN")]
     lasts: Option<Duration>,
-    /// The offset at which it expires. With that of the mandate that it replaces, what has been used stays used
+    /// The offset at which it expires
     #[arg(long, conflicts_with = "lasts", value_name = "OFFSET")]
     expires_at: Option<u64>,
+    /// Replace the mandate by a new one, whose total limit counts from zero
+    #[arg(long)]
+    renew: bool,
     #[command(flatten)]
     caller: Caller,
 }
@@ -105,80 +106,53 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
 }
 
 fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
-    let Grant { grantee, instruments, rights, limit, total_limit, lasts, expires_at, caller } =
+    let Grant { grantee, instruments, rights, limit, total_limit, lasts, expires_at, renew, caller } =
         arguments;
     let limit = limit.or(total_limit).expect("the parser requires one of them");
     caller.call(async |connection| {
         let (client, grantor) = (&connection.client, connection.party()?);
-        let now = client.now().await?;
-        let chosen = expires_at.map(Offset).or(lasts.map(|span| now.plus(span)));
-        let (as_of, listed) = match terms_on_file(client, grantor, &grantee, now).await {
-            // A token may act without the right to read.
-            Err(it) if it.code == Code::PermissionDenied && total_limit.is_none() => {
-                Default::default()
-            }
-            listed => listed.map(|it| (Some(it.offset), it.value))?,
+        let chosen = match lasts {
+            Some(span) => Some(client.now().await?.plus(span)),
+            None => expires_at.map(|it| Offset(it.max(1))),
         };
-        let mut by_expiry = BTreeMap::<_, Vec<_>>::new();
-        let (mut amended, mut refilled) = (Vec::new(), Vec::new());
-        for instrument in instruments {
-            let replaced = listed.get(&instrument);
-            let on_file = replaced
-                .filter(|it| it.total_limit.or(total_limit).is_some())
-                .map(|it| it.expires_at);
-            // A new total does not take over the long life of a mandate that had none.
-            let (had_total, default) =
-                (replaced.is_some_and(|it| it.total_limit.is_some()), now.plus(DEFAULT_SPAN));
-            let expires_at =
-                chosen.or(on_file.filter(|it| had_total || *it < default)).unwrap_or(default);
-            match on_file {
-                Some(kept) if kept == expires_at => amended.push(instrument.to_string()),
-                Some(_) => refilled.push(instrument.to_string()),
-                None => {}
-            }
-            by_expiry.entry(expires_at).or_default().push(instrument);
-        }
-        let rights = rights.into_iter().collect();
-        let mandates = Vec::from_iter(by_expiry.into_iter().map(|(expires_at, instruments)| {
-            let terms = MandateTerms { rights, limit, total_limit, expires_at };
-            Mandate { grantee: grantee.clone(), instruments, terms }
-        }));
-        let offset =
-            client.with_optional_ties().set_mandates_as_of(as_of, grantor, &mandates, &[]).await?;
+        let (rights, expires_at) = (rights.into_iter().collect(), chosen.unwrap_or_default());
+        let terms = MandateTerms { rights, limit, total_limit, expires_at };
+        let mandate = [Mandate { grantee, instruments, terms }];
+        let offset = match renew {
+            true => client.renew_mandates(grantor, &mandate).await?,
+            false => client.set_mandates(grantor, &mandate, &[]).await?,
+        };
 
-        let earliest = mandates[0].terms.expires_at;
-        let mut text = format!(
-            "Granted, from offset {offset} until {}{}.",
-            render::date(earliest),
-            if mandates.len() > 1 { ", and later for some instruments" } else { "" },
+        let filed = on_file(client, grantor, &mandate[0]).await;
+        let expiries = BTreeSet::from_iter(filed.iter().map(|it| it.mandate.terms.expires_at));
+        let earliest = expiries.first().copied().or(chosen);
+        let mut text = format!("Granted, from offset {offset}");
+        text.extend(earliest.map(|it| format!(" until {}", render::date(it))));
+        text += if expiries.len() > 1 { ", and later for some instruments." } else { "." };
+        let counted = filed.iter().filter(|it| it.used.is_some_and(|it| it.sent + it.received > 0));
+        let amended = Vec::from_iter(
+            counted.flat_map(|it| &it.mandate.instruments).map(Instrument::as_str),
         );
-        for (instruments, effect) in [
-            (&amended, "keeps its expiry, and what was used stays used. To renew it, give --for"),
-            (&refilled, "has a new expiry, so its whole total can be used again"),
-        ] {
-            if !instruments.is_empty() {
-                text += &format!("\nThe mandate for {} {effect}.", instruments.join(", "));
-            }
+        if !amended.is_empty() {
+            text += &format!(
+                "\nWhat was used of the total for {} stays used. To count from zero again, give --renew.",
+                amended.join(", ")
+            );
         }
         output.print(text, json!({ "offset": offset, "expires_at": earliest, "amended": amended }))
     })
 }
 
-/// Returns the terms of each of the grantee's mandates, however far the replica lags.
-async fn terms_on_file(
-    client: &Client,
-    grantor: &Party,
-    grantee: &Party,
-    now: Offset,
-) -> Result<AsOf<BTreeMap<Instrument, MandateTerms>>, Problem> {
-    client.resume_from(now);
-    let mut on_file = BTreeMap::new();
-    let AsOf { offset, value } = client.mandates(grantor, Some(grantee)).await?;
-    for MandateStatus { mandate, .. } in value {
-        let Mandate { instruments, terms, .. } = mandate;
-        on_file.extend(instruments.into_iter().map(|it| (it, terms)));
-    }
-    Ok(AsOf { offset, value: on_file })
+/// What the node has made of a grant. That has succeeded even if this cannot be read, as by a token that may only act.
+async fn on_file(client: &Client, grantor: &Party, granted: &Mandate) -> Vec<MandateStatus> {
+    let listed = client.mandates(grantor, Some(&granted.grantee)).await;
+    let mut filed = listed.map(|it| it.value).unwrap_or_default();
+    let named = BTreeSet::from_iter(&granted.instruments);
+    filed.retain_mut(|it| {
+        it.mandate.instruments.retain(|it| named.contains(it));
+        !it.mandate.instruments.is_empty()
+    });
+    filed
 }
 
 fn revoke(arguments: Revoke, output: Output) -> Result<ExitCode, Failure> {

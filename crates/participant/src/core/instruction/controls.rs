@@ -35,7 +35,7 @@ impl Step<'_> {
     }
 
     /// A hold that the party has put on its coordination stays. So does a priority, unless it gives another.
-    /// A second hold takes a revision, which ends any release of the first that is on its way.
+    /// A hold takes a revision there, which ends any release that is on its way.
     pub(crate) fn file_controls(
         &mut self,
         life: &mut InstructionRecord,
@@ -51,7 +51,7 @@ impl Step<'_> {
                 if given.priority == Priority::Unspecified {
                     control.controls.priority = priority;
                 }
-                if is_held && given.is_held && life.coordinates.is_some() {
+                if given.is_held && (is_held || self.context.is_live()) && life.coordinates.is_some() {
                     control.controls.revision = revision.saturating_add(1);
                     let subject = Changeable::instruction(&side.party, &side.key);
                     subject.note_change(&mut self.db, self.context, None, now);
@@ -65,7 +65,7 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// The nonce is its call's read barrier, and is recorded for good if the amendment takes a revision.
+    /// The nonce is recorded for good if the amendment takes a revision.
     pub(crate) fn on_amendment_notice(
         &mut self,
         case: &InstructionKey,
@@ -89,7 +89,7 @@ impl Step<'_> {
             let subject = Changeable::instruction(&case.0, &case.1);
             subject.note_amendment(&mut self.db, self.context, &change)?;
         }
-        nonce.map_or(Ok(()), |it| self.pass_barrier(it))
+        Ok(())
     }
 
     /// It does nothing to an instruction that is over, or that has another revision than the amendment

@@ -124,7 +124,7 @@ impl Step<'_> {
     }
 
     /// The log shows that the counterparty has been told this.
-    pub(super) fn note_advice(
+    pub(crate) fn note_advice(
         &mut self,
         record: &mut OfferRecord,
         told: Disclosure,

@@ -24,12 +24,12 @@ use crate::Topic;
 use crate::core::Step;
 use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::state::book::{Book, BookEntry};
-use crate::state::change_log::{Changeable, nonce_of_put_off};
+use crate::state::change_log::Changeable;
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::schema::{
-    Advice, Bond, Expiry, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, MATCH_TIMES,
+    Advice, Bond, CLOSED_REFERENCES, Expiry, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, MATCH_TIMES,
     OFFER_CHANGES, OFFER_COUNTS, OFFER_LINKS, OFFERS, OPEN_OFFERS, OfferId, OfferKey, OfferLink,
-    OfferName, OfferRecord, Pairing, REFERENCES, Serial, Stance, Timer, UNTOLD_OFFERS,
+    OfferName, OfferRecord, PUT_OFF_CHANGES, Pairing, REFERENCES, Serial, Stance, Timer, UNTOLD_OFFERS,
 };
 
 /// An offer to receive is alleged only if it is still unmatched after this long, unless it asks after a dropped one.
@@ -52,13 +52,6 @@ impl Step<'_> {
             OfferNotice::Made { offer, id, release } if is_own(&offer.terms.party) => {
                 self.file_offer(offer, *id, *release, now)
             }
-            OfferNotice::Changed { key, change, told, barrier } if is_own(&key.0) => {
-                barrier.iter().try_for_each(|nonce| self.pass_barrier(*nonce))?;
-                self.update_offer(key, now, |step, record| {
-                    told.iter().try_for_each(|told| step.note_advice(record, *told, now))?;
-                    step.change_offer(record, change, *barrier, now)
-                })
-            }
             OfferNotice::Advised { key, told } if is_own(&key.0) => {
                 self.update_offer(key, now, |step, record| step.note_advice(record, *told, now))
             }
@@ -74,10 +67,20 @@ impl Step<'_> {
                 if is_own(&name.0) =>
             {
                 let Some(key) = offer_key(&self.db, name)? else { return Ok(()) };
-                let (change, barrier) =
-                    self.put_off_if_untold(&key, *pairing, *change, *barrier)?;
-                let told = *told;
-                self.on_offer_notice(&OfferNotice::Changed { key, change, told, barrier }, delivery)
+                self.update_offer(&key, now, |step, record| {
+                    told.iter().try_for_each(|told| step.note_advice(record, *told, now))?;
+                    if !overtakes_extension(record, change, *pairing) {
+                        return step.change_offer(record, change, *barrier, now);
+                    }
+                    PUT_OFF_CHANGES.put(&mut step.db, &key, &now);
+                    step.effects.touched.push(Topic::Offer(name.0.clone(), name.1.clone()));
+                    Ok(())
+                })
+            }
+            OfferNotice::Closure(name) if is_own(&name.0) => {
+                CLOSED_REFERENCES.put(&mut self.db, name, &());
+                self.effects.touched.push(Topic::Offer(name.0.clone(), name.1.clone()));
+                Ok(())
             }
             OfferNotice::AdvisedByName { name, told } if is_own(&name.0) => {
                 let Some(key) = offer_key(&self.db, name)? else { return Ok(()) };
@@ -129,31 +132,8 @@ impl Step<'_> {
         }
     }
 
-    /// A receiver that has been paired while its extension was on its way may have alleged the old deadline. That
-    /// extension then takes its revision and alters nothing, and its call makes it again together with an allegement.
-    fn put_off_if_untold(
-        &self,
-        key: &OfferKey,
-        made_with: Option<OfferId>,
-        change: OfferChange,
-        nonce: Option<u64>,
-    ) -> Result<(OfferChange, Option<u64>), StoreError> {
-        let is_untold = |it: &OfferRecord| {
-            !it.offer.terms.delivers()
-                && it.offer.settle_by < change.settle_by
-                && it.pairing.as_ref().is_some_and(|it| Some(it.id) != made_with)
-        };
-        let Some(record) = OFFERS.get(&self.db, key)?.filter(is_untold) else {
-            return Ok((change, nonce));
-        };
-        let mut idle = OfferChange::standing(&record);
-        (idle.controls.revision, idle.settle_by) =
-            (change.controls.revision, OfferChange::SAME_DEADLINE);
-        Ok((idle, nonce.map(nonce_of_put_off)))
-    }
-
     /// It applies only to the revision from which it was made.
-    fn change_offer(
+    pub(crate) fn change_offer(
         &mut self,
         record: &mut OfferRecord,
         change: &OfferChange,
@@ -520,6 +500,18 @@ impl Step<'_> {
 
 pub(crate) fn offer_key(db: &dyn Read, name: &OfferName) -> Result<Option<OfferKey>, StoreError> {
     Ok(REFERENCES.get(db, name)?.map(|serial| (name.0.clone(), serial)))
+}
+
+/// A receiver that has been paired while its extension was on its way may have alleged the old deadline. That
+/// extension is then put off, and its call makes it again together with an allegement.
+pub(crate) fn overtakes_extension(
+    record: &OfferRecord,
+    change: &OfferChange,
+    made_with: Option<OfferId>,
+) -> bool {
+    !record.offer.terms.delivers()
+        && record.offer.settle_by < change.settle_by
+        && record.pairing.as_ref().is_some_and(|it| Some(it.id) != made_with)
 }
 
 pub(crate) fn case_of(record: &OfferRecord) -> Option<InstructionKey> {

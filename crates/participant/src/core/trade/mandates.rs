@@ -14,9 +14,6 @@
 //! request that only they leave no room for does not wait, as it would for funds: while it waited it
 //! would reserve the grantor's funds, and a grantee could freeze far more than its total.
 
-use std::sync::Arc;
-
-use base::version::Feature;
 use commit::Reason;
 use ledger::{
     Instrument, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Offset, Party, Revocation, Right,
@@ -51,7 +48,6 @@ impl Step<'_> {
                 {
                     self.file_mandates(recipient, grantor, revoke, grant, delivery.timestamp)?;
                     if self.context.hosts(grantor) {
-                        self.note_revocation_times(grantor, revoke, tag, delivery.timestamp)?;
                         self.note_each(grantor, revoke, grant, tag, delivery.timestamp);
                         let tag = if is_whole { *tag } else { tag_of_share(*tag, recipient) };
                         self.note_change(grantor, &tag, delivery.timestamp);
@@ -82,33 +78,8 @@ impl Step<'_> {
                 }
             }
         }
-        self.note_revocation_times(grantor, revoke, tag, now)?;
         self.note_each(grantor, revoke, &[], tag, now);
         self.note_change(grantor, tag, now);
-        Ok(())
-    }
-
-    /// It stands in for [`Self::note_each`] until format 6, for the mandates that have had a total.
-    fn note_revocation_times(
-        &mut self,
-        grantor: &Party,
-        revoke: &[Revocation],
-        tag: &DedupKey,
-        now: Offset,
-    ) -> Result<(), StoreError> {
-        if change_log::is_kept(self.context) {
-            return Ok(());
-        }
-        let times = Arc::make_mut(&mut self.context.revocation_times);
-        times.note_change(grantor, LAST_MANDATE_CHANGE.get(&self.db, grantor)?.unwrap_or_default());
-        for Revocation { grantee, instruments } in revoke {
-            for instrument in instruments {
-                let key = (grantor.clone(), grantee.clone(), instrument.clone());
-                if BUDGETS.get(&self.db, &key)?.is_some() {
-                    times.note_revocation(key, now, change_log::nonce_of(*tag));
-                }
-            }
-        }
         Ok(())
     }
 
@@ -139,24 +110,19 @@ impl Step<'_> {
         }
     }
 
-    /// The count starts at zero only after a revocation or with another expiry, whether or not each grant in
-    /// between has a total. Until format 6, one that had none ended it too.
+    /// The count starts at zero only after a revocation or a lapse, whether or not each grant in between has a total.
     fn needs_fresh_budget(
         &mut self,
         key: &MandateKey,
         new: MandateTerms,
+        now: Offset,
     ) -> Result<bool, StoreError> {
-        let old = self
-            .funds
-            .cache
-            .mandates
-            .get(&self.db, key)?
-            .filter(|it| it.expires_at == new.expires_at);
-        if !self.context.protocol().allows(Feature::OrderedChanges) {
-            return Ok(new.total_limit.is_some() && old.is_none_or(|it| it.total_limit.is_none()));
+        let old = self.funds.cache.mandates.get(&self.db, key)?;
+        if !self.context.is_live() {
+            return self.needed_fresh_budget(key, old, new);
         }
         Ok(match BUDGETS.get(&self.db, key)? {
-            Some(_) => old.is_none(),
+            Some(_) => old.is_none_or(|it| it.expires_at < now),
             None => new.total_limit.is_some(),
         })
     }
@@ -213,7 +179,7 @@ impl Step<'_> {
                 }
                 let key = (grantor.clone(), grantee.clone(), instrument.clone());
                 if let Some(new) = terms
-                    && self.needs_fresh_budget(&key, new)?
+                    && self.needs_fresh_budget(&key, new, now)?
                 {
                     BUDGETS.put(&mut self.db, &key, &Budget { since: now, ..Budget::default() });
                 }

@@ -7,7 +7,6 @@ use stream::Submission;
 
 use crate::Notice;
 use crate::matching::MatchState;
-use crate::snapshot::queries::instructions::unknown;
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
 use crate::state::schema::BARRIERS;
 
@@ -18,6 +17,8 @@ pub enum Cancelling {
     Send(Withdrawal),
     /// The cancellation came during an attempt. It holds if that aborts.
     AwaitsOutcome,
+    /// The party has no such instruction, and this keeps it so.
+    Close(Submission),
 }
 
 impl LedgerSnapshot<'_> {
@@ -25,7 +26,9 @@ impl LedgerSnapshot<'_> {
     pub(crate) fn cancel(&self, party: &Party, key: &TradeKey) -> Answer<Cancelling> {
         self.check_hosts(party)?;
         let match_state = MatchState::read(self.db, &(party.clone(), key.clone()))?;
-        let match_state = match_state.ok_or_else(|| unknown(party, key))?;
+        let Some(match_state) = match_state.filter(|it| !it.life.is_closure()) else {
+            return self.closure(party, key).map(Cancelling::Close);
+        };
         match_state.check_has_no_offer()?;
         let life = &match_state.life;
         Ok(match self.fate(life)? {

@@ -1,18 +1,17 @@
 //! What a call asks of [the record of changes](crate::state::change_log).
 
-use std::time::Duration;
-
-use ledger::{Amendment, Mandate, Offer, Offset};
+use ledger::{Mandate, Offer, Offset};
 use serde::Serialize;
 use stream::Submission;
 
+use crate::matching::MatchState;
 use crate::snapshot::{Answer, LedgerSnapshot};
-use crate::state::change_log::{Changeable, is_kept, nonce_of};
-use crate::state::schema::{BUDGETS, MANDATE_CHANGES, MANDATES};
+use crate::state::change_log::{Changeable, nonce_of};
+use crate::state::change_rule::{Asked, Past, Verdict, judge};
+use crate::state::schema::{
+    BUDGETS, DEADLINES, MANDATE_CHANGES, MANDATES, OfferKey, PUT_OFF_CHANGES, Role,
+};
 use crate::{MandateChange, Notice};
-
-/// Until format 6 a nonce may be forgotten before its call looks, and is then sent again after this long.
-const RECEIPT_LIFETIME: Duration = Duration::from_secs(2);
 
 impl LedgerSnapshot<'_> {
     /// It is the same at both twins.
@@ -20,20 +19,26 @@ impl LedgerSnapshot<'_> {
         nonce_of(self.dedup_key(&("change", change)))
     }
 
+    /// For a nonce from before format 6, the store does not say what it changed.
     pub(crate) fn was_amended_by(&self, subject: Changeable, nonce: u64) -> Answer<bool> {
-        Ok(subject.was_amended_by(self.db, nonce)?)
+        Ok(subject.was_amended_by(self.db, nonce)?
+            || Changeable::INHERITED.was_amended_by(self.db, nonce)?)
     }
 
-    /// Whether a notice with this nonce was read before format 6, with or without effect.
-    pub(crate) fn has_old_nonce(&self, nonce: u64) -> Answer<bool> {
-        match is_kept(self.context) {
-            true => self.was_amended_by(Changeable::INHERITED, nonce),
-            false => self.has_passed_barrier(nonce),
-        }
+    /// That of a subject which has never existed.
+    pub(crate) fn no_past(&self) -> Past {
+        let resumed_at = self.context.abandoned.iter().map(|it| it.before).max();
+        Past { changed_at: None, revision: 0, resumed_at }
     }
 
-    pub(crate) fn last_changed_at(&self, subject: Changeable) -> Answer<Offset> {
-        Ok(subject.last_change(self.db)?.map_or(Offset::ZERO, |(at, _)| at))
+    /// When the party gave the first of its roles.
+    pub(crate) fn first_filed_at(&self, MatchState { case, life, .. }: &MatchState) -> Answer<Offset> {
+        let coordination = DEADLINES.get(self.db, &(case.clone(), Role::Submitter))?;
+        Ok(coordination.map_or(life.filed_at, |it| it.given_at.min(life.filed_at)))
+    }
+
+    pub(crate) fn put_off_at(&self, offer: &OfferKey) -> Answer<Option<Offset>> {
+        Ok(PUT_OFF_CHANGES.get(self.db, offer)?)
     }
 
     pub(crate) fn last_change(&self, subject: Changeable) -> Answer<Option<(Offset, Option<u64>)>> {
@@ -42,22 +47,8 @@ impl LedgerSnapshot<'_> {
 
     /// The notice that records the nonce of a change which found all as it asks.
     pub(crate) fn met_change(&self, subject: Changeable, nonce: u64) -> Answer<Submission> {
-        let notice = match is_kept(self.context) {
-            true => Notice::MetChange { subject, nonce },
-            false => Notice::Barrier { nonce, key: None },
-        };
-        let until = self.offset.plus(RECEIPT_LIFETIME);
-        Ok(self.note_to_self(notice, &("met", nonce, self.offset), until)?.urgent())
-    }
-
-    /// Whether this repeats a lost change, and would undo one that has followed that.
-    pub(crate) fn is_superseded(
-        &self,
-        subject: Changeable,
-        nonce: u64,
-        repeat: &Amendment,
-    ) -> Answer<bool> {
-        Ok(subject.lost_changes(self.db)?.rule_out(nonce, repeat))
+        let notice = Notice::MetChange { subject, nonce };
+        Ok(self.note_to_self(notice, &("met", nonce), Offset::MAX)?.urgent())
     }
 
     /// Any change after the request may have been meant as a hold.
@@ -66,39 +57,33 @@ impl LedgerSnapshot<'_> {
         Ok(subject.held_to_cancel_at(self.db)? == Some(offer.controls.revision))
     }
 
-    /// Whether one of these grants would undo another change, which was sequenced after `seen`. Any history
-    /// that has been given up since then may have had one.
-    pub(crate) fn grants_over_unseen(&self, change: &MandateChange, seen: Offset) -> Answer<bool> {
+    /// Whether the rule refuses one of the change's grants. What the change itself has done so far does not count.
+    pub(crate) fn grants_over_unseen(
+        &self,
+        change: &MandateChange,
+        as_of: Option<Offset>,
+    ) -> Answer<bool> {
         let grantor = &change.grantor;
-        let may_be_lost = self.context.abandoned.iter().any(|it| seen < it.before);
-        if self.last_mandate_change(grantor)? <= seen && !may_be_lost {
-            return Ok(false);
-        }
         let own =
             [self.receipt_tag(change), self.instalment_tag(change)].map(|it| Some(nonce_of(it)));
-        let is_unseen = |it: Changeable| -> Answer<bool> {
-            Ok(it.last_change(self.db)?.is_some_and(|(at, by)| seen < at && !own.contains(&by)))
-        };
-        for Mandate { grantee, instruments, terms } in &change.grant {
-            let is_all_revoked = is_unseen(Changeable::all_mandates(grantor, grantee))?;
+        let by_others = |(at, by)| (!own.contains(&by)).then_some(at);
+        for Mandate { grantee, instruments, terms } in self.resolved_grants(change)? {
+            let all = self.last_change(Changeable::all_mandates(grantor, &grantee))?;
             for instrument in instruments {
-                let key = (grantor.clone(), grantee.clone(), instrument.clone());
+                let subject = Changeable::mandate(grantor, &grantee, &instrument);
+                let key = (grantor.clone(), grantee.clone(), instrument);
                 let on_file = MANDATES.get(self.db, &key)?;
-                let has_changed = match is_kept(self.context) {
-                    true => {
-                        is_all_revoked
-                            || is_unseen(Changeable::mandate(grantor, grantee, instrument))?
-                    }
-                    // Only a mandate with a total leaves a trace of its revocation.
-                    false => {
-                        on_file.is_none()
-                            && BUDGETS.get(self.db, &key)?.is_some()
-                            && self.context.revocation_times.may_have_one_after(&key, seen, &own)
-                    }
+                let changed_at = match self.last_change(subject)? {
+                    Some(last) => by_others(last),
+                    // Formats 4 and 5 kept no times.
+                    None => (on_file.is_some() || BUDGETS.get(self.db, &key)?.is_some())
+                        .then_some(Offset::ZERO),
                 };
-                if (has_changed || may_be_lost)
-                    && (on_file != Some(*terms) || !change.revoke.is_empty())
-                {
+                let past =
+                    Past { changed_at: changed_at.max(all.and_then(by_others)), ..self.no_past() };
+                let is_met = on_file == Some(terms) && change.revoke.is_empty();
+                let asked = Asked { as_of, if_revision: None, stops: false, insists: false, is_met };
+                if judge(asked, past) == Verdict::Conflict {
                     return Ok(true);
                 }
             }

@@ -9,9 +9,10 @@
 //! submission has the rest, and all that the change names, and it alone counts as the change.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ledger::{
-    Code, Instrument, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateUsage, Offset, Party,
+    Code, Instrument, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, MandateUsage, Offset, Party,
     Problem, Revocation,
 };
 use serde::Serialize;
@@ -19,10 +20,11 @@ use stream::{DedupKey, MemberId, Submission};
 
 use crate::notice::{Notice, count_changes, tag_of_share};
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal, check_size};
-use crate::state::change_log;
 use crate::state::schema::{
-    Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MANDATES, UNTOLD_REVOCATIONS,
+    BUDGETS, Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MANDATES, MandateKey, UNTOLD_REVOCATIONS,
 };
+
+const DEFAULT_SPAN: Duration = Duration::from_secs(24 * 3600);
 
 /// One call's changes. The revocations apply first.
 pub struct MandateChange {
@@ -46,8 +48,9 @@ impl LedgerSnapshot<'_> {
 
     /// The same, and if the change only revokes, its alternative for this node alone.
     pub(crate) fn change_or_withdrawal(&self, change: &MandateChange) -> Answer<Withdrawal> {
-        let MandateChange { grantor, revoke, grant, .. } = change;
+        let MandateChange { grantor, revoke, .. } = change;
         self.check_hosts(grantor)?;
+        let grant = &self.resolved_grants(change)?;
         let check_count = |revoke: &[Revocation]| {
             let what = "One call names at most 10,000 pairs of grantee and instrument";
             let fits = count_changes(revoke, grant) <= MAX_MANDATE_CHANGES;
@@ -57,9 +60,7 @@ impl LedgerSnapshot<'_> {
         let (all, mut named): (Vec<_>, Vec<_>) =
             revoke.iter().cloned().partition(|it| it.instruments.is_empty());
         // This node notes that all were revoked, so that no grant which is on its way comes after that.
-        if change_log::is_kept(self.context) {
-            named.extend(all.iter().cloned());
-        }
+        named.extend(all.iter().cloned());
         let served = self.served_hosts(change)?;
         let untold = self.untold_revocations(grantor, grant, &served)?;
         let (on_file, is_all) =
@@ -77,6 +78,49 @@ impl LedgerSnapshot<'_> {
             return Ok(Withdrawal { alone: None, ..told });
         }
         self.submissions_of(change, on_file, &[], tag, &served)
+    }
+
+    /// The change's grants, each with an expiry. The notices name it, so every issuer's node files the same.
+    pub(super) fn resolved_grants(&self, change: &MandateChange) -> Answer<Vec<Mandate>> {
+        let mut revoked = BTreeSet::new();
+        for Revocation { grantee, instruments } in &change.revoke {
+            revoked.extend(instruments.is_empty().then_some((grantee, None)));
+            revoked.extend(instruments.iter().map(|it| (grantee, Some(it))));
+        }
+        let mut resolved = Vec::new();
+        for mandate @ Mandate { grantee, instruments, terms } in &change.grant {
+            if terms.expires_at != Offset::ZERO || instruments.is_empty() {
+                resolved.push(mandate.clone());
+                continue;
+            }
+            let mut by_expiry = BTreeMap::<Offset, Vec<Instrument>>::new();
+            for instrument in instruments {
+                let key = (change.grantor.clone(), grantee.clone(), instrument.clone());
+                let is_revoked =
+                    [None, Some(instrument)].iter().any(|it| revoked.contains(&(grantee, *it)));
+                let expiry = self.absent_expiry(&key, terms, is_revoked)?;
+                by_expiry.entry(expiry).or_default().push(instrument.clone());
+            }
+            resolved.extend(by_expiry.into_iter().map(|(expires_at, instruments)| Mandate {
+                grantee: grantee.clone(),
+                instruments,
+                terms: MandateTerms { expires_at, ..*terms },
+            }));
+        }
+        Ok(resolved)
+    }
+
+    /// A mandate that is counted keeps its expiry, and one that gets a total is not prolonged. Any other lasts a day.
+    fn absent_expiry(&self, key: &MandateKey, new: &MandateTerms, is_revoked: bool) -> Answer<Offset> {
+        let in_a_day = self.offset.plus(DEFAULT_SPAN);
+        let stands = |it: &MandateTerms| !is_revoked && self.offset < it.expires_at;
+        let Some(old) = MANDATES.get(self.db, key)?.filter(stands) else { return Ok(in_a_day) };
+        let is_drawn_on = BUDGETS.get(self.db, key)?.is_some_and(|it| it.is_drawn_on());
+        Ok(match new.total_limit {
+            _ if old.total_limit.is_some() || is_drawn_on => old.expires_at,
+            Some(_) => old.expires_at.min(in_a_day),
+            None => in_a_day,
+        })
     }
 
     /// The issuers' nodes that have had their grants from a send of which another share was void. They
@@ -131,7 +175,7 @@ impl LedgerSnapshot<'_> {
         });
         let subject = self.next_mandate_change(grantor)?;
         // A replica refuses a grant that has lapsed, and then no copy from its twin may take effect.
-        let lapses = change.grant.iter().map(|it| it.terms.expires_at);
+        let lapses = self.resolved_grants(change)?.into_iter().map(|it| it.terms.expires_at);
         let expires_at = lapses.fold(change.expires_at, Offset::min);
         let submission = self.notices(notices, &subject, expires_at)?;
         let whole = check_size(submission.with_copies_for(self.context.me()))?;

@@ -57,7 +57,7 @@ impl LedgerSnapshot<'_> {
     }
 
     /// The advice goes with the change, so that both nodes see a request to cancel, and its end, at the
-    /// same offset. The sequencer takes one change of each revision.
+    /// same offset. The sequencer takes one change of each revision, and one more after each that is put off.
     pub(crate) fn offer_change(
         &self,
         key: &OfferKey,
@@ -72,16 +72,13 @@ impl LedgerSnapshot<'_> {
         change.controls.revision = revision.ok_or_else(worn_out)?;
         let mut changed = record.clone();
         change.apply_to(&mut changed);
-        if !names_deadline && self.context.protocol().allows(Feature::OrderedChanges) {
+        if !names_deadline {
             change.settle_by = OfferChange::SAME_DEADLINE;
         }
-        let name = self.stable_name(record);
+        let name = (key.0.clone(), record.offer.reference.clone());
         let pairing = record.pairing.as_ref().map(|it| it.id);
-        let notice = |told| match name.clone() {
-            Some(name) => {
-                OfferNotice::ChangedByName { name, change, told, barrier, pairing }.into()
-            }
-            None => OfferNotice::Changed { key: key.clone(), change, told, barrier }.into(),
+        let notice = |told| {
+            OfferNotice::ChangedByName { name: name.clone(), change, told, barrier, pairing }.into()
         };
         // The last advice in the log may be one that the counterparty has passed over for a later revision.
         let has_new_stance =
@@ -93,7 +90,7 @@ impl LedgerSnapshot<'_> {
         }
         let whole = self.notices(
             [(self.context.me(), notice(told))].into_iter().chain(others),
-            &("offer change", subject(key, &name), revision),
+            &("offer change", &name, revision, self.put_off_at(key)?),
             record.offer.settle_by,
         )?;
         // A hold on what is held already must get through as well.

@@ -149,6 +149,11 @@ impl InstructionRecord {
         self.control.as_ref().map(|it| it.controls).unwrap_or_default()
     }
 
+    /// Whether the id was cancelled before the party had given anything under it.
+    pub fn is_closure(&self) -> bool {
+        self.side.is_none() && self.coordinates.is_none()
+    }
+
     /// Whether the party has opted in to netting in each role that it has.
     pub fn allows_netting(&self) -> bool {
         self.control.as_ref().is_some_and(|it| {

@@ -39,6 +39,10 @@ impl Spent {
 }
 
 impl Budget {
+    pub fn is_drawn_on(&self) -> bool {
+        self.spent.iter().any(|it| it.committed > 0 || it.in_flight > 0)
+    }
+
     /// For a mandate that has had a total limit.
     pub fn read(db: &dyn Read, key: &MandateKey) -> Result<Self, StoreError> {
         BUDGETS

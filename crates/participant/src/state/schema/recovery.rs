@@ -109,12 +109,4 @@ impl LostChanges {
         }
         self
     }
-
-    /// Whether this repeats one of them, and would undo a change that came after that.
-    pub(crate) fn rule_out(&self, nonce: u64, repeat: &Amendment) -> bool {
-        self.made_at.get(&nonce).is_some_and(|&at| {
-            repeat.hold == Some(false) && at < self.held_at
-                || repeat.settle_by.is_some() && at < self.deadline_set_at
-        })
-    }
 }

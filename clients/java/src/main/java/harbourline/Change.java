@@ -32,7 +32,10 @@ final class Change<Q extends Message, A extends Message> {
     this.calls = calls;
     this.method = method;
     need = Need.of(request);
-    this.request = Ties.tie(calls, Fields.spokenFor(calls.party(), request));
+    this.request =
+        Ties.tie(
+            Fields.spokenFor(calls.party(), request),
+            () -> Ties.offsetBeforeChange(calls, Ties.countsWithHolds(request)));
   }
 
   A make() {

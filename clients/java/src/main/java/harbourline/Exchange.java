@@ -27,14 +27,12 @@ final class Exchange {
   /** While answers keep coming, no call is sent as long as this many are unanswered. */
   private static final int WINDOW = 256;
 
-  private record Call(ExchangeRequest request, Message change, Doubt doubt) {
-    /** A revision that was read only now could be that of a hold which the caller has not seen. */
-    Call inPlaceOf(Call refused) {
-      if (!Ties.needsRevision(change) || Ties.isHold(change)) {
-        return this;
-      }
-      Object revision = Fields.get(refused.change(), "if_revision");
-      return new Call(request, Fields.with(change, "if_revision", revision), doubt);
+  private static final long SEEN_NOTHING = 1;
+
+  /** A change is judged by {@code asOf}, unless its caller has said what it saw. */
+  private record Call(ExchangeRequest request, Message change, Doubt doubt, long asOf) {
+    Call asOf(long offset) {
+      return new Call(request, change, doubt, offset);
     }
   }
 
@@ -44,7 +42,6 @@ final class Exchange {
   private final Map<Long, Call> successors = new HashMap<>();
 
   private final Deque<Call> untied = new ArrayDeque<>();
-  private final Deque<Call> unrevised = new ArrayDeque<>();
   private final Queue<Call> unsent =
       new PriorityQueue<>(Comparator.comparingLong(it -> it.request().getNumber()));
   private final Map<Long, Call> unanswered = new LinkedHashMap<>();
@@ -60,8 +57,8 @@ final class Exchange {
 
   private ProblemException lastFailure;
 
-  /** Once a read has used up its retries, no other is tried until the node answers again. */
-  private ProblemException outage;
+  /** Why the offset for {@code as_of} could not be read. The calls that need none go on. */
+  private ProblemException unread;
 
   /** These begin afresh with each success, so that a long list does not use up the patience. */
   private Retries retries;
@@ -70,6 +67,7 @@ final class Exchange {
     this.calls = calls;
     floor = calls.seen().get();
     answers = new ExchangeResponse[requests.size()];
+    long asOf = readAsOf(requests);
     Map<List<String>, Long> lastOfSubject = new HashMap<>();
     long number = 0;
     for (ExchangeRequest request : requests) {
@@ -88,11 +86,11 @@ final class Exchange {
       need = own.format() > need.format() ? own : need;
       ExchangeRequest numbered =
           request.toBuilder().setField(field, change).setNumber(number).build();
-      Call call = new Call(numbered, change, new Doubt());
+      Call call = new Call(numbered, change, new Doubt(), asOf);
       List<String> subject = Ties.subjectOf(change);
       Long predecessor = subject.isEmpty() ? null : lastOfSubject.put(subject, number);
       if (predecessor == null) {
-        admit(call);
+        untied.add(call);
       } else {
         successors.put(predecessor, call);
       }
@@ -108,7 +106,7 @@ final class Exchange {
         unsent.addAll(toRetry);
         toRetry.clear();
         if (!unsent.isEmpty() && !retries.pauseAfter(lastFailure)) {
-          Stream.of(untied, unrevised, successors.values())
+          Stream.of(untied, successors.values())
               .flatMap(Collection::stream)
               .forEach(call -> answer(call, lastFailure));
           break;
@@ -117,7 +115,7 @@ final class Exchange {
     } catch (RuntimeException error) {
       // The supplier of tokens has failed, or the thread was interrupted. The answers so far stand.
       unanswered.values().forEach(call -> call.doubt().raise());
-      Stream.of(unanswered.values(), unsent, toRetry, untied, unrevised, successors.values())
+      Stream.of(unanswered.values(), unsent, toRetry, untied, successors.values())
           .flatMap(Collection::stream)
           .forEach(call -> answer(call, error));
     }
@@ -128,38 +126,46 @@ final class Exchange {
     return ExchangeRequest.getDescriptor().findFieldByNumber(request.getCallCase().getNumber());
   }
 
-  /** Reading a revision takes a round trip, which must keep back no other call, such as a hold. */
-  private void admit(Call call) {
-    (Ties.needsRevision(call.change()) ? unrevised : untied).add(call);
+  /** It is read once and first, or a release could lift a hold that came after this call began. */
+  private long readAsOf(List<ExchangeRequest> requests) {
+    List<Message> changes =
+        requests.stream()
+            .filter(it -> fieldOf(it) != null)
+            .map(it -> (Message) it.getField(fieldOf(it)))
+            .toList();
+    if (changes.stream().noneMatch(Ties::needsAsOf)) {
+      return 0;
+    }
+    try {
+      return Ties.offsetBeforeChange(calls, changes.stream().anyMatch(Ties::countsWithHolds));
+    } catch (ProblemException failure) {
+      unread = failure;
+      return 0;
+    }
   }
 
   private boolean hasMoreToSend() {
-    return !unsent.isEmpty() || !untied.isEmpty() || !unrevised.isEmpty();
+    return !unsent.isEmpty() || !untied.isEmpty();
   }
 
-  /** A call whose revision cannot be read fails, and the others go on. */
-  private void tieNext(Deque<Call> queue) {
-    Call call = queue.element();
-    try {
-      if (outage != null && queue == unrevised) {
-        throw outage;
-      }
-      Message tied = Ties.tie(calls, call.change());
-      ExchangeRequest request =
-          call.request().toBuilder().setField(fieldOf(call.request()), tied).build();
-      unsent.add(new Call(request, tied, call.doubt()));
-    } catch (ProblemException failure) {
-      answer(call, failure);
+  private void tieNext() {
+    Call call = untied.remove();
+    if (call.asOf() == 0 && Ties.needsAsOf(call.change())) {
+      answer(call, unread);
       admitSuccessorOf(call);
-      outage = failure.problem().getRetryable() ? failure : outage;
+      return;
     }
-    queue.remove();
+    Message tied = Ties.tie(call.change(), call::asOf);
+    ExchangeRequest request =
+        call.request().toBuilder().setField(fieldOf(call.request()), tied).build();
+    unsent.add(new Call(request, tied, call.doubt(), call.asOf()));
   }
 
+  /** The next change of the same instruction or offer has seen what this one has. */
   private void admitSuccessorOf(Call call) {
     Call successor = successors.remove(call.request().getNumber());
     if (successor != null) {
-      admit(successor);
+      untied.addFirst(successor.asOf(call.asOf()));
     }
   }
 
@@ -189,19 +195,13 @@ final class Exchange {
     }
   }
 
-  /** Every revision is read at once, or a release could lift a hold that came after this call. */
   private void send(Try<ExchangeRequest, ?> stream, int most) {
     int limit = unanswered.size() + most;
-    while (!untied.isEmpty() || !unrevised.isEmpty()) {
-      sendUpTo(stream, limit);
-      boolean hasNoneToSend = untied.isEmpty() || unanswered.size() >= limit;
-      tieNext(hasNoneToSend && !unrevised.isEmpty() ? unrevised : untied);
-      // An answer makes room for the next call, which may be a hold. The reads go on after it.
-      if (hasNoneToSend && !unrevised.isEmpty() && !unanswered.isEmpty() && stream.hasNews()) {
-        break;
-      }
-    }
     sendUpTo(stream, limit);
+    while (unanswered.size() < limit && !untied.isEmpty()) {
+      tieNext();
+      sendUpTo(stream, limit);
+    }
   }
 
   private void sendUpTo(Try<ExchangeRequest, ?> stream, int limit) {
@@ -216,10 +216,10 @@ final class Exchange {
   private void take(Try<?, ?> stream, ExchangeResponse response) {
     Call call = unanswered.remove(response.getNumber());
     // The log refuses the retry of such a call once it is overtaken, so it need keep back no hold.
-    if (Fields.isSet(call.change(), "if_revision")) {
-      if (response.hasProblem()) {
-        successors.computeIfPresent(response.getNumber(), (number, it) -> it.inPlaceOf(call));
-      }
+    Call successor = successors.get(response.getNumber());
+    if (successor != null
+        && !Ties.needsAsOf(successor.change())
+        && (Fields.isSet(call.change(), "as_of") || Fields.isSet(call.change(), "if_revision"))) {
       admitSuccessorOf(call);
     }
     if (response.hasProblem()) {
@@ -238,8 +238,8 @@ final class Exchange {
       }
       answers[(int) response.getNumber()] = response;
       retries = calls.retries();
-      outage = null;
-      admitSuccessorOf(call);
+      admitSuccessorOf(
+          Fields.isSet(answer, "sole_change") ? call.asOf(Fields.number(answer, "offset")) : call);
     } catch (ProblemException undecided) {
       fail(call, undecided);
     }
@@ -251,7 +251,8 @@ final class Exchange {
       toRetry.add(call);
       lastFailure = failure;
     } else {
-      admitSuccessorOf(call);
+      // Its caller has missed a change, so the next must not pass over that either.
+      admitSuccessorOf(failure.code().equals("ID_CONFLICT") ? call.asOf(SEEN_NOTHING) : call);
     }
   }
 

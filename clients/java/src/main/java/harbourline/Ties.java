@@ -4,42 +4,52 @@ import com.google.protobuf.Message;
 import harbourline.v1.LedgerGrpc;
 import harbourline.v1.LedgerOuterClass.AmendInstructionRequest;
 import harbourline.v1.LedgerOuterClass.AmendOfferRequest;
+import harbourline.v1.LedgerOuterClass.CancelInstructionRequest;
 import harbourline.v1.LedgerOuterClass.CancelOfferRequest;
-import harbourline.v1.LedgerOuterClass.GetInstructionRequest;
-import harbourline.v1.LedgerOuterClass.GetOfferRequest;
+import harbourline.v1.LedgerOuterClass.GetOffsetRequest;
 import harbourline.v1.LedgerOuterClass.Hold;
-import harbourline.v1.LedgerOuterClass.ListMandatesRequest;
 import harbourline.v1.LedgerOuterClass.SetMandatesRequest;
-import io.grpc.MethodDescriptor;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 
 /** What a change takes along on every try, so that the log can decide on it. */
 final class Ties {
   private Ties() {}
 
   /** Gives a change an id and says what it follows, where its caller has left those open. */
-  static <Q extends Message> Q tie(Calls calls, Q request) {
+  static <Q extends Message> Q tie(Q request, LongSupplier asOf) {
     Q tied = request;
     if (Fields.has(tied, "change_id") && !Fields.isSet(tied, "change_id")) {
       tied = Fields.with(tied, "change_id", UUID.randomUUID().toString());
     }
-    if (tied instanceof SetMandatesRequest it && it.getGrantCount() > 0 && it.getAsOf() == 0) {
-      return Fields.with(tied, "as_of", offsetBefore(calls, it.getGrantor()));
+    return needsAsOf(tied) ? Fields.with(tied, "as_of", asOf.getAsLong()) : tied;
+  }
+
+  /** Nothing may delay or refuse a revocation, or a hold that names no deadline. */
+  static boolean needsAsOf(Message request) {
+    if (!Fields.has(request, "as_of")
+        || Fields.isSet(request, "as_of")
+        || Fields.isSet(request, "if_revision")) {
+      return false;
     }
-    return needsRevision(tied) ? Fields.with(tied, "if_revision", revision(calls, tied)) : tied;
+    return request instanceof SetMandatesRequest change
+        ? change.getGrantCount() > 0
+        : Fields.isSet(request, "settle_by") || !has(request, Hold.HOLD_ON);
   }
 
-  /** A hold that names no deadline needs none, since nothing may delay or refuse it. */
-  static boolean needsRevision(Message request) {
-    return Fields.has(request, "if_revision")
-        && !Fields.isSet(request, "if_revision")
-        && (Fields.isSet(request, "settle_by") || !isHold(request));
+  /** Says whether a change may take consent back. The read before it then has the same quota. */
+  static boolean countsWithHolds(Message change) {
+    if (!Fields.has(change, "as_of")) {
+      return change instanceof CancelOfferRequest || change instanceof CancelInstructionRequest;
+    }
+    return has(change, Hold.HOLD_ON)
+        || Fields.isSet(change, "settle_by") && !has(change, Hold.HOLD_OFF);
   }
 
-  static boolean isHold(Message amendment) {
-    return Fields.get(amendment, "hold").equals(Hold.HOLD_ON.getValueDescriptor());
+  private static boolean has(Message change, Hold hold) {
+    return Fields.has(change, "hold")
+        && Fields.get(change, "hold").equals(hold.getValueDescriptor());
   }
 
   /** Names the instruction or offer of which a change takes a revision. It is empty for others. */
@@ -56,69 +66,13 @@ final class Ties {
     return List.of();
   }
 
-  private static int revision(Calls calls, Message amendment) {
-    try {
-      return amendment instanceof AmendOfferRequest ofOffer
-          ? revisionOfOffer(calls, ofOffer)
-          : revisionOfInstruction(calls, (AmendInstructionRequest) amendment);
-    } catch (ProblemException failure) {
-      // It may be on its way to the log.
-      if (Set.of("UNKNOWN_INSTRUCTION", "UNKNOWN_OFFER").contains(failure.code())) {
-        return 0;
-      }
-      throw failure;
-    }
-  }
-
-  /** For an amendment that needs a revision. The read of that counts against the same quota. */
-  private static boolean countsWithHolds(Message amendment) {
-    return Fields.isSet(amendment, "settle_by")
-        && !Fields.get(amendment, "hold").equals(Hold.HOLD_OFF.getValueDescriptor());
-  }
-
-  private static int revisionOfOffer(Calls calls, AmendOfferRequest amendment) {
-    GetOfferRequest request =
-        GetOfferRequest.newBuilder()
-            .setParty(amendment.getParty())
-            .setReference(amendment.getReference())
-            .setBeforeChange(countsWithHolds(amendment))
-            .setBeforeOrdinaryChange(!countsWithHolds(amendment))
+  /** Returns an offset that follows every change which was confirmed before this call. */
+  static long offsetBeforeChange(Calls calls, boolean countsWithHolds) {
+    GetOffsetRequest request =
+        GetOffsetRequest.newBuilder()
+            .setBeforeChange(countsWithHolds)
+            .setBeforeOrdinaryChange(!countsWithHolds)
             .build();
-    return read(calls, LedgerGrpc.getGetOfferMethod(), request).getRevision();
-  }
-
-  private static int revisionOfInstruction(Calls calls, AmendInstructionRequest amendment) {
-    GetInstructionRequest request =
-        GetInstructionRequest.newBuilder()
-            .setParty(amendment.getParty())
-            .setCoordinator(amendment.getCoordinator())
-            .setTradeId(amendment.getTradeId())
-            .setBeforeChange(countsWithHolds(amendment))
-            .setBeforeOrdinaryChange(!countsWithHolds(amendment))
-            .build();
-    return read(calls, LedgerGrpc.getGetInstructionMethod(), request).getRevision();
-  }
-
-  private static long offsetBefore(Calls calls, String grantor) {
-    ListMandatesRequest request =
-        ListMandatesRequest.newBuilder()
-            .setGrantor(grantor)
-            .setGrantee(grantor)
-            .setBeforeChange(true)
-            .build();
-    try {
-      return read(calls, LedgerGrpc.getListMandatesMethod(), request).getOffset();
-    } catch (ProblemException failure) {
-      // The change itself will be denied too, unless the node is of a release that has no as_of.
-      if (failure.code().equals("PERMISSION_DENIED")) {
-        return 0;
-      }
-      throw failure;
-    }
-  }
-
-  private static <Q extends Message, A extends Message> A read(
-      Calls calls, MethodDescriptor<Q, A> method, Q request) {
-    return calls.persist(method, request, Need.NONE, new Doubt());
+    return calls.read(LedgerGrpc.getGetOffsetMethod(), request).getOffset();
   }
 }

@@ -110,11 +110,6 @@ final class Try<Q, A> implements AutoCloseable {
     }
   }
 
-  /** Says whether an answer, or the end, is waiting to be received. */
-  boolean hasNews() {
-    return !events.isEmpty();
-  }
-
   private Event<A> poll() {
     try {
       return events.poll(POLL.toNanos(), TimeUnit.NANOSECONDS);

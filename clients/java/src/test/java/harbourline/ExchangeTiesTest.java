@@ -11,14 +11,13 @@ import harbourline.v1.LedgerOuterClass.AmendInstructionRequest;
 import harbourline.v1.LedgerOuterClass.CancelInstructionRequest;
 import harbourline.v1.LedgerOuterClass.ExchangeRequest;
 import harbourline.v1.LedgerOuterClass.ExchangeResponse;
-import harbourline.v1.LedgerOuterClass.GetInstructionRequest;
+import harbourline.v1.LedgerOuterClass.GetOffsetRequest;
 import harbourline.v1.LedgerOuterClass.Hold;
 import harbourline.v1.LedgerOuterClass.InstructRequest;
 import harbourline.v1.LedgerOuterClass.Priority;
 import harbourline.v1.LedgerOuterClass.Problem;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -99,29 +98,34 @@ class ExchangeTiesTest {
     }
   }
 
-  /** Bug 4027. */
   @Test
-  void holdGoesOutBeforeAnyRevisionIsRead() {
+  void oneReadServesEveryAmendmentAndCountsWithHoldsIfThereIsOne() {
     Tap tap = new Tap(answer -> answer);
     try (Client bank = client(BANK, tap)) {
       var blank = AmendInstructionRequest.newBuilder().setCoordinator(BANK).build();
+      var low = blank.toBuilder().setPriority(Priority.PRIORITY_LOW).build();
       bank.exchange(
-          Stream.of(
-                  blank.toBuilder().setTradeId("ranked").setPriority(Priority.PRIORITY_HIGH),
-                  blank.toBuilder().setTradeId("urgent").setHold(Hold.HOLD_ON))
+          Stream.concat(
+                  IntStream.range(0, 300).mapToObj(it -> low.toBuilder().setTradeId("no " + it)),
+                  Stream.of(blank.toBuilder().setTradeId("urgent").setHold(Hold.HOLD_ON)))
               .map(it -> ExchangeRequest.newBuilder().setAmendInstruction(it).build())
               .toList());
 
-      List<Object> sent = tap.sent(Object.class);
-      ExchangeRequest first = tap.sent(ExchangeRequest.class).get(0);
-      assertEquals("urgent", first.getAmendInstruction().getTradeId());
-      assertTrue(sent.indexOf(first) < sent.indexOf(tap.sent(GetInstructionRequest.class).get(0)));
+      var reads =
+          tap.sent(GetOffsetRequest.class).stream()
+              .filter(it -> it.getBeforeChange() || it.getBeforeOrdinaryChange());
+      assertEquals(List.of(true), reads.map(GetOffsetRequest::getBeforeChange).toList());
+      var asOf =
+          tap.sent(ExchangeRequest.class).stream()
+              .filter(it -> it.getNumber() < 300)
+              .map(it -> it.getAmendInstruction().getAsOf());
+      assertEquals(1, asOf.distinct().filter(it -> it > 0).count());
     }
   }
 
   /** Bugs 4200 and 4201. */
   @Test
-  void changeThatNeedsItsRevisionDoesNotWaitForAllLaterCalls() {
+  void releaseDoesNotWaitForAllLaterCalls() {
     Tap tap = new Tap(answer -> answer);
     try (Client bank = client(BANK, tap)) {
       var amendment = AmendInstructionRequest.newBuilder().setCoordinator(BANK);
@@ -169,25 +173,10 @@ class ExchangeTiesTest {
     }
   }
 
-  /** Bug 4301. No read is sent until the stream has an answer. */
   @Test
-  void holdWithDeadlineDoesNotWaitForEveryRevision() {
-    var flowing = new CompletableFuture<Void>();
-    Tap tap =
-        new Tap(
-            request -> {
-              if (request instanceof GetInstructionRequest) {
-                flowing.join();
-              }
-            },
-            answer -> {
-              if (answer instanceof ExchangeResponse) {
-                flowing.complete(null);
-              }
-              return answer;
-            });
-    try (Client bank = client(BANK, tap)) {
-      String id = "at-the-head";
+  void releaseBehindHoldOfTheSameExchangeLiftsNoHold() {
+    try (Client bank = client(BANK, new Tap(answer -> answer))) {
+      String id = "behind-hold";
       bank.instruct(
           InstructRequest.newBuilder()
               .setCoordinator(BANK)
@@ -195,24 +184,17 @@ class ExchangeTiesTest {
               .addLegs(leg(BANK, "registrar", "EUR", 1))
               .build(),
           HOUR);
-      var blank = AmendInstructionRequest.newBuilder().setCoordinator(BANK).build();
-      var hold = blank.toBuilder().setHold(Hold.HOLD_ON).build();
-      var low = blank.toBuilder().setPriority(Priority.PRIORITY_LOW).build();
-      bank.exchange(
-          Stream.concat(
-                  Stream.of(hold.toBuilder().setTradeId(id).setSettleBy(Long.MAX_VALUE)),
-                  IntStream.range(0, 303)
-                      .mapToObj(it -> (it < 300 ? hold : low).toBuilder().setTradeId("no " + it)))
+      var amendment = AmendInstructionRequest.newBuilder().setCoordinator(BANK).setTradeId(id);
+      List<ExchangeRequest> calls =
+          Stream.of(Hold.HOLD_ON, Hold.HOLD_OFF)
+              .map(it -> amendment.setHold(it).build())
               .map(it -> ExchangeRequest.newBuilder().setAmendInstruction(it).build())
-              .toList());
+              .toList();
+      var codes = bank.exchange(calls).stream().map(it -> it.getProblem().getCode()).toList();
       bank.cancelInstruction(
           CancelInstructionRequest.newBuilder().setCoordinator(BANK).setTradeId(id).build());
 
-      var first = tap.sent(ExchangeRequest.class).stream().filter(it -> it.getNumber() == 0);
-      List<Object> sent = tap.sent(Object.class);
-      List<GetInstructionRequest> reads = tap.sent(GetInstructionRequest.class);
-      int lastRead = sent.indexOf(reads.get(reads.size() - 1));
-      assertTrue(sent.indexOf(first.findFirst().orElseThrow()) < lastRead);
+      assertEquals(List.of("", "ID_CONFLICT"), codes);
     }
   }
 
@@ -231,7 +213,7 @@ class ExchangeTiesTest {
   }
 
   @Test
-  void everyTryOfOneReleaseHasTheSameIdAndRevision() {
+  void everyTryOfOneReleaseHasTheSameIdAndOffset() {
     Tap tap = Tap.losing(1, ExchangeResponse.class::isInstance);
     try (Client bank = client(BANK, tap)) {
       bank.instruct(
@@ -258,7 +240,7 @@ class ExchangeTiesTest {
               .toList();
       assertTrue(tries.size() >= 2);
       assertEquals(1, Set.copyOf(tries).size());
-      assertTrue(tries.get(0).hasIfRevision() && !tries.get(0).getChangeId().isEmpty());
+      assertTrue(tries.get(0).getAsOf() > 0 && !tries.get(0).getChangeId().isEmpty());
     }
   }
 }

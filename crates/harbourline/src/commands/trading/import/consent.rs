@@ -52,7 +52,6 @@ pub async fn give(
             }));
         let owner = &rows[0].position.owner;
         let as_of = rows.iter().map(|it| it.as_of).min();
-        let client = client.with_optional_ties();
         let granted = once_there_is_room(async || {
             client.set_mandates_as_of(as_of, owner, &mandates, &[]).await
         })
