@@ -13,7 +13,10 @@ pub fn new_change_id() -> String {
 impl Client {
     /// An offset that follows every change which was confirmed before this call. The read counts against the
     /// quota of holds if the change does.
-    pub(crate) async fn offset_before_change(&self, counts_with_holds: bool) -> Result<Offset, Problem> {
+    pub(crate) async fn offset_before_change(
+        &self,
+        counts_with_holds: bool,
+    ) -> Result<Offset, Problem> {
         let request = v1::GetOffsetRequest {
             before_change: counts_with_holds,
             before_ordinary_change: !counts_with_holds,
@@ -26,7 +29,8 @@ impl Client {
         if amendment.is_plain_hold() || amendment.if_revision.is_some() {
             return Ok(0);
         }
-        let is_urgent = api::counts_with_holds(amendment.hold.into(), amendment.settle_by.is_some());
+        let is_urgent =
+            api::counts_with_holds(amendment.hold.into(), amendment.settle_by.is_some());
         Ok(self.offset_before_change(is_urgent).await?.0)
     }
 }

@@ -383,7 +383,8 @@ impl Client {
     pub(crate) async fn lag_of(&self, replica: usize) -> Option<Duration> {
         let replica = &self.shared.replicas[replica];
         let connection = replica.connection().await.ok()?;
-        let answer = connection.stub().get_offset(self.authorized(v1::GetOffsetRequest::default())).await;
+        let answer =
+            connection.stub().get_offset(self.authorized(v1::GetOffsetRequest::default())).await;
         let answer = answer.map_err(|status| {
             if let Miss::Broken(_) = status.into() {
                 replica.discard(&connection);

@@ -28,8 +28,13 @@ impl Client {
     }
 
     /// Grants these as if they had been revoked first, so that their totals count from zero.
-    pub async fn renew_mandates(&self, grantor: &Party, grant: &[Mandate]) -> Result<Offset, Problem> {
-        self.set_mandates(grantor, grant, &Vec::from_iter(grant.iter().map(Mandate::revocation))).await
+    pub async fn renew_mandates(
+        &self,
+        grantor: &Party,
+        grant: &[Mandate],
+    ) -> Result<Offset, Problem> {
+        self.set_mandates(grantor, grant, &Vec::from_iter(grant.iter().map(Mandate::revocation)))
+            .await
     }
 
     /// The same as [`Self::set_mandates`], for grants that were decided on [a listing](Self::mandates) with this offset. Any later change of

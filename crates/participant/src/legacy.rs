@@ -5,8 +5,8 @@
 //! here never changes. One that format 7 has kept stays in the core, and serves both.
 
 mod census;
-mod repetitions;
 mod changes;
+mod repetitions;
 pub(crate) mod restatements;
 
 use base::version::{Feature, Protocol};

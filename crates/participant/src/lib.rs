@@ -32,9 +32,8 @@ mod topic;
 pub mod warm_up;
 
 pub use commands::{
-    Amend, Announce, Cancellation, ChangeMandates, ChangeOffer, Command,
-    MAX_STANDSTILL, MakeOffer, Node, PendingCommand, Poll, ReadBarrier, Step, SubmitCommand,
-    SubmitResult,
+    Amend, Announce, Cancellation, ChangeMandates, ChangeOffer, Command, MAX_STANDSTILL, MakeOffer,
+    Node, PendingCommand, Poll, ReadBarrier, Step, SubmitCommand, SubmitResult,
 };
 pub use inspect::Inspection;
 pub use netting_notice::{

@@ -153,7 +153,10 @@ fn a_replica_that_lags_does_not_confirm_a_hold_that_has_been_lifted_since() {
 fn a_release_that_has_taken_effect_does_not_lift_a_later_hold_as_well() {
     let mut stage = Stage::default();
     agree(&mut stage, "c/t", PAYMENT, Controls { is_held: true, ..NONE });
-    let mut call = PendingCommand::new(Amend::new(party("a"), key("c/t"), RELEASE).tied(stage.tie()), Duration::ZERO);
+    let mut call = PendingCommand::new(
+        Amend::new(party("a"), key("c/t"), RELEASE).tied(stage.tie()),
+        Duration::ZERO,
+    );
     let mut is_answered = |stage: &mut Stage| {
         let polled = stage.poll_at(member("a"), &mut call, Duration::ZERO).unwrap();
         pass(stage, SECOND);
@@ -187,9 +190,12 @@ fn sleep_through_amendments() -> [[Option<Result<(), Code>>; 2]; 2] {
     let sale = offer("s", "a delivers b 1 BOND for 9 EUR");
     stage.make_offer(ledger::Offer { controls: held, ..sale }).unwrap();
     let (host, now) = (member("a"), Duration::ZERO);
-    let mut of_trade = PendingCommand::new(Amend::new(party("a"), key("c/t"), RELEASE).tied(stage.tie()), now);
-    let mut of_offer =
-        PendingCommand::new(ChangeOffer::amend(party("a"), "s".parse().unwrap(), RELEASE).tied(stage.tie()), now);
+    let mut of_trade =
+        PendingCommand::new(Amend::new(party("a"), key("c/t"), RELEASE).tied(stage.tie()), now);
+    let mut of_offer = PendingCommand::new(
+        ChangeOffer::amend(party("a"), "s".parse().unwrap(), RELEASE).tied(stage.tie()),
+        now,
+    );
     let mut answers = |stage: &mut Stage| {
         let answers = [
             answer(stage.poll_at(host, &mut of_trade, now)),

@@ -598,7 +598,8 @@ fn an_earlier_deadline_reaches_the_counterparty_although_its_node_sends_nothing_
         });
         ["a", "b"].into_iter().for_each(|it| market.instruct(it, 0, 30).unwrap());
         market.pass_to(3);
-        let to = Amendment { settle_by: Some(market.at(10)), if_revision: Some(0), ..Amendment::NONE };
+        let to =
+            Amendment { settle_by: Some(market.at(10)), if_revision: Some(0), ..Amendment::NONE };
         market.stage.pause(side);
         market.begin(side, Amend::new(party(side), key("c/t"), to));
         market.begin(side, ChangeOffer::amend(party(side), reference.parse().unwrap(), to));

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use harbourline_simulator::stage::{Stage, key, legs, member, offer, party, trade};
 use ledger::{
-    Amendment, Amount, BusinessDay, Code, Controls, Instruction, InstructionState, Mandate, MandateTerms, Offer,
-    Offset, Outcome, Rights, Term,
+    Amendment, Amount, BusinessDay, Code, Controls, Instruction, InstructionState, Mandate,
+    MandateTerms, Offer, Offset, Outcome, Rights, Term,
 };
-use participant::{Amend, Cancellation, MakeOffer, ChangeMandates, ChangeOffer, Command, PendingCommand, Poll, Tie};
+use participant::{
+    Amend, Cancellation, ChangeMandates, ChangeOffer, Command, MakeOffer, PendingCommand, Poll, Tie,
+};
 
 const MOMENT: Duration = Duration::from_millis(20);
 const HOLD: Amendment = Amendment { hold: Some(true), ..Amendment::NONE };
@@ -143,8 +145,10 @@ fn an_id_outlasts_hundreds_of_other_changes() {
 /// Each recording has a hold under the id 1, and then a release.
 #[test]
 fn an_id_outlasts_the_upgrade() {
-    let recordings =
-        [&include_bytes!("formats/stages/ids-5.bin")[..], include_bytes!("formats/stages/ids-6.bin")];
+    let recordings = [
+        &include_bytes!("formats/stages/ids-5.bin")[..],
+        include_bytes!("formats/stages/ids-6.bin"),
+    ];
     for mut stage in recordings.map(Stage::after) {
         stage.upgrade();
         assert_eq!(amend_both(&mut stage, "1", HOLD), [Ok(()); 2]);
@@ -303,17 +307,21 @@ fn of_an_offer_and_a_cancellation_that_cross_the_log_takes_one_and_both_answers_
     for cancels_first in [false, true] {
         let mut stage = Stage::default();
         stage.pause("a");
-        let mut making = Call::begin(&stage, MakeOffer::new(offer("s", "a delivers b 1 BOND"), false));
+        let mut making =
+            Call::begin(&stage, MakeOffer::new(offer("s", "a delivers b 1 BOND"), false));
         let mut cancelling = Call::begin(&stage, cancel_offer());
         for cancels in [cancels_first, !cancels_first] {
             match cancels {
-                true => drop(stage.poll_at(member("a"), &mut cancelling.0, Duration::ZERO).unwrap()),
+                true => {
+                    drop(stage.poll_at(member("a"), &mut cancelling.0, Duration::ZERO).unwrap())
+                }
                 false => drop(stage.poll_at(member("a"), &mut making.0, Duration::ZERO).unwrap()),
             }
             pass(&mut stage, 1);
         }
         stage.wake("a");
-        let answers = (making.finish(&mut stage).err(), cancelling.finish(&mut stage).map(|it| it.state));
+        let answers =
+            (making.finish(&mut stage).err(), cancelling.finish(&mut stage).map(|it| it.state));
         match cancels_first {
             true => assert_eq!(answers, (Some(Code::Cancelled), Err(Code::UnknownOffer))),
             false => assert_eq!(answers, (None, Ok(InstructionState::Cancelled))),
@@ -559,13 +567,13 @@ fn a_bare_grant_is_taken_only_if_its_mandate_has_never_existed_or_is_just_so() {
 #[test]
 fn a_grant_that_was_decided_before_a_history_was_given_up_must_be_decided_again() {
     let mut stage = Stage::default();
-        let listed_at = stage.now();
-        stage.pass_to(listed_at.plus(MOMENT));
-        stage.abandon(stream::Abandoned::between(listed_at, stage.now()));
-        for (as_of, answer) in [(listed_at, Err(Code::IdConflict)), (stage.now(), Ok(()))] {
-            let call = grant(&mut stage, "b", 100).as_of(Some(as_of));
-            assert_eq!((run(&mut stage, call), has_mandate(&stage)), (answer, answer.is_ok()));
-        }
+    let listed_at = stage.now();
+    stage.pass_to(listed_at.plus(MOMENT));
+    stage.abandon(stream::Abandoned::between(listed_at, stage.now()));
+    for (as_of, answer) in [(listed_at, Err(Code::IdConflict)), (stage.now(), Ok(()))] {
+        let call = grant(&mut stage, "b", 100).as_of(Some(as_of));
+        assert_eq!((run(&mut stage, call), has_mandate(&stage)), (answer, answer.is_ok()));
+    }
 }
 
 /// `b` has used up a total of 100, whose mandate lasts for a minute.

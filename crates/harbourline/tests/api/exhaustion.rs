@@ -26,7 +26,8 @@ async fn silent_connections_leave_a_node_its_files_and_its_callers() {
     const OPEN_FILES: u64 = 320;
     let test = market().await;
     let known = Raw::connect(test.profile("bank-a")).await;
-    let ask = async || known.stub().get_offset(known.request(v1::GetOffsetRequest::default())).await;
+    let ask =
+        async || known.stub().get_offset(known.request(v1::GetOffsetRequest::default())).await;
     ask().await.unwrap();
     let limit = Rlimit { current: Some(OPEN_FILES), maximum: Some(OPEN_FILES) };
     let pid = Pid::from_raw(test.nodes.pid("bank-a").unwrap() as i32);
@@ -264,7 +265,11 @@ async fn a_stranger_cannot_have_bad_tokens_checked_without_end() {
     let watch = async {
         while checked.load(Relaxed) < 4_000 {
             let newcomer = Raw::connect(test.profile("bank-a")).await;
-            newcomer.stub().get_offset(newcomer.request(v1::GetOffsetRequest::default())).await.unwrap();
+            newcomer
+                .stub()
+                .get_offset(newcomer.request(v1::GetOffsetRequest::default()))
+                .await
+                .unwrap();
             let (checked, elapsed) = (checked.load(Relaxed), began.elapsed());
             let allowed = 2_000 + elapsed.as_millis() as usize;
             assert!(checked < allowed, "{checked} were checked in {elapsed:?}");

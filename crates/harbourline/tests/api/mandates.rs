@@ -198,7 +198,10 @@ async fn the_command_line_refills_a_total_only_if_it_is_told_to_renew() {
     }
     assert_eq!(collect(&grantee, "put-back", &[1]).await, DENIED);
 
-    assert!(grant("EUR --total-limit 80 --for 2d")["expires_at"].as_u64() > first["expires_at"].as_u64());
+    assert!(
+        grant("EUR --total-limit 80 --for 2d")["expires_at"].as_u64()
+            > first["expires_at"].as_u64()
+    );
     assert_eq!(collect(&grantee, "prolonged", &[1]).await, DENIED);
 
     assert_eq!(grant("EUR --total-limit 80 --renew")["amended"], serde_json::json!([]));

@@ -37,7 +37,8 @@ async fn calls_beyond_a_tokens_quota_are_refused_for_as_long_as_the_answer_says(
     let (calls_per_s, burst_seconds) = (figure(1), figure(5));
     let test = market_with(TokenQuota { calls_per_s, burst_seconds, ..Default::default() }).await;
     let greedy = Raw::connect(test.profile("pension-fund")).await;
-    let ask = async || greedy.stub().get_offset(greedy.request(v1::GetOffsetRequest::default())).await;
+    let ask =
+        async || greedy.stub().get_offset(greedy.request(v1::GetOffsetRequest::default())).await;
     let refused = eventually("a call is refused", async || ask().await.err()).await;
     let problem = api::to_problem(&refused).unwrap();
     assert_eq!((problem.code, problem.retryable()), (Code::QuotaExceeded, true));

@@ -137,7 +137,10 @@ pub async fn get_offset(
 ) -> Result<v1::GetOffsetResponse, Problem> {
     if body.before_change || body.before_ordinary_change {
         if caller.claims.act == api::token::Parties::NONE {
-            return Err(Problem::new(ledger::Code::PermissionDenied, "The token acts for no party"));
+            return Err(Problem::new(
+                ledger::Code::PermissionDenied,
+                "The token acts for no party",
+            ));
         }
         super::changes::reach_present(shared, &caller, 0).await?;
     }

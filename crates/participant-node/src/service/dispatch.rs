@@ -30,7 +30,9 @@ impl Service {
                 submit::coordinate(shared, caller, it, half).await.map(trade)
             }
             Some(Call::AmendInstruction(it)) => {
-                Box::pin(instructions::amend_instruction(shared, caller, it)).await.map(|it| Answer::Instruction(it.into()))
+                Box::pin(instructions::amend_instruction(shared, caller, it))
+                    .await
+                    .map(|it| Answer::Instruction(it.into()))
             }
             Some(Call::CancelInstruction(it)) => {
                 Box::pin(instructions::cancel_instruction(shared, caller, it))
@@ -40,9 +42,9 @@ impl Service {
             Some(Call::MakeOffer(it)) => {
                 Box::pin(offers::make_offer(shared, caller, *it)).await.map(offer)
             }
-            Some(Call::AmendOffer(it)) => {
-                Box::pin(offers::amend_offer(shared, caller, it)).await.map(|it| Answer::Offer(it.into()))
-            }
+            Some(Call::AmendOffer(it)) => Box::pin(offers::amend_offer(shared, caller, it))
+                .await
+                .map(|it| Answer::Offer(it.into())),
             Some(Call::CancelOffer(it)) => {
                 Box::pin(offers::cancel_offer(shared, caller, it)).await.map(offer)
             }

@@ -16,7 +16,8 @@ pub async fn set_mandates(
     body: v1::SetMandatesRequest,
 ) -> Result<v1::SetMandatesResponse, Problem> {
     let grantor = caller.acting_for(&body.grantor)?;
-    let (mut revoke, grant): (Vec<_>, _) = (try_convert_all(body.revoke)?, try_convert_all(body.grant)?);
+    let (mut revoke, grant): (Vec<_>, _) =
+        (try_convert_all(body.revoke)?, try_convert_all(body.grant)?);
     let timeline = shared.timeline()?;
     let expires_at = timeline.deadline("`expires_at`", Offset(body.expires_at))?;
     for Mandate { terms, .. } in &grant {
@@ -28,7 +29,8 @@ pub async fn set_mandates(
     let id = Some(body.change_id).filter(|id| !id.is_empty());
     let id = id.unwrap_or_else(|| rand::random::<u128>().to_string());
     let change = MandateChange { grantor, revoke, grant, id, expires_at };
-    let command = ChangeMandates::new(change).as_of(parse_as_of(shared, &caller, body.as_of).await?);
+    let command =
+        ChangeMandates::new(change).as_of(parse_as_of(shared, &caller, body.as_of).await?);
     let offset = shared.run(&caller.account, command).await?;
     Ok(v1::SetMandatesResponse { offset: offset.0 })
 }

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
 use ledger::{Code, Offer, OfferStatus, Party, Problem, Reference};
-use participant::{
-    ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, Tie, Topic, admission,
-};
+use participant::{ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, Tie, Topic, admission};
 
 use crate::deferred_calls::Subject;
 use crate::places::Purpose;

@@ -7,8 +7,8 @@ use rand::CryptoRng;
 
 use super::closing::Closing;
 use super::{Command, Node, Step};
-use crate::snapshot::{Cancelling, Withdrawal};
 use crate::Topic;
+use crate::snapshot::{Cancelling, Withdrawal};
 
 pub struct Cancellation {
     party: Party,

@@ -147,10 +147,17 @@ impl Revising {
     /// Whether it has an id, was judged by its `as_of`, and is still its subject's last change.
     pub fn has_seen_all(&self, snapshot: &LedgerSnapshot) -> Result<bool, CallError> {
         let last = snapshot.last_change(self.subject)?.and_then(|(_, by)| by);
-        Ok(self.tie.as_of.is_some() && !self.insists() && last.is_some() && last == self.shared_nonce(snapshot))
+        Ok(self.tie.as_of.is_some()
+            && !self.insists()
+            && last.is_some()
+            && last == self.shared_nonce(snapshot))
     }
 
-    fn read(&mut self, snapshot: &LedgerSnapshot, rng: &mut impl CryptoRng) -> Result<(), CallError> {
+    fn read(
+        &mut self,
+        snapshot: &LedgerSnapshot,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), CallError> {
         let nonce = self.nonce.or_else(|| self.shared_nonce(snapshot));
         let nonce = *self.nonce.insert(nonce.unwrap_or_else(|| rng.next_u64()));
         self.last = snapshot.last_change(self.subject)?;

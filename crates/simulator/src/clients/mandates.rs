@@ -197,10 +197,7 @@ impl Mandates {
         self.requests.iter().any(|request| !request.is_answered())
     }
 
-    fn model<'a>(
-        &'a self,
-        trades: Vec<Decided<'a>>,
-    ) -> MandateModel<'a> {
+    fn model<'a>(&'a self, trades: Vec<Decided<'a>>) -> MandateModel<'a> {
         let confirmed = self.requests.iter().filter_map(|it| Some((it.confirmed_at?, &it.change)));
         MandateModel::new(confirmed.collect(), trades)
     }

@@ -259,8 +259,10 @@ impl Desks {
         let mut patience = env.dice.span(millis(1), millis(100));
         if let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) {
             let as_of = Some(*script.as_of.get_or_insert(env.witness.log.head().offset));
-            let mut call =
-                waiting.map_or_else(|| task.begin(env, node, &twins, Tie { id, as_of }), |it| Ok(Ok(it)))?;
+            let mut call = waiting.map_or_else(
+                || task.begin(env, node, &twins, Tie { id, as_of }),
+                |it| Ok(Ok(it)),
+            )?;
             match call.as_mut().map_or_else(|it| Ok(Err(it.clone())), |it| it.poll(env, node))? {
                 Ok(None) => script.call = call.ok(),
                 Err(problem) if problem.retryable() => {}

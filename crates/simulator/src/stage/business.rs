@@ -238,7 +238,8 @@ impl Stage {
     }
 
     pub fn change_mandates(&mut self, grantor: &str, revoke: Vec<Revocation>, grant: Vec<Mandate>) {
-        let change = ChangeMandates::new(self.mandate_change(grantor, revoke, grant)).as_of(Some(self.now()));
+        let change = ChangeMandates::new(self.mandate_change(grantor, revoke, grant))
+            .as_of(Some(self.now()));
         let mut call = PendingCommand::new(change, Duration::ZERO);
         let host = self.host(&party(grantor));
         self.poll(host, &mut call).expect("the node takes the change");

@@ -61,7 +61,10 @@ impl Stage {
     }
 
     pub fn amend_offer(&mut self, asker: &str, reference: &str, amendment: Amendment) -> Answer {
-        self.see_through(asker, ChangeOffer::amend(party(asker), parse(reference), amendment).tied(self.tie()))
+        self.see_through(
+            asker,
+            ChangeOffer::amend(party(asker), parse(reference), amendment).tied(self.tie()),
+        )
     }
 
     fn see_through(&mut self, asker: &str, command: impl Command<Answer = OfferStatus>) -> Answer {

@@ -93,10 +93,7 @@ fn demands(trade: &Trade) -> Vec<Demand> {
 
 impl<'a> MandateModel<'a> {
     /// Each change comes with the offset at which it was confirmed.
-    pub fn new(
-        changes: BTreeMap<Offset, &'a Change>,
-        trades: Vec<Decided<'a>>,
-    ) -> Self {
+    pub fn new(changes: BTreeMap<Offset, &'a Change>, trades: Vec<Decided<'a>>) -> Self {
         Self { changes, trades }
     }
 

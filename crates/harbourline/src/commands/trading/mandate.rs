@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use client::{AsOf, Client};
 use ledger::{
-    Amount, Instrument, Mandate, MandateStatus, MandateTerms, Offset, Party,
-    Revocation, Right,
+    Amount, Instrument, Mandate, MandateStatus, MandateTerms, Offset, Party, Revocation, Right,
 };
 use serde_json::json;
 
@@ -106,8 +105,17 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
 }
 
 fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
-    let Grant { grantee, instruments, rights, limit, total_limit, lasts, expires_at, renew, caller } =
-        arguments;
+    let Grant {
+        grantee,
+        instruments,
+        rights,
+        limit,
+        total_limit,
+        lasts,
+        expires_at,
+        renew,
+        caller,
+    } = arguments;
     let limit = limit.or(total_limit).expect("the parser requires one of them");
     caller.call(async |connection| {
         let (client, grantor) = (&connection.client, connection.party()?);

@@ -18,7 +18,8 @@ impl Step<'_> {
         self.effects.touched.push(Topic::Trade(key.clone()));
         let trade = TRADES.get(&self.db, key)?;
         if INSTRUCTION_RECORDS.get(&self.db, case)?.is_none()
-            && !trade.is_some_and(|it| it.is_conclusive() && it.has_party(party, &self.context.names))
+            && !trade
+                .is_some_and(|it| it.is_conclusive() && it.has_party(party, &self.context.names))
         {
             let mut life = InstructionRecord::new(Term::SettleBy(now));
             (life.state, life.filed_at) = (InstructionState::Cancelled, now);

@@ -51,7 +51,10 @@ impl Step<'_> {
                 if given.priority == Priority::Unspecified {
                     control.controls.priority = priority;
                 }
-                if given.is_held && (is_held || self.context.is_live()) && life.coordinates.is_some() {
+                if given.is_held
+                    && (is_held || self.context.is_live())
+                    && life.coordinates.is_some()
+                {
                     control.controls.revision = revision.saturating_add(1);
                     let subject = Changeable::instruction(&side.party, &side.key);
                     subject.note_change(&mut self.db, self.context, None, now);

@@ -27,9 +27,10 @@ use crate::state::book::{Book, BookEntry};
 use crate::state::change_log::Changeable;
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::schema::{
-    Advice, Bond, CLOSED_REFERENCES, Expiry, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, MATCH_TIMES,
-    OFFER_CHANGES, OFFER_COUNTS, OFFER_LINKS, OFFERS, OPEN_OFFERS, OfferId, OfferKey, OfferLink,
-    OfferName, OfferRecord, PUT_OFF_CHANGES, Pairing, REFERENCES, Serial, Stance, Timer, UNTOLD_OFFERS,
+    Advice, Bond, CLOSED_REFERENCES, Expiry, INSTRUCTION_RECORDS, InstructionKey,
+    InstructionRecord, MATCH_TIMES, OFFER_CHANGES, OFFER_COUNTS, OFFER_LINKS, OFFERS, OPEN_OFFERS,
+    OfferId, OfferKey, OfferLink, OfferName, OfferRecord, PUT_OFF_CHANGES, Pairing, REFERENCES,
+    Serial, Stance, Timer, UNTOLD_OFFERS,
 };
 
 /// An offer to receive is alleged only if it is still unmatched after this long, unless it asks after a dropped one.

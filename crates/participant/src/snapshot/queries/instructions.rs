@@ -153,7 +153,9 @@ impl LedgerSnapshot<'_> {
             attempts: Vec::new(),
             obligation: ledger::Obligation::default(),
         };
-        let Some(match_state) = MatchState::read(self.db, &case)?.filter(|it| !it.life.is_closure()) else {
+        let Some(match_state) =
+            MatchState::read(self.db, &case)?.filter(|it| !it.life.is_closure())
+        else {
             return Ok(status.allegements.iter().any(|it| !it.is_withdrawn).then_some(status));
         };
         (status.state, status.waiting_for) = match self.fate(&match_state.life)? {

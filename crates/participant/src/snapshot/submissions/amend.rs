@@ -13,7 +13,8 @@ impl LedgerSnapshot<'_> {
         self.check_hosts(party)?;
         self.check_allows_controls()?;
         let match_state = MatchState::read(self.db, &(party.clone(), key.clone()))?;
-        let match_state = match_state.filter(|it| !it.life.is_closure()).ok_or_else(|| unknown(party, key))?;
+        let match_state =
+            match_state.filter(|it| !it.life.is_closure()).ok_or_else(|| unknown(party, key))?;
         match_state.check_has_no_offer()?;
         if !match_state.life.term.retries() {
             let rule = "Only an instruction with a settle-by time can be amended";

@@ -32,7 +32,10 @@ impl LedgerSnapshot<'_> {
     }
 
     /// When the party gave the first of its roles.
-    pub(crate) fn first_filed_at(&self, MatchState { case, life, .. }: &MatchState) -> Answer<Offset> {
+    pub(crate) fn first_filed_at(
+        &self,
+        MatchState { case, life, .. }: &MatchState,
+    ) -> Answer<Offset> {
         let coordination = DEADLINES.get(self.db, &(case.clone(), Role::Submitter))?;
         Ok(coordination.map_or(life.filed_at, |it| it.given_at.min(life.filed_at)))
     }
@@ -82,7 +85,8 @@ impl LedgerSnapshot<'_> {
                 let past =
                     Past { changed_at: changed_at.max(all.and_then(by_others)), ..self.no_past() };
                 let is_met = on_file == Some(terms) && change.revoke.is_empty();
-                let asked = Asked { as_of, if_revision: None, stops: false, insists: false, is_met };
+                let asked =
+                    Asked { as_of, if_revision: None, stops: false, insists: false, is_met };
                 if judge(asked, past) == Verdict::Conflict {
                     return Ok(true);
                 }

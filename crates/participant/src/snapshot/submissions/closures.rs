@@ -16,7 +16,8 @@ impl LedgerSnapshot<'_> {
         let case = (party.clone(), key.clone());
         let trade = TRADES.get(self.db, key)?;
         if OfferLink::is_reserved(&key.id)
-            || trade.is_some_and(|it| it.is_conclusive() && it.has_party(party, &self.context.names))
+            || trade
+                .is_some_and(|it| it.is_conclusive() && it.has_party(party, &self.context.names))
             || INSTRUCTION_RECORDS.get(self.db, &case)?.is_some()
             || REFUSALS.get(self.db, &(case, Role::Side))?.is_some()
         {

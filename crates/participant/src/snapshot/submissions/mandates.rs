@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledger::{
-    Code, Instrument, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, MandateUsage, Offset, Party,
-    Problem, Revocation,
+    Code, Instrument, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, MandateUsage,
+    Offset, Party, Problem, Revocation,
 };
 use serde::Serialize;
 use stream::{DedupKey, MemberId, Submission};
@@ -21,7 +21,8 @@ use stream::{DedupKey, MemberId, Submission};
 use crate::notice::{Notice, count_changes, tag_of_share};
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal, check_size};
 use crate::state::schema::{
-    BUDGETS, Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MANDATES, MandateKey, UNTOLD_REVOCATIONS,
+    BUDGETS, Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MANDATES, MandateKey,
+    UNTOLD_REVOCATIONS,
 };
 
 const DEFAULT_SPAN: Duration = Duration::from_secs(24 * 3600);
@@ -111,7 +112,12 @@ impl LedgerSnapshot<'_> {
     }
 
     /// A mandate that is counted keeps its expiry, and one that gets a total is not prolonged. Any other lasts a day.
-    fn absent_expiry(&self, key: &MandateKey, new: &MandateTerms, is_revoked: bool) -> Answer<Offset> {
+    fn absent_expiry(
+        &self,
+        key: &MandateKey,
+        new: &MandateTerms,
+        is_revoked: bool,
+    ) -> Answer<Offset> {
         let in_a_day = self.offset.plus(DEFAULT_SPAN);
         let stands = |it: &MandateTerms| !is_revoked && self.offset < it.expires_at;
         let Some(old) = MANDATES.get(self.db, key)?.filter(stands) else { return Ok(in_a_day) };
