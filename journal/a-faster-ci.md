@@ -46,3 +46,18 @@ It has 16 codegen units and no link-time optimisation. A fresh build took 34 min
 
 It found that the new script had dropped the two checks of `promtool`, and that a step which was killed before it wrote its verdict would have passed. Both are mended.
 It also found one corner in which the simulator's narrowed `spared_without` is looser than the check before it: `note_unproven` can excuse a committed entry whose majority was damaged before a cold start. That is open.
+
+## Again, at 21 minutes and 25 GB
+
+By `1d234e7d` the run had doubled, and a full disk could fail it. The aim was 12 minutes and 15 GB. All figures below are from a machine that was busy with other work, so only CPU times and sizes mean much.
+
+| change | what it gives | taken |
+| --- | --- | --- |
+| No debug information and no incremental state, set by `scripts/test` for the full run alone | The whole test build is 3.4 GB and 67 minutes of CPU. A panic still names its line, but a backtrace has only functions | yes |
+| The run ends at once if the disk has under 8 GB free. In CI, Clippy's folder is deleted when it has passed | | yes |
+| [Seven tests no longer run alone](tests-that-measure-no-machine.md) | They took 125 s one after another. The six attacks now start three at a time, and the bounded disk runs beside the rest | yes |
+| The scripts of `steady.txt` and the doc-tests run beside the outside check | Two serial steps fewer | yes |
+| Clusters that meet no fault of a disk run in `/dev/shm` | None of them waits for another's syncs. The six programs that damage or measure disks stay on the disk, where direct I/O is used, and where a fault more surely meets a trade in flight | yes |
+| `opt-level = 3` for the simulator and all that it uses | 60 combined seeds took 87 and 93 s of CPU, against 101 and 103 s, run side by side. Their build took 20.6 minutes of CPU against 12.7. So it saves an eighth of the simulations, and costs eight minutes on the way to every other step | no |
+| Looking for a hot spot in the simulator | The profile is flat: copying has 5%, the search for canaries 4%, and no other function 3% | nothing to take |
+| One test program for each crate | Not tried, as it moves every test file while others are changing them | no |
