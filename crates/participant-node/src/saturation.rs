@@ -23,6 +23,7 @@ pub struct Saturation {
     sampled_at: Instant,
     /// By worker, since one client's exchange is one task.
     busy: Vec<Duration>,
+    busy_times: fn(&Handle) -> Vec<Duration>,
     run_queue_wait: fn() -> Option<Duration>,
     waited: Duration,
     in_a_row: u32,
@@ -33,6 +34,7 @@ impl Saturation {
         Self {
             sampled_at: Instant::now(),
             busy: busy_times(&api),
+            busy_times,
             run_queue_wait,
             waited: run_queue_wait().unwrap_or_default(),
             in_a_row: 0,
@@ -51,7 +53,8 @@ impl Saturation {
         let elapsed = Some(now - self.sampled_at).filter(|it| *it >= SAMPLE_EVERY)?;
         // The threads of the pool share one queue, so their mean counts.
         let mean = |all: Vec<Duration>| all.iter().sum::<Duration>() / all.len() as u32;
-        let busy = busy_times(&self.api).into_iter().chain(pool.map(busy_times).map(mean));
+        let busy =
+ (self.busy_times)(&self.api).into_iter().chain(pool.map(self.busy_times).map(mean));
         let before = std::mem::replace(&mut self.busy, busy.collect());
         let limit = elapsed.mul_f64(BUSY_SHARE);
         let is_busy = self.busy.iter().zip(before).any(|(busy, before)| *busy >= before + limit);
@@ -77,23 +80,30 @@ fn busy_times(runtime: &Handle) -> Vec<Duration> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::{sleep, timeout};
-
     use super::*;
 
     #[tokio::test]
     async fn a_thread_that_never_rests_is_saturated_until_it_does() {
-        let mut saturation = Saturation::new(Handle::current());
-        let samples = async {
-            while saturation.sample_if_due(Instant::now(), None, || false) != Some(true) {
-                std::thread::sleep(Duration::from_millis(10));
-                tokio::task::yield_now().await;
-            }
-            while saturation.sample_if_due(Instant::now(), None, || false) != Some(false) {
-                sleep(SAMPLE_EVERY).await;
-            }
-        };
-        timeout(Duration::from_secs(60), samples).await.unwrap();
+        let busy_times = |_: &Handle| vec![SAMPLE_EVERY];
+        let mut it = Saturation { busy_times, ..Saturation::new(Handle::current()) };
+        let samples = [0.0, 0.14, 0.0, 0.16, 0.0].map(|resting| {
+            it.busy = vec![SAMPLE_EVERY.mul_f64(resting)];
+            it.sample_if_due(it.sampled_at + SAMPLE_EVERY, None, || false)
+        });
+        assert_eq!(samples, [false, true, true, false, false].map(Some));
+    }
+
+    /// A slow machine only makes the thread busy for longer.
+    #[tokio::test]
+    async fn the_runtime_counts_the_time_for_which_its_thread_does_not_rest() {
+        let (mut it, mut is_saturated) = (Saturation::new(Handle::current()), None);
+        for _ in 0..SAMPLES_IN_A_ROW {
+            tokio::task::yield_now().await;
+            std::thread::sleep(SAMPLE_EVERY);
+            tokio::task::yield_now().await;
+            is_saturated = it.sample_if_due(it.sampled_at + SAMPLE_EVERY, None, || false);
+        }
+        assert_eq!(is_saturated, Some(true));
     }
 
     /// Bug 941.
@@ -104,7 +114,8 @@ mod tests {
         for (run_queue_wait, is_stuck, is_saturated) in
             [(starved, true, true), (starved, false, false), (paused, true, false)]
         {
-            let mut it = Saturation { run_queue_wait, ..Saturation::new(Handle::current()) };
+            let busy_times = |_: &Handle| vec![Duration::ZERO];
+ let mut it = Saturation { busy_times, run_queue_wait, ..Saturation::new(Handle::current()) };
             let samples = [(); 2].map(|()| {
                 it.waited = Duration::ZERO;
                 it.sample_if_due(it.sampled_at + SAMPLE_EVERY, None, || is_stuck)

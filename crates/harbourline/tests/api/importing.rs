@@ -4,13 +4,14 @@ use std::fmt::Write;
 use std::fs;
 use std::ops::Range;
 use std::process::{Command, Stdio};
-use std::time::Duration;
 
 use client::{Client, Holdings};
+use cluster::Consortium;
 use serde_json::{Value, json};
 
+use crate::support::links::link;
 use crate::support::trading::{commit, leg, party, trade, trust};
-use crate::support::{TestCluster, eventually, failure, harbourline, success};
+use crate::support::{TestCluster, consortium, eventually, failure, harbourline, success};
 
 /// Enough for several trades.
 const BONDS: u64 = 100;
@@ -140,25 +141,29 @@ async fn an_edited_file_issues_nothing_that_a_killed_run_has_in_flight() {
         (undecided.value.len() == count).then_some(())
     };
 
-    // The trade must go out before the pause is noticed. If it is too late, another cluster is tried.
-    let (test, registrar) = eventually("a killed run has a trade in flight", async || {
-        let test = TestCluster::start().await;
-        let registrar = test.client("registrar").await;
-        trust(test.cluster(), "bank-a", "registrar", &["XS0001"]).await;
-        save(&test, "bank-a,XS0001,10");
-        test.nodes.pause("bank-a").unwrap();
-        let mut killed = import(&test).spawn().unwrap();
-        let sent = eventually("it is in flight", async || has_in_flight(&registrar, 1).await);
-        let sent = tokio::time::timeout(Duration::from_secs(10), sent).await;
-        assert_eq!(killed.try_wait().unwrap(), None, "the run has ended by itself");
-        killed.kill().unwrap();
-        killed.wait().unwrap();
-        sent.ok().map(|()| (test, registrar))
-    })
-    .await;
+    let test = TestCluster::start_with(&Consortium { decision_timeout_ms: 60_000, ..consortium(3) }).await;
+    let registrar = test.client("registrar").await;
+    trust(test.cluster(), "bank-a", "registrar", &["XS0001"]).await;
+    save(&test, "bank-a,XS0001,10");
+    // This reads in the place of bank-a's node and never votes, so the trade is neither turned away nor decided.
+    let (sender, mut events) = link(&test, "bank-a");
+    let reader = tokio::spawn(async move {
+        while let Some(event) = events.recv().await {
+            if let stream::Event::Batch(batch) = event {
+                sender.has_read(&batch);
+            }
+        }
+    });
+    test.nodes.pause("bank-a").unwrap();
+    let mut killed = import(&test).spawn().unwrap();
+    eventually("it is in flight", async || has_in_flight(&registrar, 1).await).await;
+    assert_eq!(killed.try_wait().unwrap(), None, "the run has ended by itself");
+    killed.kill().unwrap();
+    killed.wait().unwrap();
     save(&test, "bank-a,XS0001,10\nregistrar,XS0001,5");
     assert_eq!(failure(&mut import(&test)).0, "CONTENDED");
 
+    reader.abort();
     test.nodes.resume("bank-a").unwrap();
     eventually("its trade is decided", async || has_in_flight(&registrar, 0).await).await;
     success(&mut import(&test));

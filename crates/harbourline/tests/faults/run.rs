@@ -17,6 +17,7 @@ use crate::support::load::{self, Fault};
 use crate::support::replay::{Results, replay, write_trace};
 use crate::support::scratch;
 
+const MOST_RUNS: usize = 4;
 /// How long the load goes on after the last fault's end.
 const TAIL_MS: u64 = 4000;
 /// Nothing shorter is sure to be noticed by a node that is cut off.
@@ -59,12 +60,19 @@ pub struct Run {
 }
 
 /// No guarantee broke, every trade has an outcome, and the faults were not for show.
+///
+/// A driver that the machine holds up can strike between two trades. That run is judged all the same, and another follows.
 pub fn survive(sequencers: usize, faults: &[Fault]) -> Run {
+    let mut runs = (0..MOST_RUNS).map(|_| survive_once(sequencers, faults));
+    let run = runs.find(|run| run.faults.iter().all(|fault| fault.trades_in_flight > 0));
+    run.expect("in some run, each fault meets a trade in flight")
+}
+
+fn survive_once(sequencers: usize, faults: &[Fault]) -> Run {
     let run = Run::replay(sequencers, faults);
     assert_eq!(run.results.report["trades"]["unknown"], 0);
     assert_eq!(run.faults.len(), faults.len());
     for fault in &run.faults {
-        assert!(fault.trades_in_flight > 0, "no trade was in flight: {fault:?}");
         assert!(fault.ready_after_ms.is_some(), "it never came back: {fault:?}");
         run.check_target(fault);
         run.check_effect(fault);

@@ -1,36 +1,31 @@
 //! A member sends all that it can, and honest trades keep committing meanwhile.
+//!
+//! That none is ever held, and how much may overtake one, is for the sequencer's `tests::paces`, where no machine starves a node.
 
 use std::time::{Duration, Instant};
 
 use client::{Client, Wait};
 use commit::Message;
 use commit::codec::encode;
-use ledger::{Outcome, TradeState, Update};
-use stream::{Class, Event, MemberId, Start, Submission, Timestamp};
+use ledger::{Code, Outcome, TradeState, Update};
+use stream::{Class, Event, MemberId, Submission, Timestamp};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::starvation::Starvation;
-use crate::support::trading::{leg, trade};
+use crate::support::links::link;
+use crate::support::trading::{commit, leg, trade};
 use crate::support::{PATIENCE, TestCluster, eventually};
-use crate::{credentials, market, member, sequencers};
+use crate::{market, member};
 
 /// Trades go on until the flood has lasted this long in the log, so that a backlog has time to grow.
 const FLOOD_LASTS: Duration = Duration::from_secs(5);
 const LEAST_TRADES: usize = 20;
-/// How far a sender may run ahead of a reader, and how much more it gets for each second of waiting.
-const MAX_UNREAD: usize = 512;
-/// The flood goes at its readers' pace, so what overtakes a trade does not depend on the machine: one
-/// window while the confirmers reach the request, one while the mediator reaches the votes, one
-/// for a second that has begun, and one for what shares a turn with the votes and the verdict.
-const WINDOWS_PER_TRADE: usize = 4;
 /// A sealed part opens with its encapsulation.
 const ENCAPSULATION_BYTES: usize = 32;
 /// A member that is this far behind is silent.
 const SILENCE_BUILDS_FOR: Duration = Duration::from_secs(1);
-/// Even on a starved machine, most trades must go through without being held.
-const MOST_EXCUSED: usize = LEAST_TRADES / 4;
 
 /// What costs its readers most for each byte: a request, for the mediator and for every node that
 /// the honest trades need, with parts just long enough that each must try its key on them.
@@ -52,11 +47,6 @@ fn with_new_encapsulations(submission: &Submission) -> Submission {
     Submission { parts: parts.collect(), ..submission.clone() }
 }
 
-pub fn link(market: &TestCluster, node: &str) -> (link::Sender, link::Receiver) {
-    let start = Start::Recent(Duration::ZERO);
-    link::connect(sequencers(market), &credentials(market, node), start).unwrap()
-}
-
 async fn flood((sender, mut events): (link::Sender, link::Receiver), submission: Submission) {
     while let Some(event) = events.recv().await {
         if let Event::Batch(batch) = event {
@@ -71,13 +61,12 @@ async fn flood((sender, mut events): (link::Sender, link::Receiver), submission:
 pub struct Payer<'a> {
     market: &'a TestCluster,
     starvation: Starvation,
-    excused: usize,
 }
 
 impl<'a> Payer<'a> {
     /// Call it before the attack begins.
     pub fn new(market: &'a TestCluster) -> Self {
-        Self { market, starvation: Starvation::watch(market), excused: 0 }
+        Self { market, starvation: Starvation::watch(market) }
     }
 
     /// How often `bank-a`'s node has held or refused a call: for a silent node, and for anything else.
@@ -96,9 +85,10 @@ impl<'a> Payer<'a> {
     }
 
     /// Sends once, as `settle` would hide `NODE_SILENT` by trying again. The node would hide it too, by
-    /// holding the call, so its count of those must not rise. The one excuse for a held call is that
-    /// the machine had just starved a node, which then was silent indeed. A refusal has none.
-    pub async fn pay_unrefused(&mut self, client: &Client, id: &str) -> Update {
+    /// holding the call, so its count of those must not rise. The one excuse is that the machine had just
+    /// starved a node, which then was silent indeed. The trade must then commit all the same, but shows
+    /// nothing of the attack, and so is not returned.
+    pub async fn pay_unrefused(&self, client: &Client, id: &str) -> Option<Update> {
         let trade = trade("bank-a", id, vec![leg("bank-a", "bank-b", "EUR", 1)]);
         let (before, began) = (self.admission_stops().await, Instant::now());
         let sent =
@@ -106,16 +96,21 @@ impl<'a> Payer<'a> {
         let answer = timeout(PATIENCE, sent).await.expect("the trade is decided");
         self.market.nodes.check().expect("every node is running");
         let after = self.admission_stops().await;
-        if after != before {
+        let was_stopped = after != before;
+        if was_stopped {
             let is_excused =
                 after[1] == before[1] && self.starvation.was_seen_since(began - SILENCE_BUILDS_FOR);
             assert!(is_excused, "the trade was stopped, {before:?} to {after:?}: {answer:?}");
-            println!("{id} was held while the machine starved a node");
-            self.excused += 1;
-            assert!(self.excused <= MOST_EXCUSED, "too many trades were held to blame the machine");
+            println!("{id} was stopped while the machine starved a node");
         }
         match answer.map(|status| status.state) {
-            Ok(TradeState::Decided(update)) if update.outcome == Outcome::Committed => update,
+            Ok(TradeState::Decided(update)) if update.outcome == Outcome::Committed => {
+                (!was_stopped).then_some(update)
+            }
+            Err(problem) if was_stopped && problem.code == Code::NodeSilent => {
+                commit(self.market.cluster(), trade).await;
+                None
+            }
             answer => panic!("the trade did not commit at its first try: {answer:?}"),
         }
     }
@@ -162,11 +157,10 @@ fn watch_flood(
     watched
 }
 
-/// Each submission has a link of its own, and each kind must keep reaching the log. The first is a
-/// request.
+/// Each submission has a link of its own, and each kind must keep reaching the log.
 async fn trade_during_flood(market: &TestCluster, submissions: [Submission; 2]) {
     market.nodes.stop("bank-c").await.unwrap();
-    let (mut payer, mut tasks) = (Payer::new(market), JoinSet::new());
+    let (payer, mut tasks) = (Payer::new(market), JoinSet::new());
     let sequenced = watch_flood(market, &submissions, &mut tasks);
     for submission in submissions {
         tasks.spawn(flood(link(market, "bank-c"), submission));
@@ -174,27 +168,24 @@ async fn trade_during_flood(market: &TestCluster, submissions: [Submission; 2]) 
     let has_begun = || sequenced.borrow().times.iter().all(|times| times.len() > 1_000);
     eventually("the flood is in the log", async || has_begun().then_some(())).await;
 
-    let client = market.client("bank-a").await;
-    let first = payer.pay_unrefused(&client, "t0").await;
-    let (began, mut ended, mut trades) = (first.offset, first.offset, vec![first]);
-    while trades.len() <= LEAST_TRADES || ended.since(began) < FLOOD_LASTS {
-        let update = payer.pay_unrefused(&client, &format!("t{}", trades.len())).await;
-        ended = update.offset;
-        trades.push(update);
+    let (client, mut sent) = (market.client("bank-a").await, 0);
+    let mut pay_unstopped = async || {
+        let pay = async || {
+            sent += 1;
+            payer.pay_unrefused(&client, &format!("t{sent}")).await
+        };
+        eventually("a trade meets no starved node", pay).await.offset
+    };
+    let began = pay_unstopped().await;
+    let (mut ended, mut count) = (began, 0);
+    while count < LEAST_TRADES || ended.since(began) < FLOOD_LASTS {
+        (ended, count) = (pay_unstopped().await, count + 1);
     }
 
     let has_read_all = || sequenced.borrow().through >= ended;
     eventually("the flood has been counted", async || has_read_all().then_some(())).await;
-    let sequenced = sequenced.borrow();
-    let counts = sequenced.between(began, ended);
+    let counts = sequenced.borrow().between(began, ended);
     assert!(counts.iter().all(|count| *count > 1_000), "the flood had stopped: {counts:?}");
-    for update in trades {
-        let took = update.offset.since(update.requested_at);
-        let [requests, _] = sequenced.between(update.requested_at, update.offset);
-        println!("a trade took {took:?}, and {requests} of {counts:?} overtook it");
-        let allowed = MAX_UNREAD * (WINDOWS_PER_TRADE + took.as_secs() as usize);
-        assert!(requests <= allowed, "{requests} requests overtook a trade in {took:?}");
-    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -6,7 +6,8 @@ use ledger::{Amount, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Rights, Term};
 use participant::Notice;
 use stream::{Class, DedupKey, Event, MemberId, Submission, Timestamp};
 
-use crate::flood::{Payer, link};
+use crate::flood::Payer;
+use crate::support::links::link;
 use crate::support::TestCluster;
 use crate::support::trading::trade;
 use crate::{market, member, role};
@@ -25,14 +26,14 @@ async fn to_issuer(market: &TestCluster, notices: Vec<Notice>) -> Submission {
     Submission { once: None, ..submission.unwrap() }
 }
 
-/// Trades go on until the attacker has read all of its copies back, and for one trade more.
+/// Trades go on until the attacker has read all of its copies back, and one more has passed unstopped.
 async fn trade_during(market: &TestCluster, mut submission: Submission, copies: usize) {
     market.nodes.stop("bank-c").await.unwrap();
     let (attacker, (sender, mut events)) = (member(market, "bank-c"), link(market, "bank-c"));
     submission.parts.push((attacker, Default::default()));
     submission.parts.sort_by_key(|(member, _)| *member);
     submission.parts.dedup_by_key(|(member, _)| *member);
-    let mut payer = Payer::new(market);
+    let payer = Payer::new(market);
     let attack = tokio::spawn(async move {
         let (mut sent, mut read) = (0, 0);
         while read < copies {
@@ -48,8 +49,7 @@ async fn trade_during(market: &TestCluster, mut submission: Submission, copies: 
     let client = market.client("bank-a").await;
     for number in 0.. {
         let is_over = attack.is_finished();
-        payer.pay_unrefused(&client, &format!("t{number}")).await;
-        if is_over {
+        if payer.pay_unrefused(&client, &format!("t{number}")).await.is_some() && is_over {
             break;
         }
     }

@@ -211,7 +211,7 @@ async fn a_member_cannot_have_its_stream_sent_again_without_end() {
     let market = market().await;
     let words = "govern set-quota bank-a --bytes-per-s 1 --burst-bytes 4204304 --dir";
     success(harbourline().args(words.split(' ')).arg(market.dir()));
-    let (sender, _unread) = crate::flood::link(&market, "bank-c");
+    let (sender, _unread) = crate::support::links::link(&market, "bank-c");
     let parts = vec![(member(&market, "bank-a"), vec![0; MIB].into())];
     let large = Submission { parts, ..note(Class::NewWork, [MemberId::MEDIATOR; 2]) };
     eventually("the link takes the note", async || sender.send(large.clone()).ok()).await;

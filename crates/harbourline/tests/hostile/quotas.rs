@@ -9,7 +9,7 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use stream::{Class, Event, MemberId, Submission, Timestamp};
 
-use crate::flood::link;
+use crate::support::links::link;
 use crate::support::trading::{balance, fund, leg, party, trade, trust};
 use crate::support::{self, TestCluster, eventually, failure, harbourline, success};
 use crate::{market_of, member, pay, role};

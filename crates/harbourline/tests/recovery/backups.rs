@@ -8,6 +8,7 @@ use std::time::Duration;
 use client::{Holdings, ReadAt, TradeQuery};
 use cluster::{Consortium, NodeFile, RoleConfig};
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use ledger::{Code, Leg, LegKind, MAX_MEMO_BYTES, Offset, Outcome, Trade, TradeState};
 use rand::distr::{Alphanumeric, SampleString};
 use rustix::fs::{CWD, FileType, Mode, mknodat};
@@ -51,6 +52,7 @@ async fn health_when(test: &TestCluster, node: &str, what: &str, is_so: impl Fn(
     eventually(what, async || shell::health::probe(address).await.ok().filter(&is_so)).await;
 }
 
+/// The sequencer's `tests::paces` bound how long these trades may take.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_whose_backup_never_ends_is_still_sent_its_trades() {
     let mut consortium = consortium();
@@ -58,17 +60,20 @@ async fn a_node_whose_backup_never_ends_is_still_sent_its_trades() {
     let test = TestCluster::start_with(&consortium).await;
     hang(&test.cluster().objects_dir().join("backups/label"));
 
-    // This is four times what the sequencers keep for one sender. A trade that is passed over while
-    // a sync is slow costs only its wait.
-    let (client, mut sent, mut committed) = (test.client(ISSUER).await, 0, 0);
-    eventually("4 MiB of trades have committed", async || {
-        sent += 1;
-        let status = timeout(Duration::from_secs(5), client.settle(wordy_issue(sent))).await;
-        let TradeState::Decided(update) = status.ok()?.ok()?.state else { return None };
-        committed += usize::from(update.outcome == Outcome::Committed);
-        (committed == 64).then_some(())
-    })
-    .await;
+    // These 4 MiB are four times what the sequencers keep for one sender. A trade that is passed over while
+    // a sync is slow never commits, so another is sent beside any that is late.
+    let (client, mut sent) = (test.client(ISSUER).await, 0);
+    let mut under_way = FuturesUnordered::new();
+    for _ in 0..64 {
+        eventually("another trade has committed", async || {
+            sent += 1;
+            under_way.push(client.settle(wordy_issue(sent)));
+            let status = timeout(Duration::from_secs(5), under_way.next()).await;
+            let TradeState::Decided(update) = status.ok()??.ok()?.state else { return None };
+            (update.outcome == Outcome::Committed).then_some(())
+        })
+        .await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

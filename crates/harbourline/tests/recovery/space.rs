@@ -1,7 +1,5 @@
 //! Disks stay bounded, and running out of room costs time but nothing else.
 
-use std::time::{Duration, Instant};
-
 use client::Wait;
 use cluster::{Consortium, Retention, Role};
 use ledger::{Code, Instruction, Offset, Outcome, Problem};
@@ -16,12 +14,6 @@ const TRADES_TO_OUTGROW_THE_DISKS: usize = 6_000;
 
 fn sequencers(business: &Business) -> Vec<String> {
     business.cluster().nodes_with(Role::Sequencer).map(|node| node.name.clone()).collect()
-}
-
-async fn time_of_a_trade(business: &Business) -> Duration {
-    let began = Instant::now();
-    business.more_commits(50).await;
-    began.elapsed() / 50
 }
 
 fn set_full(business: &Business, node: &str, is_full: bool) {
@@ -43,10 +35,11 @@ async fn refusal(business: &Business, party: &str) -> Problem {
     problem
 }
 
+/// The sequencer's `tests::paces` bound how long this and each of its trades may take.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_sequencers_disk_stays_bounded_while_a_member_is_down_and_the_archive_serves_it_later() {
     let business = Business::open(Objects::Directory, consortium()).await;
-    let before = time_of_a_trade(&business).await;
+    business.more_commits(50).await;
     // It cannot be paid for, so this ends at once, and leaves bank-c an envelope that no backup covers.
     let gift = trade("bank-b", "gift", vec![leg("bank-b", "bank-c", "XS0001", 1 << 60)]);
     let giver = business.test.client("bank-b").await;
@@ -60,7 +53,7 @@ async fn a_sequencers_disk_stays_bounded_while_a_member_is_down_and_the_archive_
     giver.settle_with_expiry(&gift.into(), expires_at).await.unwrap();
     let missed = business.more_commits(1).await;
 
-    let (began, earlier, mut largest_disk) = (Instant::now(), business.commits().len(), 0);
+    let mut largest_disk = 0;
     loop {
         let disks = sequencers(&business).into_iter().map(|it| business.cluster().data_dir(&it));
         largest_disk = disks.map(|disk| bytes_in(&disk)).fold(largest_disk, u64::max);
@@ -69,12 +62,11 @@ async fn a_sequencers_disk_stays_bounded_while_a_member_is_down_and_the_archive_
             break;
         }
         assert!(
-            business.commits().len() < TRADES_TO_OUTGROW_THE_DISKS && began.elapsed() < PATIENCE,
+            business.commits().len() < TRADES_TO_OUTGROW_THE_DISKS,
             "a disk has held {largest_disk} bytes, and the archive holds only {archive}"
         );
         business.more_commits(1).await;
     }
-    let meanwhile = began.elapsed() / (business.commits().len() - earlier) as u32;
     assert!(business.pruned_through() < missed);
 
     business.test.bring_up("bank-c").await;
@@ -84,11 +76,6 @@ async fn a_sequencers_disk_stays_bounded_while_a_member_is_down_and_the_archive_
     assert_eq!(business.times_logged("bank-c", "LOG_PRUNED"), 0);
     // From here on it is idle, and must not hold pruning back.
     business.pruned_past(at).await;
-    let usual = before.max(time_of_a_trade(&business).await);
-    assert!(
-        meanwhile < 6 * usual,
-        "a trade took {meanwhile:?} without bank-c, and {usual:?} with it"
-    );
     business.close().await;
 }
 

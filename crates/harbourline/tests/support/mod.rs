@@ -14,6 +14,7 @@
 pub mod calendar;
 pub mod demo;
 pub mod disaster;
+pub mod links;
 pub mod load;
 pub mod replay;
 pub mod trace;
@@ -48,8 +49,15 @@ pub fn harbourline() -> Command {
     command
 }
 
+/// These programs damage, fill, lose or measure disks, so theirs are real.
+const ON_DISK: [&str; 6] = ["faults", "machines", "recovery", "replay", "restart", "upgrade"];
+
+/// It is in memory if `scripts/test` has found room there.
 pub fn scratch() -> TempDir {
-    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).expect("a temporary folder")
+    let in_memory = std::env::var("SCRATCH_IN_MEMORY").ok();
+    let parent = in_memory.filter(|_| !ON_DISK.contains(&env!("CARGO_CRATE_NAME")));
+    tempfile::tempdir_in(parent.as_deref().unwrap_or(env!("CARGO_TARGET_TMPDIR")))
+        .expect("a temporary folder")
 }
 
 pub fn participants() -> Vec<LocalParticipant> {

@@ -90,11 +90,13 @@ impl Pool {
     /// Call it in each of the loop's turns.
     pub fn note_turn(&mut self, now: Instant, is_log_heavy: bool) {
         self.turns_since += 1;
-        let elapsed = now.saturating_duration_since(self.judged_at);
-        if elapsed < JUDGE_EVERY {
-            return;
+        if now.saturating_duration_since(self.judged_at) >= JUDGE_EVERY {
+            self.judge(now, [&Handle::current(), &self.offloader.pool].map(busy_for), is_log_heavy);
         }
-        let busy_for = [&Handle::current(), &self.offloader.pool].map(busy_for);
+    }
+
+    fn judge(&mut self, now: Instant, busy_for: [Duration; 2], is_log_heavy: bool) {
+        let elapsed = now - self.judged_at;
         let [own, pool] = [0, 1].map(|it| busy_for[it] - self.busy_for[it]);
         let turns = std::mem::take(&mut self.turns_since);
         (self.judged_at, self.busy_for) = (now, busy_for);
@@ -179,12 +181,12 @@ mod tests {
 
     use super::*;
 
-    async fn offloads_after_short_turns(pool: &mut Pool, is_log_heavy: bool) -> bool {
-        let began = pool.judged_at;
-        (0..100_000).for_each(|_| pool.note_turn(began, is_log_heavy));
-        std::thread::sleep(JUDGE_EVERY);
-        tokio::task::yield_now().await;
-        pool.note_turn(Instant::now(), is_log_heavy);
+    /// The loop has been busy for this share of the time until the next judgement, in so many turns.
+    fn offloads_after(pool: &mut Pool, share: f64, turns: u32, is_log_heavy: bool) -> bool {
+        let [own, others] = pool.busy_for;
+        pool.turns_since = turns;
+        let busy_for = [own + JUDGE_EVERY.mul_f64(share), others];
+        pool.judge(pool.judged_at + JUDGE_EVERY, busy_for, is_log_heavy);
         pool.offloader.is_on()
     }
 
@@ -192,10 +194,22 @@ mod tests {
     async fn a_loop_that_is_busy_with_short_turns_keeps_its_connections_until_the_log_is_heavy() {
         let mut pool = Pool::start().unwrap();
         for _ in 0..3 {
-            assert!(!offloads_after_short_turns(&mut pool, false).await);
+            assert!(!offloads_after(&mut pool, 1.0, 100_000, false));
         }
-        let leaves = async { while !offloads_after_short_turns(&mut pool, true).await {} };
-        tokio::time::timeout(Duration::from_secs(60), leaves).await.expect("they leave");
+        assert!(!offloads_after(&mut pool, 0.49, 100_000, true));
+        assert!(offloads_after(&mut pool, 0.51, 100_000, true));
+    }
+
+    /// A slow machine only makes the turn longer.
+    #[tokio::test]
+    async fn the_runtime_counts_a_long_turn_of_the_loop() {
+        let mut pool = Pool::start().unwrap();
+        tokio::task::yield_now().await;
+        let before = pool.busy_for[0];
+        std::thread::sleep(JUDGE_EVERY);
+        tokio::task::yield_now().await;
+        pool.note_turn(pool.judged_at + JUDGE_EVERY, false);
+        assert!(pool.busy_for[0] >= before + JUDGE_EVERY && pool.offloader.is_on());
     }
 
     #[tokio::test]
@@ -218,17 +232,10 @@ mod tests {
             near.read_u8().await.unwrap() == 1
         };
         assert!(is_on_the_loop().await);
-        let moves = async {
-            while is_on_the_loop().await {
-                pool.note_turn(Instant::now(), is_log_heavy);
-                std::thread::sleep(JUDGE_EVERY / 4);
-            }
-            while !is_on_the_loop().await {
-                pool.note_turn(Instant::now(), is_log_heavy);
-                tokio::time::sleep(JUDGE_EVERY / 4).await;
-            }
-        };
-        tokio::time::timeout(Duration::from_secs(60), moves).await.expect("it moves both ways");
+        for (share, stays) in [(0.49, true), (0.86, false), (0.46, false), (0.44, true)] {
+            offloads_after(&mut pool, share, 1, is_log_heavy);
+            assert_eq!(is_on_the_loop().await, stays, "busy for {share} of its time");
+        }
         drop(near);
         connection.await.unwrap();
     }

@@ -78,6 +78,21 @@ fn a_replica_that_limps_says_in_what_and_soon_has_neither_the_lead_nor_readers()
     }
 }
 
+/// These are the faults of the tests on real processes, which excuse a missing alarm if the machine stalls its peers.
+#[test]
+fn a_slow_link_or_a_stutter_of_four_seconds_always_raises_the_alarm() {
+    let slow: fn(&mut Machine, u64) = |machine, _| {
+        (machine.late_ms, machine.hears_late_ms, machine.bytes_per_ms) = (100, 100, Some(2_500));
+    };
+    for limp in [slow, |machine, now_ms| machine.is_frozen = now_ms % 100 < 70] {
+        for victim in 0..3 {
+            let mut world = running(3);
+            suffer(&mut world, &[victim], limp, 4000);
+            assert_eq!(alarmed(&world), [victim]);
+        }
+    }
+}
+
 #[test]
 fn readers_stay_away_from_a_replica_that_limps_or_is_frozen_and_return_once_it_has_recovered() {
     let frozen: Limp = (|machine, _| machine.is_frozen = true, "frozen");
