@@ -54,7 +54,7 @@ impl Saturation {
         // The threads of the pool share one queue, so their mean counts.
         let mean = |all: Vec<Duration>| all.iter().sum::<Duration>() / all.len() as u32;
         let busy =
- (self.busy_times)(&self.api).into_iter().chain(pool.map(self.busy_times).map(mean));
+            (self.busy_times)(&self.api).into_iter().chain(pool.map(self.busy_times).map(mean));
         let before = std::mem::replace(&mut self.busy, busy.collect());
         let limit = elapsed.mul_f64(BUSY_SHARE);
         let is_busy = self.busy.iter().zip(before).any(|(busy, before)| *busy >= before + limit);
@@ -115,7 +115,8 @@ mod tests {
             [(starved, true, true), (starved, false, false), (paused, true, false)]
         {
             let busy_times = |_: &Handle| vec![Duration::ZERO];
- let mut it = Saturation { busy_times, run_queue_wait, ..Saturation::new(Handle::current()) };
+            let mut it =
+                Saturation { busy_times, run_queue_wait, ..Saturation::new(Handle::current()) };
             let samples = [(); 2].map(|()| {
                 it.waited = Duration::ZERO;
                 it.sample_if_due(it.sampled_at + SAMPLE_EVERY, None, || is_stuck)

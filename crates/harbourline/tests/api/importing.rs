@@ -141,7 +141,8 @@ async fn an_edited_file_issues_nothing_that_a_killed_run_has_in_flight() {
         (undecided.value.len() == count).then_some(())
     };
 
-    let test = TestCluster::start_with(&Consortium { decision_timeout_ms: 60_000, ..consortium(3) }).await;
+    let test =
+        TestCluster::start_with(&Consortium { decision_timeout_ms: 60_000, ..consortium(3) }).await;
     let registrar = test.client("registrar").await;
     trust(test.cluster(), "bank-a", "registrar", &["XS0001"]).await;
     save(&test, "bank-a,XS0001,10");

@@ -7,8 +7,8 @@ use participant::Notice;
 use stream::{Class, DedupKey, Event, MemberId, Submission, Timestamp};
 
 use crate::flood::Payer;
-use crate::support::links::link;
 use crate::support::TestCluster;
+use crate::support::links::link;
 use crate::support::trading::trade;
 use crate::{market, member, role};
 

@@ -56,7 +56,10 @@ fn with_a_member_down_the_archive_outgrows_every_disk_thrice_in_two_minutes_and_
     while stored_bytes(&world) <= 3 * largest_disk || largest_disk == 0 {
         assert!(world.now - began < PATIENCE, "a disk has held {largest_disk} bytes");
         let took = time_of_a_trade(&mut world, buyer);
-        assert!(took < 6 * usual, "a trade took {took:?} without the member, and {usual:?} with it");
+        assert!(
+            took < 6 * usual,
+            "a trade took {took:?} without the member, and {usual:?} with it"
+        );
         let disks = world.machines.iter().map(|machine| machine.disk.bytes() as u64);
         largest_disk = disks.fold(largest_disk, u64::max);
     }
@@ -197,7 +200,10 @@ fn trade_during_flood(junk: [Submission; 2]) {
             let requests: usize =
                 counts.filter(|(_, it)| !it.is_for_mediator_alone()).map(|it| it.0).sum();
             let allowed = MAX_UNREAD * (WINDOWS_PER_TRADE + took.as_secs() as usize);
-            assert!(requests <= allowed, "{requests} overtook a trade in {took:?}, at {reads_per_s}");
+            assert!(
+                requests <= allowed,
+                "{requests} overtook a trade in {took:?}, at {reads_per_s}"
+            );
         }
     }
 }
@@ -218,5 +224,8 @@ fn no_trade_is_held_or_far_overtaken_in_a_flood_that_calls_itself_finishes() {
 
 #[test]
 fn no_trade_is_held_or_far_overtaken_in_a_flood_of_votes_as_well() {
-    trade_during_flood([junk(Class::NewWork, "one"), submission(Class::Completion, "another", &[1])]);
+    trade_during_flood([
+        junk(Class::NewWork, "one"),
+        submission(Class::Completion, "another", &[1]),
+    ]);
 }
