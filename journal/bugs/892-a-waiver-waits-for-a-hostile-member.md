@@ -1,6 +1,6 @@
 # Bug 892: a waiver does not free a robbed node while a member withholds its answer
 
-**This bug is open.** At `544b398`, SECURITY.md promised that governance's waiver ends such a node's wait.
+**This is now a limit, [with a proof](../two-limits-with-proofs.md#a-waiver-cannot-free-a-node-from-a-silent-member).** At `544b398`, SECURITY.md promised that governance's waiver ends such a node's wait.
 
 **How it shows.** After the waiver the node still waits for every participant to say that it lacks the leg. A hostile one can stay silent. The node names it, and goes on once governance has suspended it.
 
@@ -8,8 +8,6 @@
 
 **Why it is not fixed.** A hostile member that stays silent leaves the same log as an honest one that is down and has the leg. The robbed node cannot tell who has the leg either, since that is in the view which it was not sent.
 So any rule that goes on without the first also gives up a payment that the second would have supplied, and the node's books are then wrong for good. A time limit was such a rule, and was bug 180. Only governance can know which member is hostile.
-
-**Which test shows it.** `a_waiver_alone_frees_a_node_though_a_hostile_member_never_answers`, in `simulator/tests/hostile/missing_legs.rs`, is expected to fail.
 
 **What to do.** Bring back or suspend the members that the node's health names.
 

@@ -382,15 +382,17 @@ fn only_governance_ends_the_wait_for_a_leg_that_no_honest_node_has() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 892")]
-fn a_waiver_alone_frees_a_node_though_a_hostile_member_never_answers() {
+fn after_a_waiver_a_node_waits_for_a_member_that_never_answers_until_that_is_suspended() {
     let mut scene = scene();
     commit_unseen(&mut scene, "mallory/t1", "mallory issues a 5 JUNK", &[("a", Shown::Nothing)]);
     let stage = &mut scene.stage;
     stage.wake("a");
     waive_all(stage);
     (0..60).for_each(|_| wait(stage, 60));
-    assert!(!is_held(stage, "a"), "known issue 892: it waits for mallory to be suspended");
+    assert!(is_held(stage, "a"));
+    suspend(stage, "mallory", true);
+    wait(stage, 60);
+    assert!(!is_held(stage, "a"));
 }
 
 fn waive_all(stage: &mut Stage) {

@@ -71,8 +71,7 @@ fn a_counterparty_hears_of_every_cancellation_once_it_has_room_even_after_a_rest
 }
 
 #[test]
-#[should_panic(expected = "known issue 891")]
-fn the_sequencer_cannot_tell_a_revocation_from_a_grant_by_its_class() {
+fn a_revocation_takes_the_urgent_lane_and_no_grant_uses_up_its_room() {
     let mut scene = Scene::where_a_trusts_mallory();
     let classes = |log: &[sequencer::Sequenced]| {
         let sent = log.iter().filter(|it| it.sender == member("a"));
@@ -81,7 +80,7 @@ fn the_sequencer_cannot_tell_a_revocation_from_a_grant_by_its_class() {
     let granted = classes(&scene.stage.log);
     scene.stage.revoke("a", "mallory");
     let revoked = classes(&scene.stage.log)[granted.len()];
-    assert!(granted.contains(&revoked), "known issue 891: {revoked:?} after {granted:?}");
+    assert!(revoked == stream::Class::Urgent && !granted.contains(&revoked), "{revoked:?} after {granted:?}");
 }
 
 #[test]
