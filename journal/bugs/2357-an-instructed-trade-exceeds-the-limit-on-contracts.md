@@ -6,7 +6,7 @@
 
 **The cause.** The limit is checked for each instruction and each view, and no node sees both issues.
 
-**It is still open.** No node takes more than 100,000 from one trade. Two fixes were considered, and neither was built.
+**Why it stood.** No node takes more than 100,000 from one trade. Two fixes were considered, and neither was built.
 
 | fix | why not |
 | --- | --- |
@@ -31,3 +31,11 @@ against promise N85. A joint computation would leak less, but still whether the 
 hidden legs, as when a stranger lacks funds, so the one bit that a joint comparison leaks would break no promise. That needs a secure comparison among nodes that may
 not know of each other. Masked counts that the coordinator adds up and the mediator opens are simpler, but show the mediator the total, against N85. A flag for "more than
 half of the limit" would make the script hold, but leaks and lets three issuers through. None was built. The limit bounds one node's work, and still does.
+
+**The fix.** The argument above takes it as given that 60,000 and 40,000 must commit. Give that up, and no node need know another's legs: an instructed leg issues at most 1,562 contracts, a 64th of the limit, and a trade has at most 64 legs.
+An issue of up to 98,406 against payment can still be instructed, as 63 legs. A larger one is submitted whole, under a mandate. The node checks it at the call, since a leg commits only if its honest sides have instructed it.
+The repeat of an instruction from before format 7 is still answered.
+
+**Which test shows it.** `an_instructed_leg_issues_no_more_than_its_share_of_a_trades_contracts`, and its script.
+
+**What it cost.** A batch has at most 64 legs too, so no ring can now issue more than one trade may. The test and the script of [2904](2904-a-ring-with-two-bulk-issues-never-settled.md) did, and are deleted. To split their issues into 40 legs each was tried, and made the ring too large.

@@ -8,6 +8,6 @@
 
 **The fix.** From format 6 on it is applied to each trade.
 
-**Which test shows it.** `each_trade_of_a_ring_may_issue_as_many_contracts_as_it_could_alone`, which also shows the ring waiting under format 5.
+**Which test shows it.** None any more. Since the fix of [2357](2357-an-instructed-trade-exceeds-the-limit-on-contracts.md), only instructions from before format 7 can issue so many.
 
 **What it cost.** One batch may issue 32 times as many contracts. We have not measured such a batch. The fix waits for `govern upgrade`.

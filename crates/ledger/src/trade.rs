@@ -10,6 +10,8 @@ pub const MAX_LEGS: usize = 64;
 pub const MAX_MEMO_BYTES: usize = 4096;
 /// Bounds how long one bulk issue keeps a node busy.
 pub const MAX_CONTRACTS_ISSUED: u64 = 100_000;
+/// No node sees all of an instructed trade, so each leg keeps to its share.
+const MAX_CONTRACTS_INSTRUCTED: u64 = MAX_CONTRACTS_ISSUED / MAX_LEGS as u64;
 
 /// Text for a leg's stakeholders alone. It has no `Display`, and its `Debug` hides it, so that it
 /// cannot slip into a log.
@@ -123,6 +125,17 @@ impl Leg {
             _ => return Ok(()),
         };
         Err(Problem::new(Code::InvalidRequest, broken))
+    }
+
+    /// The further limit on a leg of a new instruction.
+    pub fn check_instructed(&self) -> Result<(), Problem> {
+        match self.kind {
+            LegKind::Issue { contracts } if u64::from(contracts) > MAX_CONTRACTS_INSTRUCTED => {
+                let rule = "An instructed leg issues at most 1,562 contracts. Use several legs, or a mandate";
+                Err(Problem::new(Code::TooLarge, rule))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The limits on a trade's size. What holds for a whole trade holds for any part of it.

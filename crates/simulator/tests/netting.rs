@@ -535,23 +535,19 @@ fn cash_is_not_saved_past_the_deadline_of_a_coordinator_that_is_no_side() {
     assert_eq!(state(&stage, "mint/away"), Settled);
 }
 
+/// No node sees all legs of an instructed trade, so none could add them up.
 #[test]
-fn each_trade_of_a_ring_may_issue_as_many_contracts_as_it_could_alone() {
+fn an_instructed_leg_issues_no_more_than_its_share_of_a_trades_contracts() {
     let mut stage = market("mint");
     let term = Term::SettleBy(stage.now().plus(HOUR));
-    for (name, cash) in [("a/1", "a pays registrar"), ("a/2", "registrar pays a")] {
-        let mut legs = legs(&format!("registrar issues a 60000 BOND, {cash} 500 EUR"));
-        legs[0].kind = LegKind::Issue { contracts: 60_000 };
-        for side in ["a", "registrar"] {
-            let legs = legs.clone();
-            let side = Instruction { party: party(side), key: key(name), legs, sides: None };
-            stage.instruct_with(side, term, netting()).unwrap();
-        }
-        coordinate(&mut stage, term, name, &["a", "registrar"], true).unwrap();
-    }
-    pass(&mut stage, 3 * SECOND);
-    assert_eq!(state(&stage, "a/1"), Settled);
-    assert_eq!(stage.balance("a", "BOND", "a"), 120_000);
+    let instruct = |contracts| {
+        let mut legs = legs("mint issues a 5000 EUR");
+        legs[0].kind = LegKind::Issue { contracts };
+        let side = Instruction { party: party("a"), key: key("mint/t"), legs, sides: None };
+        stage.instruct_with(side, term, netting()).map(drop).map_err(|it| it.code)
+    };
+    let share = (ledger::MAX_CONTRACTS_ISSUED / ledger::MAX_LEGS as u64) as u32;
+    assert_eq!([share + 1, share].map(instruct), [Err(Code::TooLarge), Ok(())]);
 }
 
 /// In the second case, the ring is neither the oldest nor the newest of any bank's receipts.

@@ -8,6 +8,7 @@ mod closures;
 pub(crate) mod dedup;
 pub(crate) mod follow_up;
 pub(crate) mod held_coordinations;
+mod issues;
 pub(crate) mod mandates;
 pub(crate) mod notices;
 pub(crate) mod offers;

@@ -286,6 +286,7 @@ impl LedgerSnapshot<'_> {
     ) -> Answer<TradeCommand> {
         self.check_hosts(&instruction.party)?;
         instruction.check()?;
+        self.check_issues(&instruction)?;
         if !controls.is_default() {
             controls.check(term)?;
             self.check_allows_controls()?;
