@@ -2,8 +2,13 @@
 //!
 //! That queue is in the client and in sockets, and the two clocks share no origin. So the least difference
 //! between them that a stream has shown stands for no wait at all.
+//!
+//! A false stamp looks like a queue, for which the node turns everybody's work away. So only a token that may act for
+//! every party is believed. Any other is held to its own quota, and its queue stays its own.
 
 use std::time::Duration;
+
+use api::token::{Claims, Parties};
 
 /// Two clocks drift apart by less than one part in this many.
 const DRIFT_ONE_PART_IN: i128 = 2_000;
@@ -15,6 +20,11 @@ pub struct CallAges {
 }
 
 impl CallAges {
+    /// `None` if that token's stamps do not count.
+    pub fn of(claims: &Claims) -> Option<Self> {
+        (claims.act == Parties::All).then(Self::default)
+    }
+
     /// Returns when a call that arrives `now` was made, on the node's own clock.
     pub fn made_at(&mut self, sent_us: u64, now: Duration) -> Duration {
         let now_us = now.as_micros() as i128;
@@ -30,13 +40,11 @@ impl CallAges {
 mod tests {
     use super::*;
 
-    /// Its calls come a millisecond apart, and each is opened at once.
     #[test]
-    #[should_panic(expected = "known issue 2032")]
-    fn a_caller_whose_stamps_stand_still_shows_no_queue() {
-        let mut ages = CallAges::default();
-        let waits = (1..1000).map(Duration::from_millis).map(|now| now - ages.made_at(1, now));
-        assert!(waits.max() < Some(Duration::from_millis(10)), "known issue 2032");
+    fn a_token_that_has_neighbours_can_show_no_queue() {
+        let own = Parties::from_iter(["bank-a".parse().unwrap()]);
+        let is_timed = |act| CallAges::of(&Claims::new(Parties::All, act, Duration::from_secs(60))).is_some();
+        assert_eq!([own, Parties::NONE, Parties::All].map(is_timed), [false, false, true]);
     }
 
     #[test]

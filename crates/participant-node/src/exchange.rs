@@ -33,8 +33,8 @@ pub type Answers = BoxStream<'static, Result<ExchangeResponse, Status>>;
 /// The answers end once no more calls can come and all have been answered, or else with the token.
 pub fn serve(service: Service, opener: Caller, requests: Streaming<ExchangeRequest>) -> Answers {
     let expiry = Box::pin(sleep(opener.claims.time_left()));
-    let exchange =
-        Exchange { service, opener, requests, expiry, calls: Calls::default(), end: None };
+    let calls = Calls { ages: CallAges::of(&opener.claims), ..Calls::default() };
+    let exchange = Exchange { service, opener, requests, expiry, calls, end: None };
     let answers = try_unfold(Box::new(exchange), async |mut exchange| {
         Ok(exchange.next_answer().await?.map(|answer| (answer, exchange)))
     });
@@ -109,7 +109,7 @@ struct Calls {
     tasks: JoinSet<(ExchangeResponse, Unsent)>,
     unanswered: HashMap<u64, AbortHandle>,
     pairing: Pairing,
-    ages: CallAges,
+    ages: Option<CallAges>,
     time_next_at: Duration,
 }
 
@@ -148,9 +148,10 @@ impl Calls {
         let half = request.call.as_ref().and_then(|call| self.pairing.half_for(call, patient));
         let (pool, service) = (service.shared.workers.pool_if_busy(), service.clone());
         let now = service.shared.uptime();
-        let made_at = (sent_us > 0 && now >= self.time_next_at).then(|| {
+        let ages = self.ages.as_mut().filter(|_| sent_us > 0 && now >= self.time_next_at);
+        let made_at = ages.map(|ages| {
             self.time_next_at = now + TIME_EVERY;
-            self.ages.made_at(sent_us, now)
+            ages.made_at(sent_us, now)
         });
         // The future is large, and spawning would otherwise copy it several times.
         let task = Box::pin(async move {

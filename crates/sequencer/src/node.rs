@@ -76,6 +76,7 @@ pub async fn run(
     let (log, recovered) = opened.expect("recovery does not panic")?;
     // After the disk, so that a folder of another version is refused by name.
     let key = Key::load(&config.archive_key, &config.ledger)?;
+    let tls = tls.with_replicas_tag(key.replicas_tag());
 
     // Replicas and the disk have a queue of their own, which no flood from members can fill.
     let (inputs, from_inside) = mpsc::channel(QUEUE_CAPACITY);

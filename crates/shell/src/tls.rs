@@ -38,8 +38,6 @@ use base::version::{Mismatch, Version};
 use base::{Fingerprint, NodeError};
 
 const ANY_VERSION: &str = "harbourline";
-/// A replica offers this protocol too, and nobody chooses it.
-const FROM_A_REPLICA: &[u8] = b"replica";
 
 /// PEM files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +58,8 @@ pub struct Tls {
     versions: RangeInclusive<Version>,
     sequencers: Arc<Pins>,
     knocker: Option<Arc<Knocker>>,
+    /// A replica offers this as a protocol too, and nobody chooses it.
+    replicas_tag: Option<blake3::Hash>,
     connector: TlsConnector,
     server: Arc<ServerConfig>,
     verifier: Arc<dyn ClientCertVerifier>,
@@ -78,11 +78,6 @@ impl Hello {
     /// For [`Tls::check_knock`].
     pub fn knock(&self) -> Knock {
         Knock::among(self.protocols())
-    }
-
-    /// Anybody can claim that.
-    pub fn claims_to_be_a_replica(&self) -> bool {
-        self.protocols().any(|it| it == FROM_A_REPLICA)
     }
 
     /// It asks the kernel, since the runtime may not have looked yet.
@@ -142,7 +137,17 @@ impl Tls {
         server.alpn_protocols = names.chain([ANY_VERSION.into()]).collect();
         let (connector, server) = (Arc::new(client).into(), Arc::new(server));
         let (sequencers, knocker) = (Pins::watch(authority, pinned)?, knocker.map(Arc::new));
-        Ok(Self { identity, versions, sequencers, knocker, connector, server, verifier })
+        Ok(Self { identity, versions, sequencers, knocker, replicas_tag: None, connector, server, verifier })
+    }
+
+    /// For a replica, with a secret that all replicas share and that serves nothing else.
+    pub fn with_replicas_tag(self, tag: [u8; 32]) -> Self {
+        Self { replicas_tag: Some(tag.into()), ..self }
+    }
+
+    /// It costs next to nothing. It proves no identity, since whoever can read the replicas' traffic can copy the tag.
+    pub fn has_replicas_tag(&self, hello: &Hello) -> bool {
+        self.replicas_tag.is_some_and(|tag| hello.protocols().any(|it| tag == *it))
     }
 
     pub fn identity(&self) -> Identity {
@@ -157,9 +162,7 @@ impl Tls {
         let knock = knock.and_then(|(knocker, replica)| knocker.make(&replica));
         let mut protocols =
             [self.server.alpn_protocols.clone(), knock.unwrap_or_default()].concat();
-        if let Identity::Sequencer(_) = self.identity {
-            protocols.push(FROM_A_REPLICA.into());
-        }
+        protocols.extend(self.replicas_tag.map(|tag| tag.as_bytes().to_vec()));
         let stream = self.connector.with_alpn(protocols).connect(name, socket).await?;
         self.agree(peer, stream.into()).await
     }

@@ -64,6 +64,11 @@ impl Key {
         Self { version, ..*self }
     }
 
+    /// By which the replicas know each other's first messages. It tells nothing of the key.
+    pub fn replicas_tag(&self) -> [u8; blake3::KEY_LEN] {
+        self.derive("harbourline replicas' tag")
+    }
+
     pub fn number(&self) -> u32 {
         self.number
     }

@@ -8,7 +8,7 @@
 //! out by certificate. No stranger reaches those, from however many addresses.
 //!
 //! After a restart every member calls at once, and none can be served until the replicas have met. So replicas
-//! wait for their answers in a queue of their own, and nobody is answered who has hung up meanwhile.
+//! wait for their answers in a queue of their own, which takes a tag from their shared key, and nobody is answered who has hung up meanwhile.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -63,7 +63,7 @@ impl Handshakes {
         async move {
             let hello = turn.run(tls.hear(socket)).await.ok_or_else(displaced)??;
             let (knock, queue) =
-                (hello.knock(), &queues[usize::from(hello.claims_to_be_a_replica())]);
+                (hello.knock(), &queues[usize::from(tls.has_replicas_tag(&hello))]);
             let mut answer = pin!(answer_in_turn(&tls, hello, queue));
             // The answer is the dear half, and would hold up those who still have places.
             if turn.0.try_recv() == Err(oneshot::error::TryRecvError::Empty)
@@ -164,12 +164,11 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "known issue 2032")]
     async fn it_also_overtakes_strangers_that_claim_to_be_replicas() {
         let (other, folder) = (shell::Authority::generate().unwrap(), tempfile::tempdir().unwrap());
         let stranger =
             Tls::load(&other.issue_files(Identity::Sequencer(2), folder.path()).unwrap());
-        assert!(replica_overtakes_most_of(Some(stranger.unwrap())).await, "known issue 2032");
+        assert!(replica_overtakes_most_of(Some(stranger.unwrap().with_replicas_tag([2; 32]))).await);
     }
 
     /// The crowd are members, unless they are `strangers`. One thread does all, as at a replica that is short of processors.
@@ -180,6 +179,7 @@ mod tests {
             Tls::load(&authority.issue_files(it, tempfile::tempdir().unwrap().path()).unwrap())
                 .unwrap()
         });
+        let [server, peer] = [server, peer].map(|it| it.with_replicas_tag([1; 32]));
         let port = shell::listen("127.0.0.1:0").unwrap();
         let address = port.local_addr().unwrap().to_string();
         let first_message = async |tls: &Tls| {
