@@ -85,7 +85,7 @@ def scenario():
     seller.put(sale)
     time.sleep(4)
     buyer.put(sese023("P-1", "bank-a", "bank-b", "RECE", 100, day()))
-    assert until(lambda: seller.got("sese.025"), 20)
+    assert until(lambda: seller.got("sese.025", "<Cd>TRAD<"), 20)
     if rejections := seller.got("sese.024", "Rjctd"):
         raise Broken("the repeat of S-1 was rejected with {}, and S-1 then settled".format(field(rejections[0], "Rjctd", "Cd", "Cd")))
     return "the repeat brought the status"

@@ -95,7 +95,7 @@ def scenario():
 
     renew(both if os.environ.get("CONTROL") else both[:2])
     seller.put(sese023("S-1", "bank-b", "fund-a", "DELI", 100, day(), cash=500))
-    assert until(lambda: seller.got("sese.025"), 20)
+    assert until(lambda: seller.got("sese.025", "<Cd>TRAD<"), 20)
     time.sleep(3)
     renew(both)
     is_told = lambda: buyer.got("sese.025", "P-1", party="fund-a") or buyer.got("admi.007", "GAPS", party="fund-a")

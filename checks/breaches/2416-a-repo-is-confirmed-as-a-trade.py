@@ -77,8 +77,8 @@ def scenario():
     seller.put(repo)
     assert until(lambda: len(seller.got("sese.024", "AckdAccptd")) > 1, 20)
     buyer.put(sese023("P-1", "bank-a", "bank-b", "RECE", 100, day()))
-    assert until(lambda: seller.got("sese.025"), 20)
-    if (kind := field(seller.got("sese.025")[0], "SctiesTxTp", "Cd")) != "REPU":
+    assert until(lambda: seller.got("sese.025", ">S-1<"), 20)
+    if (kind := field(seller.got("sese.025", ">S-1<")[0], "SctiesTxTp", "Cd")) != "REPU":
         raise Broken("the instruction said REPU both times, and its confirmation says " + kind)
     return "the confirmation says REPU"
 

@@ -14,6 +14,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from gateway import NO_DATE, undated
 from harness import BINARY, Broken, Cluster, run, until
 
 CONTROL = bool(os.environ.get("CONTROL"))
@@ -81,8 +82,9 @@ def scenario():
     buyer = Gateway(c, "bank-a")
     c.cli(*["offer", "deliver", "100", "XS1", "--to", "bank-a", "--reference", "S-1", "--settle-within", "1h", "--as", "bank-b"], *["--settle-from", day()] * CONTROL)
     assert until(lambda: buyer.got("sese.028"), 20)
-    date = field(buyer.got("sese.028")[0], "SttlmDt", "Dt", "Dt")
-    buyer.put(sese023("P-1", "bank-a", "bank-b", "RECE", 100, date))
+    purchase = sese023("P-1", "bank-a", "bank-b", "RECE", 100, day())
+    date = "no date" if buyer.got("sese.028", NO_DATE) else field(buyer.got("sese.028")[0], "SttlmDt", "Dt", "Dt")
+    buyer.put(undated(purchase) if date == "no date" else purchase.replace(day(), date))
     if not until(lambda: buyer.got("sese.025"), 12):
         codes = re.findall(r"<Cd>(\w+)</Cd>", buyer.got("sese.024")[-1])
         raise Broken(f"the sese.028 says {date}, and an instruction with just its terms stays unmatched, with {codes}")

@@ -16,6 +16,7 @@ import time
 from pathlib import Path
 
 import harness
+from gateway import undated
 from harness import FAR, Broken, Cluster, run, until
 
 SEQUENCERS = [f"sequencer-{n}" for n in range(4)]
@@ -111,7 +112,7 @@ def scenario():
     c = Cluster({"registrar": 1, "bank-a": 1, "bank-b": 1}, sequencers=4)
     c.up()
     c.fund("bank-b", 1000, "XS1", "registrar")
-    seller, sale = Gateway(c, "bank-b"), sese023("S-1", "bank-b", "bank-a", "DELI", 100, day())
+    seller, sale = Gateway(c, "bank-b"), undated(sese023("S-1", "bank-b", "bank-a", "DELI", 100, day()))
 
     def buy():
         offer(c, "bank-a", "P-1", "RECEIVE", "bank-b", 100)
@@ -122,7 +123,7 @@ def scenario():
     copy_disks(c)
     buy()
     seller.put(sale)
-    assert until(lambda: seller.got("sese.025"), 20)
+    assert until(lambda: seller.got("sese.025", "<Cd>TRAD<"), 20)
     go_on_from_the_copies(c)
     assert until(lambda: seller.got("sese.024", "VOID"), 30), seller.log()
     assert c.balance("bank-a", "XS1") == 0

@@ -16,6 +16,7 @@ import time
 from pathlib import Path
 
 import harness
+from gateway import undated
 from harness import FAR, Broken, Cluster, run, until
 
 CONTROL = bool(os.environ.get("CONTROL"))
@@ -90,6 +91,7 @@ def scenario():
     c = Cluster({"registrar": 1, "bank-a": 1, "bank-b": 1}, sequencers=4)
     c.up()
     seller, sale = Gateway(c, "bank-b"), sese023("S-1", "bank-b", "bank-a", "DELI", 100, day())
+    sale = sale if CONTROL else undated(sale)
     offer(c, "bank-a", "P-1", "RECEIVE", "bank-b", 100, settle_from=int(time.time()) // 86400 * 86400 * 10**6 if CONTROL else 0)
     assert until(lambda: seller.got("sese.028"), 20)
     seller.put(sale)
@@ -102,7 +104,7 @@ def scenario():
     seller.put(sale)
     assert until(lambda: seller.got("sese.024"), 20)
     c.fund("bank-b", 1000, "XS1", "registrar")
-    assert until(lambda: seller.got("sese.025"), 20)
+    assert until(lambda: seller.got("sese.025", "<Cd>TRAD<"), 20)
     if rejections := seller.got("sese.024", "<Rjctd>"):
         raise Broken("the same sese.023 was rejected, and then settled: " + field(rejections[0], "AddtlRsnInf"))
     return "the repeat brought its status"

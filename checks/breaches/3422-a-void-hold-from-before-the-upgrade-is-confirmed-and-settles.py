@@ -159,8 +159,8 @@ def scenario():
     buyer = Gateway(c, "bank-a")
     buyer.put(sese023("P-1", "bank-a", "bank-b", "RECE", 100, day()))
     buyer.put(sese023("P-2", "bank-a", "bank-b", "RECE", 200, day()))
-    until(lambda: len(seller.got("sese.025")) == 2, 10)
-    if settled := [field(it, "AcctOwnrTxId") for it in seller.got("sese.025")]:
+    until(lambda: len(seller.got("sese.025", "<Cd>TRAD<")) == 2, 10)
+    if settled := [field(it, "AcctOwnrTxId") for it in seller.got("sese.025", "<Cd>TRAD<")]:
         raise Broken(f"the cancellation and the hold were answered with Canc and Cmpltd, and {sorted(settled)} settled")
     return "neither settled"
 

@@ -146,7 +146,7 @@ def scenario():
     seller.empty()
     seller.put(sale)
     send("-again" * has_new_ids)
-    if until(lambda: seller.got("sese.025"), 8):
+    if until(lambda: seller.got("sese.025", "<Cd>TRAD<"), 8):
         raise Broken("the seller's last word was a hold, which had survived. The release was sent again, and S-1 settled")
     return "the hold stands"
 

@@ -16,6 +16,7 @@ import time
 from pathlib import Path
 
 import harness
+from gateway import NO_DATE, undated
 from harness import Broken, Cluster, run, until
 
 CONTROL = bool(os.environ.get("CONTROL"))
@@ -92,10 +93,10 @@ def scenario():
     buyer, opening = Gateway(c, "bank-a"), int(time.time()) + 8
     set_calendar(c, (day(), opening, opening + 3600))
     c.cli("offer", "deliver", "100", "XS1", "--to", "bank-a", "--reference", "S-1", "--settle-by", day(), "--as", "bank-b")
-    assert until(lambda: buyer.got("sese.028", f"<Dt>{day()}</Dt>"), 5)
+    assert until(lambda: buyer.got("sese.028", NO_DATE), 5)
     if CONTROL:
         sleep_until(opening + 1)
-    buyer.put(sese023("P-1", "bank-a", "bank-b", "RECE", 100, day()))
+    buyer.put(undated(sese023("P-1", "bank-a", "bank-b", "RECE", 100, day())))
     sleep_until(opening)
     if not until(lambda: buyer.got("sese.025"), 10):
         codes = re.findall(r"<Cd>(\w+)</Cd>", buyer.got("sese.024")[-1])

@@ -1,88 +1,31 @@
 #!/usr/bin/env python3
-"""docs/integrate/iso20022.md: "An instruction with exactly the terms and the date of that sese.028 becomes an offer without a date too,
-so that the two match" (D3, bug 3029).
+"""docs/integrate/iso20022.md, of an offer without a date: "Its sese.028 then has the code `ASAP`, and only an instruction with that code matches it."
 
-A bank instructs for today. The counterparty then makes an offer without a date, which is alleged with today's. The two never match.
-
-Cause: `instruct` in crates/iso20022/src/requests/instruct.rs can drop the date only as it makes the offer. CONTROL=1 instructs second."""
+A bank instructs with that code. The counterparty then makes an offer without a date. The two must match, whichever came first.
+Cause: the gateway could drop an instruction's date only if it had seen the allegement. CONTROL=1 instructs second."""
 import os
-import signal
-import subprocess
-import time
-from pathlib import Path
 
-import harness
+from days import day
+from gateway import NO_DATE, Gateway, sese023, undated
 from harness import Broken, Cluster, run, until
 
 CONTROL = bool(os.environ.get("CONTROL"))
-
-
-def sese023(reference, own, other, movement, quantity, date, cash=None, more=""):
-    """`date` is a day, or a time with its zone."""
-    party = lambda name: f"<Pty1><Id><PrtryId><Id>{name}</Id><Issr>Harbourline</Issr></PrtryId></Id></Pty1>"
-    deliverer, receiver, sign = (own, other, "CRDT") if movement == "DELI" else (other, own, "DBIT")
-    when = f"<DtTm>{date}</DtTm>" if "T" in date else f"<Dt>{date}</Dt>"
-    amount = f'<SttlmAmt><Amt Ccy="EUR">{cash}</Amt><CdtDbtInd>{sign}</CdtDbtInd></SttlmAmt>' if cash else ""
-    return f"""<Document xmlns="urn:iso:std:iso:20022:tech:xsd:sese.023.001.11"><SctiesSttlmTxInstr><TxId>{reference}</TxId>
-<SttlmTpAndAddtlParams><SctiesMvmntTp>{movement}</SctiesMvmntTp><Pmt>{"APMT" if cash else "FREE"}</Pmt></SttlmTpAndAddtlParams>
-<TradDtls><SttlmDt><Dt>{when}</Dt></SttlmDt></TradDtls><FinInstrmId><OthrId><Id>XS1</Id><Tp><Prtry>Harbourline</Prtry></Tp></OthrId></FinInstrmId>
-<QtyAndAcctDtls><SttlmQty><Qty><FaceAmt>{quantity}</FaceAmt></Qty></SttlmQty><SfkpgAcct><Id>{own}</Id></SfkpgAcct></QtyAndAcctDtls>
-<SttlmParams><SctiesTxTp><Cd>TRAD</Cd></SctiesTxTp>{more}</SttlmParams><DlvrgSttlmPties>{party(deliverer)}</DlvrgSttlmPties>
-<RcvgSttlmPties>{party(receiver)}</RcvgSttlmPties>{amount}</SctiesSttlmTxInstr></Document>"""
-
-
-class Gateway:
-    def __init__(self, c, name, *words):
-        self.c, self.name, self.folder, self.count = c, "gateway-" + name, Path(f"{c.root}/gateway-{name}"), 0
-        self.words = words or ("--as", name, "--accept-gaps")
-        os.makedirs(self.folder / "inbox")
-        self.start()
-
-    def start(self):
-        with open(f"{self.folder}.log", "w") as log:
-            words = [harness.BINARY, "iso20022", self.folder, "--dir", self.c.dir, *self.words]
-            self.process = self.c.processes[self.name] = subprocess.Popen(words, stdout=log, stderr=log)
-        assert until(lambda: "is running" in self.log(), 30), self.log()
-
-    def stop(self):
-        time.sleep(2.5)  # Its outbox is synced by then.
-        self.c.kill(self.name, number=signal.SIGTERM)
-
-    def log(self):
-        return Path(f"{self.folder}.log").read_text()
-
-    def put(self, text):
-        self.count += 1
-        (self.folder / "draft").write_text(text)
-        os.rename(self.folder / "draft", self.folder / f"inbox/{self.count:06d}.xml")
-
-    def got(self, kind, *texts, party=""):
-        """The outbox's messages of a kind that have all of these texts, in the order of their names."""
-        found = (it.read_text() for it in sorted((self.folder / "outbox" / party).glob(f"*{kind}.xml")))
-        return [text for text in found if all(it in text for it in texts)]
-
-    def empty(self):
-        for file in (self.folder / "outbox").rglob("*.xml"):
-            file.unlink()
-
-
-def day(ahead=0):
-    return time.strftime("%Y-%m-%d", time.gmtime(time.time() + 86400 * ahead))
 
 
 def scenario() -> str:
     c = Cluster({"registrar": 1, "bank-a": 1, "bank-b": 1}, sequencers=4)
     c.up()
     c.fund("bank-b", 100, "XS1", "registrar")
-    buyer, purchase = Gateway(c, "bank-a"), sese023("P-1", "bank-a", "bank-b", "RECE", 100, day())
+    buyer, purchase = Gateway(c, "bank-a"), undated(sese023("P-1", "bank-a", "bank-b", "RECE", 100, day()))
     if not CONTROL:
         buyer.put(purchase)
         assert until(lambda: buyer.got("sese.024"), 30)
     c.cli("offer", "deliver", "100", "XS1", "--to", "bank-a", "--reference", "S-1", "--settle-by", day(1), "--as", "bank-b")
-    assert until(lambda: buyer.got("sese.028"), 30)
-    buyer.put(purchase)
-    if not until(lambda: buyer.got("sese.025"), 10):
-        raise Broken("the instruction has the allegement's terms and date, and is unmatched")
+    if CONTROL:
+        assert until(lambda: buyer.got("sese.028", NO_DATE), 30)
+        buyer.put(purchase)
+    if not until(lambda: buyer.got("sese.025", ">P-1<"), 10):
+        raise Broken("the instruction has the offer's terms and no date, and has not settled")
     return "the trade settled"
 
 

@@ -109,7 +109,7 @@ def scenario():
     terms = {"counterparty": "bank-a", "instrument": "XS1", "quantity": 100, "settle_from": int(time.time()) // 86400 * 86400 * 10**6, "settle_by": FAR}
     assert "error" not in c.call("bank-b", "make-offer", party="bank-b", reference="P-1", direction="DIRECTION_RECEIVE", **terms)
     if until(lambda: c.balance("bank-b", "XS1"), 8):
-        until(lambda: seller.got("sese.025", party="bank-a"), 5)
+        until(lambda: seller.got("sese.025", "<Cd>TRAD<", party="bank-a"), 5)
         why = re.search("<AddtlRsnInf>([^<]*)", seller.got("sese.027", party="bank-a")[0]).group(1)
         raise Broken(f"the cancellation got {why!r}, and the trade settled with {len(seller.got('sese.025', party='bank-a'))} confirmations")
     return "nothing settled"

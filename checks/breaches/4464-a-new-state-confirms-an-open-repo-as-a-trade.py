@@ -2,7 +2,7 @@
 """docs/integrate/iso20022.md, of `SctiesTxTp`: "The confirmation repeats them."
 
 A bank instructs a repo, and its gateway loses its state. The repo settles before the bank has sent it again, and is confirmed as TRAD.
-Cause: the ledger does not keep the type. CONTROL=1 keeps the state."""
+Cause: the ledger did not keep the type. CONTROL=1 keeps the state."""
 import os
 import shutil
 import time
@@ -26,8 +26,8 @@ def scenario():
     time.sleep(4)
     seller.empty()
     Gateway(c, "bank-a").put(sese023("P-1", "bank-a", "bank-b", "RECE", 100, day()))
-    assert until(lambda: seller.got("sese.025"), 30)
-    if seller.got("sese.025", "<Cd>TRAD<"):
+    assert until(lambda: seller.got("sese.025", ">S-1<"), 30)
+    if not seller.got("sese.025", ">S-1<", "<Cd>REPU<"):
         raise Broken("the instruction said REPU, and its confirmation says TRAD")
     return "the confirmation says REPU"
 

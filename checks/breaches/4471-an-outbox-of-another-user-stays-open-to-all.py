@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """docs/integrate/iso20022.md: "Other users never get in".
 
-The outbox belongs to another user than the gateway's, and is open to all. The gateway warns, and goes on. This script needs root.
+The outbox belongs to another user than the gateway's, and is open to all. The gateway must not go on. This script needs root.
 Cause: only its owner can change a folder's mode (`make_private` in crates/iso20022/src/folder.rs). CONTROL=1 gives it to the gateway's user."""
 import os
 import shutil
@@ -27,8 +27,8 @@ def scenario():
             os.chown(path, NOBODY, -1)
     words = [home / "harbourline", "iso20022", home, "--profile", home / "bank-a.toml"]
     c.processes["gateway"] = subprocess.Popen(words, user=NOBODY, cwd=home)
-    assert until(lambda: list(outbox.glob("*.xml")), 30)
-    if outbox.stat().st_mode & 0o007:
+    assert until(lambda: list(outbox.glob("*.xml")) or c.processes["gateway"].poll() is not None, 30)
+    if list(outbox.glob("*.xml")) and outbox.stat().st_mode & 0o007:
         raise Broken("the gateway writes to an outbox in which all users can list and delete its messages")
     return "other users are kept out"
 

@@ -1,6 +1,7 @@
 """A party's ISO 20022 gateway, and the instructions for it."""
 
 import os
+import re
 import signal
 import subprocess
 import time
@@ -8,6 +9,8 @@ from pathlib import Path
 
 import harness
 from harness import until
+
+NO_DATE = "<DtCd><Prtry><Id>ASAP</Id><Issr>Harbourline</Issr></Prtry></DtCd>"
 
 
 def sese023(reference, own, other, movement, quantity, date, cash=None, more=""):
@@ -22,6 +25,11 @@ def sese023(reference, own, other, movement, quantity, date, cash=None, more="")
 <QtyAndAcctDtls><SttlmQty><Qty><FaceAmt>{quantity}</FaceAmt></Qty></SttlmQty><SfkpgAcct><Id>{own}</Id></SfkpgAcct></QtyAndAcctDtls>
 <SttlmParams><SctiesTxTp><Cd>TRAD</Cd></SctiesTxTp>{more}</SttlmParams><DlvrgSttlmPties>{party(deliverer)}</DlvrgSttlmPties>
 <RcvgSttlmPties>{party(receiver)}</RcvgSttlmPties>{amount}</SctiesSttlmTxInstr></Document>"""
+
+
+def undated(instruction: str) -> str:
+    """The same instruction, with the code that stands for no date."""
+    return re.sub("<SttlmDt>.*?</SttlmDt>", f"<SttlmDt>{NO_DATE}</SttlmDt>", instruction)
 
 
 class Gateway:

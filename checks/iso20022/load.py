@@ -54,8 +54,7 @@ def bank(binary: str, folder: Path, quantities: list[int], rate: int, began: flo
             files = [f"{folder}/outbox/{it}" for it in os.listdir(folder / "outbox") if it.endswith(".xml")]
             messages += len(files)
             for file in files:
-                if file.endswith("sese.025.xml"):
-                    text = Path(file).read_text()
+                if file.endswith("sese.025.xml") and ">ISSU<" not in (text := Path(file).read_text()):
                     ((message, reference, quantity, cash),) = CONFIRMATION.findall(text)
                     if reference.isdigit():
                         number, heard_at = int(reference), max(heard_at, written_at := os.stat(file).st_mtime)

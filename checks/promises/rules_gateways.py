@@ -20,8 +20,13 @@ def distinct(books: Books) -> dict[tuple[str, str, str], list[Entry]]:
     return found
 
 
+def _confirms_an_instruction(message: Entry) -> bool:
+    """The seller's bonds are issued to it, and that is confirmed too."""
+    return message["kind"] == "sese.025" and (message["party"], message["reference"], message["movement"]) != (SELLER, "NONREF", "RECE")
+
+
 def _confirmations(books: Books) -> list[Entry]:
-    return [it for it in books.events["iso_message"] if it["kind"] == "sese.025"]
+    return [it for it in books.events["iso_message"] if _confirms_an_instruction(it)]
 
 
 @promise("D20", "A gateway confirms exactly what has moved, once, whatever is killed", wide=True)
@@ -78,7 +83,7 @@ def answers_everything(books: Books) -> Iterator[tuple]:
 @promise("D23", "A gateway sends one camt.054 for each payment that it has confirmed, and no other", wide=True)
 def notifies_each_payment(books: Books) -> Iterator[tuple]:
     messages = [it for group in distinct(books).values() for it in group]
-    paid = Counter((it["party"], it["cash"], it["sign"]) for it in messages if it["kind"] == "sese.025")
+    paid = Counter((it["party"], it["cash"], it["sign"]) for it in messages if _confirms_an_instruction(it))
     entries = (it for it in messages if it["kind"] == "camt.054" and it["entry"] != FUNDING)
     told = Counter((it["party"], it["entry"], it["entry_sign"]) for it in entries)
     for payment in paid | told:

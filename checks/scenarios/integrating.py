@@ -137,7 +137,7 @@ def gateways_settle_in_parts_over_https() -> str:
     set_calendar(c, (opens, ahead(2)), (ahead(3), ahead(900)))
     for gateway, bonds, euros in [(buyer, "100", ["0", "3999"]), (seller, "10", ["0", "1001"])]:
         for kind, path, expected in [
-            ("sese.025", "SttldQty/Qty/FaceAmt", ["40", "60"]),
+            ("sese.025", "SttldQty/Qty/FaceAmt", ["40", "60"] if gateway is buyer else ["40", "40", "70", "60"]),
             ("sese.025", "SttldAmt/Amt", ["400", "601"]),
             ("semt.002", "AggtBal/Qty/Qty/Qty/FaceAmt", [bonds]),
             ("semt.017", "PstngQty/Qty/FaceAmt", ["40", "60"] if gateway is buyer else ["40", "40", "70", "60"]),

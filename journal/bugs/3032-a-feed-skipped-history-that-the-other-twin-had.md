@@ -8,7 +8,8 @@
 
 **The fix.** The Rust client asks every twin before any stream gives up, and names the longest history.
 
-**What is left.** A new stream does not wait for a twin that is down.
+**What that left.** A new stream did not wait for a twin that was down, so the feed still recorded a gap. [It now has every replica's word first](../the-ledger-keeps-what-the-gateway-needs.md#what-earlier-releases-left),
+as `a_feed_records_no_gap_while_the_twin_that_has_the_history_is_down` shows.
 
 **Which test shows it.** `history_that_one_twin_has_pruned_is_fetched_from_the_other`.
 

@@ -10,4 +10,4 @@
 
 **Which test shows it.** Its script.
 
-**The cost.** Bug 3820 is open again.
+**The cost.** Bug 3820 was open again, until offers without a date got a code.

@@ -4,6 +4,6 @@
 
 **How it showed.** A new state repeats under new ids what a gateway of format 5 sent after a `VOID`.
 
-**Why it stays.** No fix exists. Those ids hash how many `VOID`s the lost state had sent. Two gateways that began before and after the loss gave one event different ids on the same ledger, and a new state cannot know which it follows.
+**Why it stood.** No fix exists. Those ids hash how many `VOID`s the lost state had sent. Two gateways that began before and after the loss gave one event different ids on the same ledger, and a new state cannot know which it follows.
 
-**Which test shows it.** Its script, which is expected to fail.
+**The fix.** That of [3427](3427-a-new-state-repeats-the-last-releases-statements-under-new-ids.md), whose script shows it. This one's needed a build of format 5, and is deleted.

@@ -4,6 +4,8 @@
 
 **How it showed.** If an instruction matched an undated offer, a gateway with a new state takes one with any past date for its repeat.
 
-**Why it stays.** No fix exists in the gateway. Instructions with different dates make the same undated offer, so a new state must accept both or reject the true repeat, which was bug 3421. The ledger would have to store the date.
+**Why it stood.** No fix exists in the gateway. Instructions with different dates make the same undated offer, so a new state must accept both or reject the true repeat, which was bug 3421. The ledger would have to store the date.
 
-**Which test shows it.** Its script, which is expected to fail.
+**The fix.** [Only a date code makes an offer without a date](../the-ledger-keeps-what-the-gateway-needs.md#no-date), so no date can repeat one.
+
+**Which test shows it.** `a_new_state_knows_the_repeat_of_an_instruction_without_a_date_and_takes_no_date_for_it`, and its script.

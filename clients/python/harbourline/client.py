@@ -275,6 +275,7 @@ class Client:
         hold: bool = False,
         priority: Priority = "normal",
         netting: bool = False,
+        note: str = "",
         wait: bool = False,
     ) -> Offer:
         """Offers to deliver or receive securities, and returns once that is in the log.
@@ -293,6 +294,7 @@ class Client:
             "cash_amount": cash_amount,
             "tolerance": tolerance,
             "min_partial": min_partial,
+            "note": note,
             "wait": wait,
             **_given(netting=netting),
         }

@@ -289,6 +289,7 @@ class Offer:
     near_misses: list[NearMiss]
     netting: bool = False
     counterparty_settle_by: int = 0
+    note: str = ""
 
 
 @dataclass(frozen=True)

@@ -259,7 +259,7 @@ impl Client {
         }
     }
 
-    fn authorized<Q>(&self, message: Q) -> Request<Q> {
+    pub(crate) fn authorized<Q>(&self, message: Q) -> Request<Q> {
         let mut request = Request::new(message);
         request.metadata_mut().insert("authorization", self.shared.authorization.clone());
         request

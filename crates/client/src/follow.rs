@@ -158,7 +158,7 @@ impl Client {
         batches.boxed()
     }
 
-    fn allowed_silence(&self) -> Duration {
+    pub(crate) fn allowed_silence(&self) -> Duration {
         HEARTBEAT + self.shared.patience
     }
 }

@@ -44,6 +44,7 @@ mod offers;
 mod problems;
 mod profile;
 mod reads;
+mod pruned;
 mod receipts;
 mod registry;
 mod releases;

@@ -98,6 +98,11 @@ impl Client {
         self.get_registry(outline(true)).await.map(drop)
     }
 
+    /// Up to where the ledger has run under a format before 7. It is zero if it never has.
+    pub async fn upgraded_at(&self) -> Result<ledger::Offset, Problem> {
+        Ok(ledger::Offset(self.get_registry(outline(true)).await?.upgraded_at))
+    }
+
     /// Fetches what sealing begins with, so that the first trade need not wait for it.
     pub async fn prepare_to_seal(&self) -> Result<(), Problem> {
         self.known_names().await.map(drop)

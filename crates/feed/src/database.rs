@@ -140,28 +140,6 @@ impl Database {
         Ok(())
     }
 
-    /// Whether `offer_changes` lacks one of these offers, or one that the party has settled by that offset.
-    pub async fn lacks_offers(
-        &mut self,
-        numbers: &[i64],
-        through: Offset,
-    ) -> Result<bool, FeedError> {
-        let lacks = "SELECT (
-            EXISTS (SELECT unnest($2) EXCEPT SELECT offer_number FROM offer_changes WHERE party = $1)
-            OR EXISTS (
-                SELECT trade_id FROM trades NATURAL JOIN legs
-                WHERE party = $1 AND ledger_offset > $4 AND ledger_offset <= $3 AND status = 'committed'
-                    AND party IN (sender, receiver) AND trade_id ~ '^offer-[0-9a-f]{24}'
-                EXCEPT SELECT unnest(trade_ids) FROM offer_changes WHERE party = $1))";
-        let (through, after) = (column(through), column(self.offers_offset));
-        let values =
-            [text(&self.feed), (&numbers, Type::INT8_ARRAY), bigint(&through), bigint(&after)];
-        let transaction = begin(&mut self.connection).await?;
-        let lacks = transaction.query_typed_one(lacks, &values).await?.try_get(0)?;
-        transaction.commit().await?;
-        Ok(lacks)
-    }
-
     pub fn parties(&self) -> &BTreeSet<Party> {
         &self.parties
     }

@@ -130,6 +130,10 @@ impl Feed {
             else {
                 return Err(error);
             };
+            if code == Code::HistoryPruned {
+                let wanted = Subscription { instructions: true, offers: true, ..Subscription::default() };
+                source.client.check_all_have_pruned(source.party, database.offset(), wanted).await?;
+            }
             match code {
                 Code::HistoryPruned if self.accepts_gaps => {
                     let (parties, gap) =

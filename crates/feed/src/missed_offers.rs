@@ -1,9 +1,7 @@
 //! Fills in the offers that a feed of format 4 has passed over, since it knew of none.
 
-use std::collections::BTreeSet;
-
-use futures::{StreamExt, TryStreamExt};
-use ledger::{Code, OfferFilter, Offset, Party, Problem};
+use futures::StreamExt;
+use ledger::{Code, Party, Problem};
 
 use crate::database::Database;
 use crate::offers::offer_rows;
@@ -28,50 +26,16 @@ impl Source<'_> {
                     }
                     Err(Problem { code, earliest_offset: Some(earliest), .. }) => {
                         batches = self.client.follow_offers(party, earliest);
-                        let is_gap = code == Code::HistoryPruned && {
-                            let unchanged = self.offers_unchanged_since(party, earliest).await?;
-                            patience.wait_for(database.lacks_offers(&unchanged, earliest)).await?
-                        };
-                        (Vec::new(), earliest, is_gap)
+                        // An offer that was alleged and withdrawn leaves no trace, so nothing can vouch for pruned time.
+                        (Vec::new(), earliest, code == Code::HistoryPruned)
                     }
                     Err(problem) => return Err(problem.into()),
                 };
             if is_gap {
-                tracing::warn!(%through, "the node has pruned offers that an earlier feed had passed over");
+                tracing::warn!(%through, "the node has pruned a time whose offers an earlier feed may have passed over");
             }
             patience.wait_for(database.fill_in_offers(rows, through.min(end), is_gap)).await?;
         }
         Ok(())
-    }
-
-    /// The numbers of the offers that the node lists, and of which its stream shows nothing after that offset.
-    async fn offers_unchanged_since(
-        &self,
-        party: &Party,
-        mut reached: Offset,
-    ) -> Result<Vec<i64>, Problem> {
-        let filter = OfferFilter { include_finished: true, ..OfferFilter::default() };
-        let (mut pages, mut numbers, mut listed_at) =
-            (self.client.offer_pages(party, &filter), BTreeSet::new(), reached);
-        while let Some(page) = pages.try_next().await? {
-            numbers.extend(page.value.iter().map(|it| it.number));
-            listed_at = page.offset;
-        }
-        let mut batches = self.client.follow_offers(party, reached);
-        while reached < listed_at && !numbers.is_empty() {
-            match batches.next().await.expect("the stream ends only with a problem") {
-                Ok(batch) => {
-                    batch.offers.iter().for_each(|it| _ = numbers.remove(&it.number));
-                    reached = batch.offset;
-                }
-                Err(Problem {
-                    code: Code::HistoryPruned, earliest_offset: Some(later), ..
-                }) => {
-                    (batches, reached) = (self.client.follow_offers(party, later), later);
-                }
-                Err(problem) => return Err(problem),
-            }
-        }
-        Ok(numbers.into_iter().map(u64::cast_signed).collect())
     }
 }

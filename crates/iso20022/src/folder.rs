@@ -17,6 +17,7 @@ use rustix::io::Errno;
 pub type Stamp = ((i128, i128), i128);
 
 /// Makes the folder, or shuts other users out of one that is open to all. Its group then stays only if it may write.
+/// It fails if the folder stays open, as another user's does.
 pub fn make_private(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     let mode = Mode::from_raw_mode(fs::stat(path)?.st_mode);
@@ -24,7 +25,10 @@ pub fn make_private(path: &Path) -> io::Result<()> {
     if mode.intersects(Mode::RWXO)
         && let Err(why) = fs::chmod(path, mode - shut)
     {
-        tracing::warn!(%why, "{} stays open to all users until its owner shuts it", path.display());
+        let path = path.display();
+        return Err(io::Error::other(format!(
+            "{path} is open to all users, and cannot be shut ({why}). Have its owner run `chmod o-rwx` on it"
+        )));
     }
     Ok(())
 }

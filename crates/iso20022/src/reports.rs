@@ -5,7 +5,6 @@
 
 mod gaps;
 mod latecomers;
-mod undated;
 
 use std::cmp::Ordering;
 use std::collections::HashMap;
@@ -18,7 +17,7 @@ use futures::{StreamExt, TryStreamExt};
 use jiff::civil::Date;
 use ledger::{
     Calendar, InstructionState, Instrument, InstrumentKind, OfferFilter, Offset, Outcome, Party,
-    Problem,
+    Problem, TradeKey,
 };
 
 use crate::GatewayError;
@@ -132,7 +131,6 @@ impl Tables<'_> {
         Change { mut about, is_superseded, moved }: Change,
     ) -> Result<(), GatewayError> {
         let Some(reference) = about.offer.reference.clone() else {
-            self.note_allegement(&about.offer, about.calendar.date_at(about.offer.offset))?;
             return match about.offer.is_withdrawn {
                 true => self.report(&about, (Report::Removal, 0), about.removal()),
                 false => self.report(&about, (Report::Allegement, 0), about.allegement()),
@@ -141,7 +139,7 @@ impl Tables<'_> {
         let party = about.own.party.clone();
         let key = (party.as_str(), reference.as_str());
         let mut note = self.notes.get(key)?.unwrap_or_default();
-        about.particulars = note.particulars.clone();
+        about.particulars = about.particulars.or_else(|| note.particulars.clone());
         let (offer, statuses) = (&about.offer, digest(&about.statuses().text));
 
         let (_, confirmed, _) = note.confirmed.last().copied().unwrap_or_default();
@@ -204,7 +202,7 @@ impl Session {
     }
 
     async fn follow(&self) -> Result<Infallible, GatewayError> {
-        self.note_older_undated().await?;
+        self.skip_earlier_formats().await?;
         self.take_on_parties().await?;
         let after = self.state.place().offset;
         let batches = match self.gateway.party.clone() {
@@ -271,16 +269,17 @@ impl Session {
     ) -> Result<(), Problem> {
         let owner = self.holder(party).await?;
         let postings = self.postings(party, &batch, calendar).await?;
-        for it in postings.iter().filter(|it| it.asset.kind == InstrumentKind::Cash) {
-            let branch = Branch::at(&self.keys, it.at);
-            let subject = format_args!(
-                "cash {party} {} {} {}",
-                it.trade.submitter,
-                it.trade.id,
-                branch.count()
-            );
+        for it in &postings {
+            let is_cash = it.asset.kind == InstrumentKind::Cash;
+            // An offer's securities are confirmed with its change.
+            if !is_cash && it.reference.is_some() {
+                continue;
+            }
+            let (branch, TradeKey { submitter, id }) = (Branch::at(&self.keys, it.at), &it.trade);
+            let kind = if is_cash { "cash" } else { "securities" };
+            let subject = format_args!("{kind} {party} {submitter} {id} {}", branch.count());
             let id = branch.id(it.at, subject, it.place);
-            let document = it.notification(&id, &owner);
+            let document = if is_cash { it.notification(&id, &owner) } else { it.confirmation(&owner) };
             let mut message = Outgoing::new(id, Some(&owner), it.trade.id.as_str(), document);
             message.is_possible_duplicate = it.at <= self.state.place().doubted_through;
             news.notifications.push(message);

@@ -23,7 +23,7 @@ use crate::directory::{Directory, Holder};
 use crate::read::{Action, PartyId, Reason, Request, Unreadable, decode, read, read_text};
 use crate::session::Session;
 use crate::state::{Passer, Tables, Task, broken};
-use crate::write::answers::{Verdict, cancellation_status, modification_status, rejection};
+use crate::write::answers::{Verdict, cancellation_status, modification_status};
 use crate::write::{Document, MessageId, Outgoing};
 
 const TASKS_PER_READ: usize = 256;
@@ -223,7 +223,8 @@ impl Session {
         let (name, reference) = (case.name(), request.reference.as_str());
         let document = match request.action {
             Action::Instruct(_) => {
-                rejection(reference, self.why_rejected(request, owner.as_ref(), reason).await?)
+                let answer = Box::pin(self.answer_unmade(case, owner.as_ref(), reason)).await?;
+                return self.finish(case.number, move |tables| tables.send(&answer)).await;
             }
             Action::Cancel(_) => cancellation_status(name, reference, &Verdict::Rejected(reason)),
             Action::Modify(_) => {

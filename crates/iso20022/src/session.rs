@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use crate::branch::Branch;
 use crate::directory::{Asset, Directory, Holder};
 use crate::inbox::HeldInbox;
+use crate::origin::Origin;
 use crate::state::State;
 use crate::write::offers::Described;
 use crate::{Gateway, GatewayError};
@@ -62,13 +63,14 @@ impl Session {
         };
         let identity = (client.founded_at().await?, blake3::hash(owner.as_bytes()).into());
         let present = client.offset().await?;
-        let stated_after = match state.place().identity {
-            None => Some(start_of_history(gateway, &client, identity.0).await?),
-            Some(_) => None,
+        let (history_begins, upgraded_at) = match state.place().identity {
+            None => (start_of_history(gateway, &client, identity.0).await?, client.upgraded_at().await?),
+            Some(_) => Default::default(),
         };
         let check = state.change(move |tables| {
             if tables.place.identity.is_none() {
-                tables.place.stated_after = stated_after;
+                tables.place.stated_after = Some(history_begins.max(upgraded_at));
+                tables.place.begins_after = upgraded_at;
                 (tables.place.identity, tables.place.doubted_through) = (Some(identity), present);
             }
             Ok(tables.place.identity == Some(identity))
@@ -221,11 +223,12 @@ impl Session {
                 Some(from) => {
                     self.persist(|| self.directory.date_opening_at(from, calendar)).await?
                 }
-                None => Some(calendar.date_at(offer.offset).to_string()),
+                None => None,
             },
             calendar: calendar.clone(),
             branch: Branch::at(&self.keys, offer.offset),
-            particulars: None,
+            particulars: Origin::of_offer(&offer).map(|it| it.particulars),
+            trade: None,
             offer,
         })
     }

@@ -7,8 +7,7 @@ use std::marker::PhantomData;
 use std::path::Path;
 use std::sync::Arc;
 
-use jiff::civil::Date;
-use ledger::{OfferStatus, OfferTerms, Offset, Party, Reference};
+use ledger::{Offset, Party, Reference};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -27,9 +26,6 @@ const NOTES: TableDefinition<(&str, &str), &[u8]> = TableDefinition::new("notes"
 const ANSWERS: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("answers");
 const OWNERS: TableDefinition<(&str, &str), &[u8]> = TableDefinition::new("owners");
 const PARTIES: TableDefinition<&str, &[u8]> = TableDefinition::new("parties");
-const UNDATED: TableDefinition<(u64, u64), &[u8]> = TableDefinition::new("undated allegements");
-const ENDED_UNDATED: TableDefinition<(u64, u64), &[u8]> =
-    TableDefinition::new("ended undated allegements");
 const CACHE_BYTES: usize = 128 << 20;
 
 type Result<T> = std::result::Result<T, GatewayError>;
@@ -56,9 +52,9 @@ pub struct Place {
     pub next_outgoing: u64,
     /// The last folder of files that has been taken from the inbox.
     pub claim: Option<u64>,
-    /// The allegements without a date have been noted that are from before this state followed the stream for them.
+    /// Nothing up to here is reported. The state began after an upgrade, and cannot give an earlier release's ids.
     #[serde(default)]
-    pub has_older_undated: bool,
+    pub begins_after: Offset,
 }
 
 /// A request that has been accepted, and has not been answered.
@@ -92,6 +88,7 @@ pub struct StatementOrder {
 pub struct Note {
     /// The task that first made the offer.
     pub made_by: Option<u64>,
+    /// The offer's own note overrides them. An offer from before format 7 has none.
     pub particulars: Option<Particulars>,
     /// A hash of the instruction as it was read, by which a repeat is known whatever the reference data has become.
     pub instruction: Option<u64>,
@@ -130,21 +127,10 @@ pub struct Passer {
     pub has_taken_effect: bool,
 }
 
-/// An allegement without a date.
-#[derive(Serialize, Deserialize)]
-struct Undated {
-    reported_date: String,
-    alleged_at: Offset,
-}
-
 /// The hash that a note keeps of a text.
 pub fn digest(text: &str) -> u64 {
     let hash = blake3::hash(text.as_bytes());
     hash.as_bytes().iter().take(8).fold(0, |sum, byte| sum << 8 | u64::from(*byte))
-}
-
-fn digest_of_terms(terms: &OfferTerms) -> u64 {
-    digest(&serde_json::json!(terms).to_string())
 }
 
 pub struct Table<'t, K: redb::Key + 'static, V>(redb::Table<'t, K, &'static [u8]>, PhantomData<V>);
@@ -183,10 +169,6 @@ pub struct Tables<'t> {
     pub owners: Table<'t, (&'static str, &'static str), Vec<PartyId>>,
     /// Those that a gateway of several parties has served. One that a token has lacked is reported only up to this offset.
     pub parties: Table<'t, &'static str, Option<Offset>>,
-    /// By a hash of the allegement's terms, and its number.
-    undated: Table<'t, (u64, u64), Undated>,
-    /// Those that were answered, dated or withdrawn, each with that offset, which the ledger may yet give up.
-    ended_undated: Table<'t, (u64, u64), (Undated, Offset)>,
 }
 
 impl Tables<'_> {
@@ -217,64 +199,6 @@ impl Tables<'_> {
             Ok((party.value().parse()?, decode(place.value())?))
         });
         rows.collect()
-    }
-
-    /// Notes the `date` that is reported of an allegement, for as long as that has none of its own.
-    pub fn note_allegement(&mut self, alleged: &OfferStatus, date: Date) -> Result<()> {
-        let key = (digest_of_terms(&alleged.terms), alleged.number);
-        if alleged.is_withdrawn || alleged.controls.settle_from.is_some() {
-            return self.end_undated(key, alleged.offset);
-        }
-        let alleged_at = self.remove_undated(key)?.map_or(alleged.offset, |it| it.alleged_at);
-        self.undated.put(key, &Undated { reported_date: date.to_string(), alleged_at })
-    }
-
-    /// The same for one that the stream has passed, and that is no older than `since`.
-    pub fn note_older_allegement(
-        &mut self,
-        alleged: &OfferStatus,
-        date: Date,
-        since: Offset,
-    ) -> Result<()> {
-        let key = (digest_of_terms(&alleged.terms), alleged.number);
-        if self.undated.get(key)?.is_some() || self.ended_undated.get(key)?.is_some() {
-            return Ok(());
-        }
-        self.undated.put(key, &Undated { reported_date: date.to_string(), alleged_at: since })
-    }
-
-    fn remove_undated(&mut self, key: (u64, u64)) -> Result<Option<Undated>> {
-        let found = self.undated.get(key)?.or(self.ended_undated.get(key)?.map(|it| it.0));
-        self.undated.remove(key).and(self.ended_undated.remove(key)).map(|()| found)
-    }
-
-    fn end_undated(&mut self, key: (u64, u64), at: Offset) -> Result<()> {
-        self.remove_undated(key)?.map_or(Ok(()), |it| self.ended_undated.put(key, &(it, at)))
-    }
-
-    /// Leaves the allegements without a date as they stood at that offset.
-    pub fn wind_back_undated(&mut self, offset: Offset) -> Result<()> {
-        let is_void =
-            |_, row: &[u8]| decode::<(Undated, Offset)>(row).is_ok_and(|it| offset < it.1);
-        for row in self.ended_undated.0.extract_if(.., is_void).map_err(broken)? {
-            let (key, ended) = row.map_err(broken)?;
-            self.undated.put(key.value(), &decode::<(Undated, Offset)>(ended.value())?.0)?;
-        }
-        let stays = |_, row: &[u8]| decode::<Undated>(row).is_ok_and(|it| it.alleged_at <= offset);
-        self.undated.0.retain(stays).map_err(broken)
-    }
-
-    /// Whether an allegement without a date was reported with these terms and this date. Each is found only once.
-    pub fn take_undated(&mut self, terms: &OfferTerms, date: Date, now: Offset) -> Result<bool> {
-        let (terms, mut found) = (digest_of_terms(terms), None);
-        for row in self.undated.0.range((terms, 0)..=(terms, u64::MAX)).map_err(broken)? {
-            let (key, reported) = row.map_err(broken)?;
-            if decode::<Undated>(reported.value())?.reported_date == date.to_string() {
-                found = Some(key.value());
-                break;
-            }
-        }
-        found.map_or(Ok(false), |key| self.end_undated(key, now).map(|()| true))
     }
 
     pub fn notes_changed_after(&self, offset: Offset) -> Result<Vec<(Party, Reference, Note)>> {
@@ -429,8 +353,6 @@ fn commit(database: &Database, changes: Vec<Change>) -> Result<(Place, Replies)>
             answers: Table::open(&transaction, ANSWERS)?,
             owners: Table::open(&transaction, OWNERS)?,
             parties: Table::open(&transaction, PARTIES)?,
-            undated: Table::open(&transaction, UNDATED)?,
-            ended_undated: Table::open(&transaction, ENDED_UNDATED)?,
         };
         let replies = changes.into_iter().map(|it| it(&mut tables)).collect::<Result<_>>()?;
         place.put((), &tables.place)?;

@@ -3,15 +3,15 @@
 //! A page's id follows from the period and its number. So a statement that a restart interrupts is sent again
 //! under the same ids. Only the pending instructions are as of the present, and so are a new statement each time.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use client::{ConsortiumKeys, Holdings, ReadAt, UpdateBatch};
+use client::{ConsortiumKeys, Holdings, ReadAt, Show};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use jiff::civil::Date;
 use ledger::{
-    Calendar, Code, InstrumentKind, OfferFilter, Offset, Outcome, Party, Problem, TradeKey,
+    Calendar, Code, InstrumentKind, OfferFilter, Offset, Party, Problem,
 };
 
 use crate::GatewayError;
@@ -170,6 +170,14 @@ impl<'a> Run<'a> {
                 pages.add(self.session.describe(offer, &calendar).await?).await?;
             }
         }
+        let mut listing = self.session.client.instruction_pages(&self.owner.party, Show::Open);
+        while let Some(page) = listing.try_next().await? {
+            for instruction in page.value {
+                for leg in self.session.pending_legs(instruction, &calendar).await? {
+                    pages.add(leg).await?;
+                }
+            }
+        }
         pages.send(true).await
     }
 }
@@ -236,44 +244,5 @@ impl Session {
         run.send_movements(&calendar).await?;
         run.send_holdings().await?;
         run.send_pending().await
-    }
-
-    /// A debit for each committed leg that takes from the party's holdings, and a credit for each that adds to them.
-    pub async fn postings(
-        &self,
-        party: &Party,
-        batch: &UpdateBatch,
-        calendar: &Calendar,
-    ) -> Result<Vec<Posting>, Problem> {
-        let settled = batch.offers.iter().filter_map(|it| Some((it.settlements.last()?, it)));
-        let (settled, mut postings) = (HashMap::<_, _>::from_iter(settled), Vec::new());
-        for update in batch.updates.iter().filter(|it| it.outcome == Outcome::Committed) {
-            let trade =
-                TradeKey { submitter: update.submitter.clone(), id: update.trade_id.clone() };
-            let offer = settled.get(&trade);
-            let currency = offer.and_then(|it| it.terms.currency());
-            let payment = match update.legs.iter().find(|it| Some(&it.instrument) == currency) {
-                Some(leg) => Some((self.asset(&leg.instrument).await?, leg.amount.get())),
-                None => None,
-            };
-            let sides =
-                update.legs.iter().flat_map(|leg| leg.postings_of(party).map(move |it| (leg, it)));
-            for (place, (leg, (is_credit, counterparty))) in (0..).zip(sides) {
-                postings.push(Posting {
-                    at: update.offset,
-                    date: calendar.date_at(update.offset),
-                    trade: trade.clone(),
-                    place,
-                    reference: offer.and_then(|it| it.reference.clone()),
-                    asset: self.asset(&leg.instrument).await?,
-                    units: leg.amount.get(),
-                    is_credit,
-                    counterparty: self.holder(counterparty).await?,
-                    payment: payment.clone(),
-                    memo: leg.memo.clone(),
-                });
-            }
-        }
-        Ok(postings)
     }
 }

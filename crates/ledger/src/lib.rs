@@ -11,6 +11,7 @@ mod instruction;
 mod mandate;
 mod names;
 mod offer;
+mod offer_note;
 mod outcome;
 mod problem;
 mod reference;
@@ -37,6 +38,7 @@ pub use names::{
     Instrument, InstrumentKind, ListedName, LotLabel, NameWidths, Packed, Party, TradeId,
 };
 pub use offer::{NearMiss, Offer, OfferDirection, OfferFilter, OfferStatus, OfferTerms, Reference};
+pub use offer_note::OfferNote;
 pub use outcome::{Confirmer, InFlight, Outcome, TradeState, TradeStatus, Update};
 pub use problem::{Code, Problem};
 pub use reference::{Bic, Decimals, InstrumentDetails, Isin};

@@ -6,11 +6,35 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Code, Controls, InstructionState, Instrument, Leg, Obstacle, Offset, Party, Priority,
+    Amount, Code, Controls, InstructionState, Instrument, Leg, Obstacle, OfferNote, Offset, Party, Priority,
     Problem, Term, TradeKey,
 };
 
 const MAX_REFERENCE_CHARS: usize = 64;
+
+pub(crate) fn is_xml(text: &str) -> bool {
+    text.chars().all(|it| matches!(it, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..))
+}
+
+/// In a message it is padded with zeros, since its length could tell the sequencer whose it is.
+pub(crate) fn serialize_padded<S: serde::Serializer>(
+    text: &str,
+    block_bytes: usize,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    if !crate::names::detached::are_detached() {
+        return serializer.serialize_str(text);
+    }
+    let padding = text.len().max(1).next_multiple_of(block_bytes) - text.len();
+    serializer.serialize_str(&(text.to_owned() + &"\0".repeat(padding)))
+}
+
+pub(crate) fn deserialize_padded<'de, T: FromStr<Err = Problem>, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    let padded = String::deserialize(deserializer)?;
+    padded.trim_end_matches('\0').parse().map_err(serde::de::Error::custom)
+}
 
 /// A party's own name for an offer, which no other member learns. It may hold any character that XML can.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -30,8 +54,7 @@ impl FromStr for Reference {
     type Err = Problem;
 
     fn from_str(text: &str) -> Result<Self, Problem> {
-        let is_xml = |it| matches!(it, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..);
-        if (1..=MAX_REFERENCE_CHARS).contains(&text.chars().count()) && text.chars().all(is_xml) {
+        if (1..=MAX_REFERENCE_CHARS).contains(&text.chars().count()) && is_xml(text) {
             return Ok(Self(text.into()));
         }
         Err(Problem::new(Code::InvalidName, "A reference is 1 to 64 characters that XML can hold"))
@@ -44,21 +67,15 @@ impl fmt::Display for Reference {
     }
 }
 
-/// In a message it is padded with zeros, since its length could tell the sequencer whose it is.
 impl Serialize for Reference {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if !crate::names::detached::are_detached() {
-            return serializer.serialize_str(&self.0);
-        }
-        let padding = self.0.len().next_multiple_of(MAX_REFERENCE_CHARS) - self.0.len();
-        serializer.serialize_str(&(self.0.clone() + &"\0".repeat(padding)))
+        serialize_padded(&self.0, MAX_REFERENCE_CHARS, serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Reference {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let padded = String::deserialize(deserializer)?;
-        padded.trim_end_matches('\0').parse().map_err(serde::de::Error::custom)
+        deserialize_padded(deserializer)
     }
 }
 
@@ -192,22 +209,25 @@ pub struct Offer {
     pub min_partial: Option<Amount>,
     pub settle_by: Offset,
     pub controls: Controls,
+    /// It travels and is stored apart.
+    #[serde(skip)]
+    pub note: OfferNote,
 }
 
 impl Offer {
     /// An offer to settle whole and at once, for exactly that cash and with normal priority.
     pub fn new(reference: Reference, terms: OfferTerms, settle_by: Offset) -> Self {
-        let controls = Controls::default();
-        Self { reference, terms, tolerance: 0, min_partial: None, settle_by, controls }
+        let (controls, note) = Default::default();
+        Self { reference, terms, tolerance: 0, min_partial: None, settle_by, controls, note }
     }
 
-    /// The offer as a node files it: with no revision, and with normal priority unless it gives another.
+    /// The offer as a node files it: with no revision or note, and with normal priority unless it gives another.
     pub fn as_filed(&self) -> Self {
         let priority = match self.controls.priority {
             Priority::Unspecified => Priority::Normal,
             given => given,
         };
-        Self { controls: Controls { priority, revision: 0, ..self.controls }, ..self.clone() }
+        Self { controls: Controls { priority, revision: 0, ..self.controls }, note: OfferNote::default(), ..self.clone() }
     }
 
     pub fn check(&self) -> Result<(), Problem> {
@@ -273,6 +293,9 @@ pub struct OfferStatus {
     /// While it is matched and waits. The earlier of the two times counts. A stream does not show it.
     #[serde(skip)]
     pub counterparty_settle_by: Option<Offset>,
+    /// One that is alleged has none.
+    #[serde(skip)]
+    pub note: OfferNote,
 }
 
 /// Which of a party's offers to list. The default is all that are open or alleged.

@@ -16,6 +16,7 @@ use stream::Delivery;
 
 use crate::Notice;
 use crate::core::Step;
+use crate::state::schema::{ERAS, UPGRADED_AT};
 
 impl Step<'_> {
     /// Gets each notice from before format 7, ahead of the live rules. Returns whether it has dealt with it.
@@ -55,6 +56,12 @@ impl Step<'_> {
     pub(crate) fn carry_over(&mut self, before: Protocol, now: Offset) -> Result<(), StoreError> {
         let protocol = self.context.protocol();
         let begins = |feature| protocol.allows(feature) && !before.allows(feature);
+        // The founding begins the first era.
+        if begins(Feature::LiveRules)
+            && ERAS.with_prefix(&self.db, &()).next().transpose()?.is_some_and(|(at, _)| at < now)
+        {
+            UPGRADED_AT.put(&mut self.db, &(), &now);
+        }
         if begins(Feature::StableOffers) {
             self.take_census(now)?;
         }

@@ -43,6 +43,8 @@ pub enum OfferNotice {
     Restated(Vec<Restatement>),
     /// From a party's host to itself, in place of the offer that it has cancelled.
     Closure(OfferName),
+    /// [`Self::Made`], with the party's note. One without a note takes this form too, so that sizes do not tell.
+    MadeWithNote { offer: Offer, id: OfferId, release: Option<Release>, note: ledger::OfferNote },
 }
 
 /// How an offer stands at one replica.

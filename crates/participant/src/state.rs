@@ -50,6 +50,7 @@ pub const GROWING_TABLES: &[u8] = &[
     OFFER_LINKS.tag(),
     REFERENCES.tag(),
     OFFERS.tag(),
+    schema::OFFER_NOTES.tag(),
     CHANGES.tag(),
     OFFER_CHANGES.tag(),
     UNDO.tag(),

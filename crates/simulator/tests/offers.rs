@@ -853,3 +853,18 @@ fn both_sides_count_a_match_from_the_same_offset() {
     }
     assert!(unequal.is_empty(), "{unequal:?}");
 }
+
+#[test]
+fn a_note_comes_back_with_every_status_of_its_own_offer_and_the_first_stands() {
+    let mut stage = Stage::default();
+    let noted = |text: &str| Offer { note: text.parse().unwrap(), ..offer("s", SALE) };
+    for text in ["repo desk", "another"] {
+        stage.make_offer(noted(text)).unwrap();
+    }
+    stage.make_offer(offer("p", PURCHASE)).unwrap();
+    assert_eq!(stage.offer("a", "s").note.as_str(), "repo desk");
+    for (party, note) in [("a", "repo desk"), ("b", "")] {
+        let changes = stage.offer_changes(party, Offset::ZERO).unwrap();
+        assert!(changes.len() > 1 && changes.iter().all(|it| it.note.as_str() == note));
+    }
+}

@@ -59,6 +59,7 @@ impl From<&Offer> for v1::MakeOfferRequest {
         Self {
             party: terms.party.to_string(),
             reference: offer.reference.to_string(),
+            note: offer.note.as_str().into(),
             direction: v1::Direction::from(terms.direction).into(),
             counterparty: terms.counterparty.to_string(),
             instrument: terms.instrument.to_string(),
@@ -93,6 +94,7 @@ impl TryFrom<v1::MakeOfferRequest> for Offer {
         }
         Ok(Self {
             reference: request.reference.parse()?,
+            note: request.note.parse()?,
             terms: terms!(request),
             tolerance: request.tolerance,
             min_partial: optional_amount(request.min_partial)?,
@@ -150,6 +152,7 @@ impl From<OfferStatus> for v1::Offer {
             near_misses: convert_all(status.near_misses),
             counterparty_settle_by: status.counterparty_settle_by.unwrap_or_default().0,
             number: status.number,
+            note: status.note.as_str().into(),
             withdrawn: status.is_withdrawn,
         }
     }
@@ -163,6 +166,7 @@ impl TryFrom<v1::Offer> for OfferStatus {
         Ok(Self {
             offset: Offset(offer.offset),
             number: offer.number,
+            note: offer.note.parse()?,
             reference: optional(&offer.reference)?,
             terms: match offer.quantity {
                 0 => OfferTerms::withheld(offer.party.parse()?),

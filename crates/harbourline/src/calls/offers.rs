@@ -61,6 +61,9 @@ pub async fn status_text(status: &OfferStatus, client: &Client) -> String {
     let quantity = |units: u64| quantities.text(units, &status.terms.instrument);
     let (mut lines, OfferStatus { terms, controls, .. }) =
         (vec![change_text(status, quantities)], status);
+    if !status.note.as_str().is_empty() {
+        lines.push(format!("Its note is {:?}.", status.note.as_str()));
+    }
     if !status.waiting_for.is_empty() {
         lines.push(format!("It is waiting for {}.", obstacles_text(&status.waiting_for)));
     }

@@ -165,8 +165,7 @@ async fn feeds_start_together_whatever_the_default_isolation() {
     .await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn history_that_one_twin_has_pruned_is_fetched_from_the_other() {
+async fn twins_of_which_the_first_has_pruned_a_trade() -> BackOffice {
     let mut participants = participants();
     participants[4].replicas = 2;
     let twinned = Consortium::local(3, participants, instruments()).unwrap();
@@ -186,10 +185,33 @@ async fn history_that_one_twin_has_pruned_is_fetched_from_the_other() {
         first.follow(&party("bank-c"), Offset::ZERO).next().await?.err()
     })
     .await;
+    office
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_that_one_twin_has_pruned_is_fetched_from_the_other() {
+    let office = twins_of_which_the_first_has_pruned_a_trade().await;
     assert_eq!(
         office.first_answer(office.command("bank-c"), "SELECT trade_id FROM trades").await,
         "early"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_records_no_gap_while_the_twin_that_has_the_history_is_down() {
+    let office = twins_of_which_the_first_has_pruned_a_trade().await;
+    let twin = &office.test.cluster().replicas_of("bank-c").last().unwrap().name;
+    office.test.nodes.stop(twin).await.unwrap();
+    let log = office.test.dir().join("feed.log");
+    let mut command = office.command("bank-c");
+    command.arg("--accept-gaps").env("HARBOURLINE_LOG", "warn").stderr(std::fs::File::create(&log).unwrap());
+    let _feed = crate::Feed(command.spawn().unwrap());
+    let says_why = async || std::fs::read_to_string(&log).ok()?.find("another may still have");
+    eventually("it waits for the twin", says_why).await;
+    office.test.bring_up(twin).await;
+    office.has_reached("bank-c", office.pay("late", 1).await).await;
+    assert_eq!(office.database.query("SELECT trade_id FROM trades ORDER BY 1"), "early\nlate");
+    assert_eq!(office.database.query("SELECT count(*) FROM gaps"), "0");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -19,13 +19,17 @@ const TRADES_PER_ROUND: usize = 50;
 /// Each message's document by its id. Every copy after the first must be the same, and be marked.
 fn distinct<'a>(bank: &'a Bank, kind: &str) -> BTreeMap<&'a str, &'a str> {
     let mut documents = BTreeMap::new();
-    for message in bank.of_kind(kind) {
+    for message in bank.of_kind(kind).into_iter().filter(|it| !is_funding(it)) {
         let document = field(message, "Document");
         if let Some(first) = documents.insert(field(message, "BizMsgIdr"), document) {
             assert_eq!((document, field(message, "PssblDplct")), (first, "true"));
         }
     }
     documents
+}
+
+fn is_funding(message: &str) -> bool {
+    field(message, "SctiesTxTp/Cd") == "ISSU"
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -159,7 +163,7 @@ async fn a_confirmation_that_the_ledger_gives_up_is_declared_void_and_its_instru
     buyer.send(BUY);
     seller.send(SELL);
     let lost = buyer.expect("sese.025", &[]).await;
-    seller.expect("sese.025", &[]).await;
+    seller.expect("sese.025", &["S/204"]).await;
     resume_from_the_last_replica(&test).await;
 
     buyer.accept_gap(&test, "bank-a", "OFFSET_ABANDONED").await;

@@ -3,8 +3,8 @@
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 
-use crate::bank::{BUY, Bank, market, messages_in};
-use crate::support::eventually;
+use crate::bank::{BUY, Bank, command, market, messages_in};
+use crate::support::{eventually, failure};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_link_in_the_inbox_or_the_outbox_is_followed() {
@@ -58,4 +58,14 @@ async fn an_outbox_that_is_open_to_all_is_shut() {
     bank.send(BUY);
     bank.expect("sese.024", &[]).await;
     assert_eq!(outbox.metadata().unwrap().mode() & 0o077, 0);
+}
+
+/// Nobody can change the mode of a folder under `/proc`, as nobody but root can that of another user's.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_refuses_to_start_on_an_open_outbox_that_it_cannot_shut() {
+    let test = market().await;
+    fs::create_dir(test.dir().join("gateway")).unwrap();
+    symlink(format!("/proc/{}/task", std::process::id()), test.dir().join("gateway/outbox")).unwrap();
+    let (_, why) = failure(&mut command(&test, "iso20022 gateway --as bank-a"));
+    assert!(why.contains("is open to all users") && why.contains("chmod o-rwx"), "{why}");
 }

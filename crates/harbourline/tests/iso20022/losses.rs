@@ -115,7 +115,7 @@ async fn a_new_state_repeats_under_the_same_ids_although_the_ledger_once_lost_hi
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_new_state_confirms_only_the_part_that_moves_and_learns_its_type_from_a_repeat() {
+async fn a_new_state_confirms_only_the_part_that_moves_and_as_it_was_instructed() {
     let test = market_with_history(1).await;
     fund(test.cluster(), "bank-a", "EUR", 10_000_000).await;
     let [mut buyer, mut seller] =
@@ -137,13 +137,12 @@ async fn a_new_state_confirms_only_the_part_that_moves_and_learns_its_type_from_
     buyer.expect("sese.024", &["<AcctOwnrTxId>1<"]).await;
     buyer.send(&modification("before", "P-77", HOLD));
     buyer.expect("sese.024", &["PREA"]).await;
-    buyer.send(&with(BUY, &parts));
     buyer.send(&modification("after", "P-77", RELEASE));
     buyer.expect("sese.031", &[">after<"]).await;
     run(&test, "issue 60000 XS0001 --to bank-b --as registrar");
     let last = buyer.expect("sese.025", &[]).await;
-    let paths = ["SttldQty/FaceAmt", "PrevslySttldQty/FaceAmt", "SttldAmt/Amt", "SctiesTxTp/Cd"];
-    assert_eq!(paths.map(|it| field(&last, it)), ["60000", "40000", "59700.00", "REPU"]);
+    let paths = ["SttldQty/FaceAmt", "PrevslySttldQty/FaceAmt", "SttldAmt/Amt", "SctiesTxTp/Cd", "TradDt/Dt/Dt"];
+    assert_eq!(paths.map(|it| field(&last, it)), ["60000", "40000", "59700.00", "REPU", "2026-03-02"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -325,7 +324,7 @@ pub async fn allege_without_a_date(test: &TestCluster, buyer: &mut Bank) -> Stri
         "offer deliver 100000 XS0001 --to bank-a --settle-within 1h --as bank-b --reference S",
     );
     let alleged = buyer.expect("sese.028", &[]).await;
-    with(BUY, &[("SttlmDt/Dt/Dt", field(&alleged, "SttlmDt/Dt/Dt")), ("Pmt", "FREE"), ("Amt", "0")])
+    with(BUY, &[("SttlmDt", field(&alleged, "SttlmDt")), ("Pmt", "FREE"), ("Amt", "0")])
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -345,7 +344,7 @@ async fn a_void_instruction_matches_an_offer_without_a_date_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_new_state_knows_the_repeat_of_an_instruction_that_became_an_offer_without_a_date() {
+async fn a_new_state_knows_the_repeat_of_an_instruction_without_a_date_and_takes_no_date_for_it() {
     let test = market().await;
     let mut buyer = Bank::start(&test, "bank-a", "");
     let instruction = allege_without_a_date(&test, &mut buyer).await;
@@ -358,6 +357,20 @@ async fn a_new_state_knows_the_repeat_of_an_instruction_that_became_an_offer_wit
     buyer.expect("sese.031", &[">after<"]).await;
     buyer.collect();
     assert!(!buyer.received.iter().any(|it| it.contains("<Rjctd>")));
+    buyer.send(&with(&instruction, &[("SttlmDt", field(BUY, "SttlmDt"))]));
+    buyer.expect("sese.024", &["<Rjctd>", "REFE"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_state_takes_no_other_type_for_a_repeat() {
+    let test = market().await;
+    let mut buyer = Bank::start(&test, "bank-a", "");
+    buyer.send(&with(BUY, &[("SctiesTxTp/Cd", "REPU")]));
+    buyer.expect("sese.024", &[]).await;
+    buyer.lose_state();
+    buyer.restart();
+    buyer.send(BUY);
+    buyer.expect("sese.024", &["<Rjctd>", "REFE", "SctiesTxTp"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

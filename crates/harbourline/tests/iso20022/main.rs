@@ -10,6 +10,7 @@ mod faults;
 mod folders;
 mod https;
 mod losses;
+mod other_trades;
 mod refusing;
 mod settling;
 mod statements;

@@ -30,7 +30,7 @@ fn the_example_settles_at_the_deliverers_amount_and_answers_a_broken_file() {
             "SttldAmt/CdtDbtInd",
             "TradDt/Dt/Dt",
         ];
-        let confirmations = messages.iter().filter(|it| it.contains("sese.025"));
+        let confirmations = messages.iter().filter(|it| it.contains("sese.025") && !it.contains("ISSU"));
         let confirmed = Vec::from_iter(confirmations.map(|it| paths.map(|path| field(it, path))));
         assert_eq!(confirmed, [[reference, "100000", "99500.00", sign, "2026-03-02"]]);
         assert_eq!(
@@ -115,7 +115,7 @@ async fn a_hold_stands_until_a_new_release_and_a_settled_trade_cannot_be_changed
     buyer.expect("sese.024", &["<Mtchd>", "PRCY"]).await;
     seller.expect("sese.024", &["<Mtchd>", "PREA"]).await;
     seller.send(&modification("third", "S/204", RELEASE));
-    seller.expect("sese.025", &[]).await;
+    seller.expect("sese.025", &["S/204"]).await;
 
     seller.send(&modification("fourth", "S/204", HOLD));
     seller.send(&cancellation("fifth", "S/204", "DELI"));
@@ -123,7 +123,7 @@ async fn a_hold_stands_until_a_new_release_and_a_settled_trade_cannot_be_changed
     seller.expect("sese.031", &[">fourth<", "<Dnd>", "DSET"]).await;
     seller.expect("sese.027", &[">fifth<", "<Dnd>", "DSET"]).await;
     seller.expect("sese.024", &["It has settled"]).await;
-    assert_eq!(seller.of_kind("sese.025").len(), 1);
+    assert_eq!(seller.of_kind("sese.025").iter().filter(|it| !it.contains("ISSU")).count(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -243,8 +243,7 @@ async fn a_repeat_brings_the_status_although_its_party_has_another_bic_by_now() 
     std::fs::write(test.dir().join("bics.csv"), "name,host,bic\nbank-b,custodian,CCCCFRPP\n")
         .unwrap();
     run(&test, "govern add-parties bics.csv --correct");
-    // Without its state, it cannot tell a repeat from another instruction.
-    for (loses_state, rejections) in [(false, vec![]), (true, vec!["REFE"])] {
+    for loses_state in [false, true] {
         if loses_state {
             seller.lose_state();
         }
@@ -253,8 +252,7 @@ async fn a_repeat_brings_the_status_although_its_party_has_another_bic_by_now() 
         seller.send(&modification(&format!("after-{loses_state}"), "S/204", HOLD));
         seller.expect("sese.031", &[&format!("after-{loses_state}")]).await;
         seller.collect();
-        let codes = seller.of_kind("sese.024").into_iter().map(|it| field(it, "Rjctd/Cd/Cd"));
-        assert_eq!(Vec::from_iter(codes.filter(|it| !it.is_empty())), rejections);
+        assert!(!seller.received.concat().contains("<Rjctd>"));
     }
 }
 
@@ -377,15 +375,34 @@ async fn the_last_answer_to_a_cancellation_has_the_last_name() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_terms_of_an_allegement_match_it_although_its_offer_has_no_date() {
+async fn only_the_date_code_of_its_allegement_matches_an_offer_without_a_date() {
     let test = market().await;
     let mut buyer = Bank::start(&test, "bank-a", "");
-    run(
-        &test,
-        "offer deliver 100000 XS0001 --to bank-a --settle-within 1h --as bank-b --reference S",
-    );
-    let alleged = buyer.expect("sese.028", &[]).await;
-    let date = ("SttlmDt/Dt/Dt", field(&alleged, "SttlmDt/Dt/Dt"));
-    buyer.send(&with(BUY, &[date, ("Pmt", "FREE"), ("Amt", "0")]));
-    buyer.expect("sese.024", &["<Mtchd>"]).await;
+    let instruction = crate::losses::allege_without_a_date(&test, &mut buyer).await;
+    let today = format!("<Dt><Dt>{:.10}</Dt></Dt>", field(&buyer.received[0], "CreDt"));
+    buyer.send(&with(&instruction, &[("TxId", "dated"), ("SttlmDt", &today)]));
+    buyer.expect("sese.024", &[">dated<", "<Umtchd>", "DDAT"]).await;
+    buyer.send(&with(&instruction, &[("TxId", "issued"), ("DtCd", "<Cd>WISS</Cd>")]));
+    buyer.expect("sese.024", &[">issued<", "<Rjctd>", "DDAT"]).await;
+    buyer.send(&instruction);
+    buyer.expect("sese.024", &["P-77", "<Mtchd>"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_instruction_with_the_date_code_matches_an_offer_without_a_date_that_comes_later() {
+    let test = market().await;
+    let mut buyer = Bank::start(&test, "bank-a", "");
+    let code = "<DtCd><Prtry><Id>ASAP</Id><Issr>Harbourline</Issr></Prtry></DtCd>";
+    let instruction = with(BUY, &[("SttlmDt", code), ("Pmt", "FREE"), ("Amt", "0")]);
+    validate(std::slice::from_ref(&format!("\n\n{}", document_on_one_line(&instruction))));
+    buyer.send(&instruction);
+    buyer.expect("sese.024", &["<Umtchd>"]).await;
+    fund(test.cluster(), "bank-b", "XS0001", 100_000).await;
+    run(&test, "offer deliver 100000 XS0001 --to bank-a --settle-within 1h --as bank-b --reference S");
+    buyer.expect("sese.025", &["P-77", code]).await;
+}
+
+fn document_on_one_line(message: &str) -> String {
+    let (start, end) = (message.find("<Document").unwrap(), message.find("</Document>").unwrap());
+    message[start..end].replace('\n', "") + "</Document>"
 }

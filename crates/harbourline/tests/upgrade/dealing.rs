@@ -127,3 +127,20 @@ async fn assert_gateway_goes_on(saved: Saved) {
     eventually("it confirms", async || (confirmations("S/205") == 1).then_some(())).await;
     assert_eq!(confirmations("S/204"), 1);
 }
+
+/// Format 5 made some ids from what only its state had, so a repeat would pass for news.
+#[tokio::test]
+async fn a_gateway_without_its_state_repeats_nothing_from_before_the_upgrade_and_says_so() {
+    let saved = Saved::upgraded_from(5).await;
+    let mut gateway = tokio::process::Command::from(saved.command("iso20022 --as broker"));
+    let _gateway = gateway.arg(saved.path("afresh")).kill_on_drop(true).spawn().unwrap();
+    success(&mut saved.command("issue 70 CH0001 --to broker --as registrar"));
+    let sent = eventually("it confirms the issue", async || {
+        let files = fs::read_dir(saved.path("afresh/outbox")).ok()?.flatten();
+        let sent = Vec::from_iter(files.flat_map(|it| fs::read_to_string(it.path())));
+        sent.iter().any(|it| it.contains(">ISSU<") && it.contains(">70<")).then_some(sent)
+    });
+    let sent = sent.await.concat();
+    assert_eq!(sent.matches(">GAPS<").count(), 1);
+    assert!(sent.contains("an earlier format") && !sent.contains("S/204"), "{sent}");
+}

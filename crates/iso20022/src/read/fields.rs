@@ -79,6 +79,13 @@ impl Decimal {
 pub enum When {
     On(Date),
     At(Offset),
+    /// It is due at once, and matches only an offer without a date.
+    Undated,
+}
+
+impl When {
+    /// ISO's one code for a date is `WISS`, when issued, which means something else. So this is a proprietary one.
+    pub const UNDATED_CODE: &str = "ASAP";
 }
 
 pub(super) fn unsupported(code: &'static str, path: &str) -> Reason {

@@ -29,13 +29,19 @@ pub struct Instruction {
     pub particulars: Particulars,
 }
 
-/// What a confirmation repeats of its instruction, and the ledger does not keep.
+/// What a confirmation repeats of its instruction, and has no effect on the ledger.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Particulars {
     pub transaction_type: String,
     pub trade_date: Option<String>,
     pub common_id: Option<String>,
     pub form: QuantityForm,
+}
+
+impl Particulars {
+    pub(crate) fn is_transaction_type(code: &str) -> bool {
+        TRANSACTION_TYPES.split(' ').any(|it| it == code)
+    }
 }
 
 pub(super) fn read(body: &Element) -> Result<Request, Reason> {
@@ -68,12 +74,12 @@ fn terms(body: &Element, other_side: &str) -> Result<Instruction, Reason> {
         "TradId CollTxId PlcOfTrad PlcOfClr DealPric NbOfDaysAcrd OpngClsg InvstrCpcty TradOrgtrRole TpOfPric AffirmSts",
     );
     trade.allow("MtchgSts", "Cd", &["NMAT"]);
-    let settles = when(trade, "SttlmDt/Dt", "DDAT")?;
+    let settles = settlement_date(trade)?;
 
     let parameters = need(body, "SttlmParams", "SETR", Element::at)?;
     pass_over_defaults(parameters);
     let transaction_type = need(parameters, "SctiesTxTp/Cd", "SETR", Element::token)?;
-    if !TRANSACTION_TYPES.split(' ').any(|it| it == transaction_type) {
+    if !Particulars::is_transaction_type(transaction_type) {
         return Err(unsupported("SETR", &format!("SttlmParams/SctiesTxTp {transaction_type}")));
     }
     let allows_parts = match parameters.token("PrtlSttlmInd") {
@@ -118,6 +124,15 @@ fn pass_over_defaults(parameters: &Element) {
     parameters.allow("SctiesRTGS", "Ind", YES);
     parameters.allow("BnfclOwnrsh", "Ind", YES);
     parameters.allow("CCPElgblty", "Ind", NO);
+}
+
+fn settlement_date(trade: &Element) -> Result<When, Reason> {
+    let Some(code) = trade.at("SttlmDt/DtCd") else { return when(trade, "SttlmDt/Dt", "DDAT") };
+    code.at("Prtry").inspect(|it| it.pass_over("Issr SchmeNm"));
+    match code.token("Prtry/Id") {
+        Some(When::UNDATED_CODE) => Ok(When::Undated),
+        _ => Err(unsupported("DDAT", "SttlmDt/DtCd other than the Prtry code ASAP")),
+    }
 }
 
 fn trade_date(trade: &Element) -> Result<Option<String>, Reason> {

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use client::Subscription;
 use ledger::{Code, Offset, Party, Problem};
 
 use crate::GatewayError;
@@ -15,6 +16,14 @@ use crate::write::{MessageId, Outgoing};
 
 /// No operator resumes a log sooner.
 const SHORTEST_LOSS: Duration = Duration::from_secs(1);
+
+/// History that is not reported, up to an offset.
+#[derive(Clone, Copy)]
+pub(super) enum Gap {
+    Pruned(Offset),
+    /// An earlier release may have reported it, under ids that no new state can give again.
+    BeforeUpgrade(Offset),
+}
 
 impl Note {
     /// Takes back what followed `shared`. By `now`, the node has made the offer's cancellation again.
@@ -45,12 +54,12 @@ impl Tables<'_> {
             self.send(&message)?;
         }
         self.forget_answers_after(shared)?;
-        self.wind_back_undated(shared)?;
         for (party, _) in self.all_parties()?.into_iter().filter(|it| Some(shared) < it.1) {
             self.parties.put(party.as_str(), &Some(shared))?;
         }
         let place = &mut self.place;
         place.offset = shared.min(place.offset);
+        place.begins_after = shared.min(place.begins_after);
         // The statements of a close in the lost time are void too, and are sent afresh.
         (place.stated_after, place.closed_date, place.closed_at) = (Some(place.offset), 0, None);
         place.retractions += 1;
@@ -87,8 +96,12 @@ impl Session {
         let place = self.state.place();
         let is_new = place.offset < place.doubted_through;
         match code {
-            Code::HistoryPruned if is_new || self.gateway.accepts_gaps => {
-                self.skip_to(earliest).await?
+            Code::HistoryPruned if is_new => self.skip(Gap::Pruned(earliest)).await?,
+            Code::HistoryPruned if self.gateway.accepts_gaps => {
+                let wanted = Subscription { offers: true, ..Subscription::default() };
+                let party = self.gateway.party.as_ref();
+                self.client.check_all_have_pruned(party, place.offset, wanted).await?;
+                self.skip(Gap::Pruned(earliest)).await?
             }
             Code::OffsetAbandoned if self.gateway.accepts_gaps => {
                 self.retract_after(earliest).await?
@@ -123,19 +136,35 @@ impl Session {
     pub(super) async fn notices_of_gap(
         &self,
         parties: &[Party],
-        end: Offset,
+        gap: Gap,
     ) -> Result<Vec<Outgoing>, Problem> {
-        let what = format!(
-            "The node has pruned its history up to {}, so some of that is not reported",
-            time(end)
-        );
+        let what = match gap {
+            Gap::Pruned(end) => format!(
+                "The node has pruned its history up to {}, so some of that is not reported",
+                time(end)
+            ),
+            Gap::BeforeUpgrade(end) => format!(
+                "The ledger ran under an earlier format up to {}, so nothing from before that is reported",
+                time(end)
+            ),
+        };
         self.notices(parties, self.now().await?, "GAPS", &what).await
     }
 
-    async fn skip_to(&self, earliest: Offset) -> Result<(), GatewayError> {
-        let notices = self.notices_of_gap(&self.parties().await?, earliest).await?;
+    pub(super) async fn skip_earlier_formats(&self) -> Result<(), GatewayError> {
+        match self.state.place() {
+            place if place.offset < place.begins_after => {
+                self.skip(Gap::BeforeUpgrade(place.begins_after)).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn skip(&self, gap: Gap) -> Result<(), GatewayError> {
+        let (Gap::Pruned(end) | Gap::BeforeUpgrade(end)) = gap;
+        let notices = self.notices_of_gap(&self.parties().await?, gap).await?;
         let skip = self.state.change(move |tables| {
-            tables.place.offset = earliest;
+            tables.place.offset = end;
             notices.iter().try_for_each(|it| tables.send(it))
         });
         skip.await

@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{Code, Offset, Party, Problem};
 
 use super::News;
+use super::gaps::Gap;
 use crate::GatewayError;
 use crate::session::Session;
 use crate::state::Tables;
@@ -52,10 +53,15 @@ impl Session {
     async fn report_missed(&self, party: Party, mut after: Offset) -> Result<(), GatewayError> {
         let (end, was_served) = (self.state.place().offset, after != Offset::ZERO);
         let mut stated_after = self.persist(|| self.client.founded_at()).await?;
+        let (begins_after, mut news) = (self.state.place().begins_after, News::default());
+        if after < begins_after {
+            let gap = Gap::BeforeUpgrade(begins_after);
+            news.notifications = self.notices_of_gap(std::slice::from_ref(&party), gap).await?;
+            after = begins_after;
+        }
         let (calendar, mut batches) =
             (self.calendar().await?, self.client.follow_offers(&party, after));
         while after < end {
-            let mut news = News::default();
             let reached = match batches.next().await.expect("the stream ends only with a problem") {
                 Ok(mut batch) => {
                     let reached = batch.offset.min(end);
@@ -67,8 +73,8 @@ impl Session {
                 Err(Problem {
                     code: Code::HistoryPruned, earliest_offset: Some(earliest), ..
                 }) => {
-                    news.notifications =
-                        self.notices_of_gap(std::slice::from_ref(&party), earliest).await?;
+                    let (party_alone, gap) = (std::slice::from_ref(&party), Gap::Pruned(earliest));
+                    news.notifications.extend(self.notices_of_gap(party_alone, gap).await?);
                     batches = self.client.follow_offers(&party, earliest);
                     if !was_served {
                         stated_after = earliest;
@@ -80,7 +86,7 @@ impl Session {
             for date in calendar.dates_closing(after.max(stated_after), reached) {
                 news.add_close(&calendar, date, vec![party.clone()])?;
             }
-            let party = party.clone();
+            let (party, news) = (party.clone(), std::mem::take(&mut news));
             let report = self.state.change(move |tables| {
                 tables.report_news(news)?;
                 tables.parties.put(party.as_str(), &Some(reached))
@@ -88,6 +94,10 @@ impl Session {
             report.await?;
             after = reached;
         }
-        self.state.change(move |tables| tables.parties.put(party.as_str(), &None)).await
+        let finish = self.state.change(move |tables| {
+ tables.report_news(news)?;
+ tables.parties.put(party.as_str(), &None)
+ });
+ finish.await
     }
 }

@@ -2,7 +2,6 @@
 
 use api::v1::MakeOfferRequest;
 use client::{DEFAULT_LIFETIME, Wait};
-use jiff::civil::Date;
 use ledger::{
     Amount, Code, Controls, InstrumentKind, Offer, OfferStatus, OfferTerms, Offset, Problem,
 };
@@ -12,6 +11,7 @@ use super::{Case, Stop};
 use crate::GatewayError;
 use crate::consent::Consent;
 use crate::directory::{Asset, Holder};
+use crate::origin::Origin;
 use crate::read::{Action, Instruction, QuantityForm, Reason, Request, When};
 use crate::session::Session;
 use crate::state::{Note, broken, digest};
@@ -33,6 +33,21 @@ fn digest_of(instruction: &Instruction) -> u64 {
     digest(&format!("{instruction:?}"))
 }
 
+fn other_particulars() -> Reason {
+    let why = "The TxId is taken by an instruction with another TradDt, SctiesTxTp, CmonId or form of quantity";
+    Reason::new("REFE", why)
+}
+
+/// The node takes an offer for a repeat whatever its note.
+fn check_particulars(given: &Action, standing: OfferStatus) -> Result<OfferStatus, Stop> {
+    match (given, Origin::of_offer(&standing)) {
+        (Action::Instruct(Ok(given)), Some(first)) if given.particulars != first.particulars => {
+            Err(other_particulars().into())
+        }
+        _ => Ok(standing),
+    }
+}
+
 fn stored_form(offer: &Offer) -> String {
     hex::encode(MakeOfferRequest::from(offer).encode_to_vec())
 }
@@ -48,7 +63,7 @@ fn consent_after_loss(lost: &Note, withheld_at: Option<Offset>) -> Consent {
 
 /// What has become of a task's instruction, once it has been compared with the note under its reference.
 enum Noted {
-    ToMake(Offer),
+    ToMake(Box<Offer>),
     Repeat,
     Rejected(Reason),
 }
@@ -68,52 +83,41 @@ impl Session {
         };
         let (number, mut task, particulars) =
             (case.number, case.task.clone(), instruction.particulars.clone());
-        let ((is_lost, withheld_at), now) = (self.loss(request, owner).await?, self.now().await?);
-        let (settles, ids) = (instruction.settles, request.owner.clone());
+        let (is_lost, withheld_at) = self.loss(request, owner).await?;
+        let ids = request.owner.clone();
         let instruction = Some(digest_of(instruction));
         let (party, reference) = (owner.party.clone(), request.reference.clone());
         // The note must be there before the stream can report the offer.
-        self.state.wait_until(|it| it.has_older_undated).await?;
         let noted = self.state.change(move |tables| {
             let key = (party.as_str(), reference.as_str());
             let mut note = tables.notes.get(key)?;
             let lost = note.take_if(|_| is_lost).unwrap_or_default();
             let consent = consent_after_loss(&lost, withheld_at);
             let stands = |it: &Note| it.instruction == instruction && it.changed_at != Offset::ZERO;
-            let (mut offer, unlisted) = match offer {
+            let mut offer = match offer {
                 _ if note.as_ref().is_some_and(stands) => return Ok(Noted::Repeat),
                 Ok(offer) => offer,
                 Err(reason) => return Ok(Noted::Rejected(reason)),
             };
-            match (note, unlisted) {
-                (Some(Note { particulars: Some(first), .. }), _) if first != particulars => {
-                    let why = "The TxId is taken by an instruction with another TradDt, SctiesTxTp, CmonId or form of quantity";
-                    return Ok(Noted::Rejected(Reason::new("REFE", why)));
+            match note {
+                Some(Note { particulars: Some(first), .. }) if first != particulars => {
+                    return Ok(Noted::Rejected(other_particulars()));
                 }
-                (Some(_), Some(reason)) => return Ok(Noted::Rejected(reason)),
-                (Some(_), None) => {}
-                (None, unlisted) => {
+                Some(_) => {}
+                None => {
                     let (made_by, particulars) = (Some(number), Some(particulars));
                     // It could otherwise settle before its hold or cancellation has come again.
                     offer.controls.is_held |= consent.is_withheld;
-                    // ISO's messages always have a date, and an offer without one matches only another such.
-                    if let When::On(date) = settles
-                        && tables.take_undated(&offer.terms, date, now)?
-                    {
-                        offer.controls.settle_from = None;
-                    } else if let Some(reason) = unlisted {
-                        return Ok(Noted::Rejected(reason));
-                    }
                     let note = Note { made_by, particulars, instruction, consent, ..Note::default() };
                     tables.notes.put(key, &note)?;
                     tables.owners.put((key.1, key.0), &ids)?;
                 }
             }
             task.offer = Some(stored_form(&offer));
-            tables.tasks.put(number, &task).map(|()| Noted::ToMake(offer))
+            tables.tasks.put(number, &task).map(|()| Noted::ToMake(offer.into()))
         });
         match noted.await? {
-            Noted::ToMake(offer) => Ok(self.make_and_answer(case, offer, false).await?),
+            Noted::ToMake(offer) => Ok(self.make_and_answer(case, *offer, false).await?),
             Noted::Rejected(reason) => Err(reason.into()),
             Noted::Repeat => {
                 let status = self.latest(request, owner).await?;
@@ -145,22 +149,34 @@ impl Session {
         }
     }
 
-    /// Any code but `REFE` would tell the bank that nothing can settle under the reference.
-    pub(super) async fn why_rejected(
+    /// The answer to an instruction that cannot be made as things stand. The very message that made an offer is
+    /// a repeat, whatever governance has changed since.
+    pub(super) async fn answer_unmade(
         &self,
-        request: &Request,
+        case: &Case,
         owner: Option<&Holder>,
-        reason: Reason,
-    ) -> Result<Reason, GatewayError> {
-        let Some(owner) = owner.filter(|_| reason.code != "REFE") else { return Ok(reason) };
-        match self.latest(request, owner).await {
-            Ok(_) => {
-                let why = format!("An earlier instruction with this TxId stands. {}", reason.text);
-                Ok(Reason::new("REFE", why))
+        mut reason: Reason,
+    ) -> Result<Outgoing, GatewayError> {
+        let request = &case.request;
+        let given = match &request.action {
+            Action::Instruct(Ok(it)) => Some(Origin::of_message(request, it)),
+            _ => None,
+        };
+        if let Some(owner) = owner {
+            match self.latest(request, owner).await {
+                Ok(status) if given.is_some() && given == Origin::of_offer(&status) => {
+                    return self.status_answer(case, owner, status).await;
+                }
+                // Any other code would tell the bank that nothing can settle under the reference.
+                Ok(_) if reason.code != "REFE" => {
+                    let why = format!("An earlier instruction with this TxId stands. {}", reason.text);
+                    reason = Reason::new("REFE", why);
+                }
+                Err(problem) if crate::is_own_trouble(&problem) => return Err(problem.into()),
+                _ => {}
             }
-            Err(problem) if crate::is_own_trouble(&problem) => Err(problem.into()),
-            Err(_) => Ok(reason),
         }
+        Ok(case.answer(self.now().await?, owner, rejection(request.reference.as_str(), reason)))
     }
 
     /// It returns once the stream has been reported up to the status.
@@ -212,20 +228,10 @@ impl Session {
         let (number, party, reference) =
             (case.number, offer.terms.party.clone(), offer.reference.clone());
         let owner = self.holder(&party).await?;
-        let mut made = self.make(offer.clone(), was_sent).await;
-        if made.as_ref().is_err_and(|it| it.code == Code::IdConflict)
-            && self.may_stand_undated(case, &offer).await?
-        {
-            let mut undated = offer.clone();
-            undated.controls.settle_from = None;
-            made = self.make(undated, was_sent).await;
-        }
-        let (is_made, answer) = match made.map_err(Stop::from) {
+        let made = self.make(offer.clone(), was_sent).await.map_err(Stop::from);
+        let (is_made, answer) = match made.and_then(|it| check_particulars(&case.request.action, it)) {
             Ok(status) => (true, self.status_answer(case, &owner, status).await?),
-            Err(Stop::Rejected(reason)) => (
-                false,
-                case.answer(self.now().await?, Some(&owner), rejection(reference.as_str(), reason)),
-            ),
+            Err(Stop::Rejected(reason)) => (false, self.answer_unmade(case, Some(&owner), reason).await?),
             Err(Stop::Failed(error)) => return Err(error),
         };
         let given = match &case.request.action {
@@ -265,45 +271,6 @@ impl Session {
         }
     }
 
-    /// Whether a gateway whose state is lost may have made this instruction's offer without its date.
-    async fn may_stand_undated(&self, case: &Case, offer: &Offer) -> Result<bool, GatewayError> {
-        let Action::Instruct(Ok(given)) = &case.request.action else { return Ok(false) };
-        let note = self.state.note(&offer.terms.party, &offer.reference)?;
-        let today = self.calendar().await?.date_at(self.now().await?);
-        Ok(note.and_then(|it| it.instruction).is_none_or(|it| it == digest_of(given))
-            && matches!(given.settles, When::On(date) if date <= today))
-    }
-
-    /// When a date opens. One that is no business day comes with the reason to reject it, unless the instruction may
-    /// repeat one that stands. The node then compares the rest.
-    async fn opening(
-        &self,
-        request: &Request,
-        owner: &Holder,
-        given: &Instruction,
-        date: Date,
-    ) -> Result<(Offset, Option<Reason>), Stop> {
-        let calendar = self.calendar().await?;
-        let unlisted = match calendar.hours_of(date) {
-            Ok(hours) => return Ok((hours.start, None)),
-            Err(problem) => Reason::new("DDAT", problem.message),
-        };
-        let now = self.now().await?;
-        let first =
-            self.state.note(&owner.party, &request.reference)?.and_then(|it| it.instruction);
-        if first.is_some_and(|it| it != digest_of(given)) {
-            return Ok((now, Some(unlisted)));
-        }
-        match self.latest(request, owner).await.map(|it| it.controls.settle_from) {
-            Ok(Some(from)) if calendar.may_have_been_on(date, from) => Ok((from, None)),
-            Ok(None) => Ok((now, None)),
-            Ok(Some(_)) | Err(Problem { code: Code::UnknownOffer, .. }) => {
-                Ok((now, Some(unlisted)))
-            }
-            Err(problem) => Err(problem.into()),
-        }
-    }
-
     /// It fails only if no send of the offer has taken effect, or ever will.
     async fn make(&self, mut offer: Offer, mut is_in_doubt: bool) -> Result<OfferStatus, Problem> {
         loop {
@@ -334,13 +301,12 @@ impl Session {
         }
     }
 
-    /// With the reason to reject it if it keeps its date.
     async fn offer_of(
         &self,
         request: &Request,
         owner: &Holder,
         given: &Instruction,
-    ) -> Result<(Offer, Option<Reason>), Stop> {
+    ) -> Result<Offer, Stop> {
         let own = self.gateway.bic.as_ref();
         let is_foreign = |bic: &&String| own.is_some() && bic.parse().ok().as_ref() != own;
         if let Some(other) = given.depositories.iter().find(is_foreign) {
@@ -372,9 +338,13 @@ impl Session {
                 amount.map_err(|why| Reason::new("DMON", format!("SttlmAmt: {why}")))?,
             ));
         }
-        let (settle_from, unlisted) = match given.settles {
-            When::At(offset) => (offset, None),
-            When::On(date) => self.opening(request, owner, given, date).await?,
+        let settle_from = match given.settles {
+            When::At(offset) => Some(offset),
+            When::On(date) => {
+                let hours = self.calendar().await?.hours_of(date);
+                Some(hours.map_err(|problem| Reason::new("DDAT", problem.message))?.start)
+            }
+            When::Undated => None,
         };
         let tolerance = cash.as_ref().map_or(0, |(currency, amount)| tolerance(currency, *amount));
         let terms = OfferTerms {
@@ -385,10 +355,11 @@ impl Session {
             quantity,
             cash: cash.map(|(currency, amount)| (currency.instrument, amount)),
         };
-        let settle_by = settle_from.max(self.now().await?).plus(self.gateway.keep_open);
-        let (settle_from, priority, is_held) = (Some(settle_from), given.priority, given.is_held);
-        let offer = Offer {
+        let settle_by = settle_from.unwrap_or_default().max(self.now().await?).plus(self.gateway.keep_open);
+        let (priority, is_held) = (given.priority, given.is_held);
+        Ok(Offer {
             tolerance,
+            note: Origin::of_message(request, given).to_note(),
             min_partial: Amount::new(1).ok().filter(|_| given.allows_parts),
             controls: Controls {
                 settle_from,
@@ -398,7 +369,6 @@ impl Session {
                 ..Controls::default()
             },
             ..Offer::new(request.reference.clone(), terms, settle_by)
-        };
-        Ok((offer, unlisted))
+        })
     }
 }

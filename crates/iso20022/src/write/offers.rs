@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use ledger::{
-    Calendar, Hours, InstructionState, InstrumentKind, NearMiss, Obstacle, OfferStatus, Window,
+    Calendar, Hours, InstructionState, InstrumentKind, NearMiss, Obstacle, OfferStatus, TradeId, Window,
 };
 
 use super::Document;
 use super::answers::{awaits_counterparty, status_advice};
-use super::xml::{Xml, time};
+use super::xml::{ISSUER, Xml, time};
 use crate::branch::Branch;
 use crate::directory::{Asset, Holder};
-use crate::read::{Particulars, QuantityForm, Reason};
+use crate::read::{Particulars, QuantityForm, Reason, When};
 
 /// An offer with the reference data of all that it names.
 pub struct Described {
@@ -21,11 +21,13 @@ pub struct Described {
     pub security: Asset,
     pub currency: Option<Asset>,
     pub calendar: Arc<Calendar>,
-    /// Its settlement date, unless it has a time instead. An offer with neither is due at once.
+    /// Its settlement date, unless it has a time instead, or neither.
     pub date: Option<String>,
     pub branch: Branch,
-    /// An offer that was not made through this gateway has none.
+    /// An offer that was not made through a gateway has none.
     pub particulars: Option<Particulars>,
+    /// This is set if `offer` stands for a leg of the party's instruction for that trade.
+    pub trade: Option<TradeId>,
 }
 
 impl Described {
@@ -58,11 +60,13 @@ impl Described {
     }
 
     fn settlement_date(&self, x: &mut Xml) {
-        match &self.date {
-            Some(date) => x.leaf("SttlmDt/Dt/Dt", date),
-            None => {
-                x.leaf("SttlmDt/Dt/DtTm", time(self.offer.controls.settle_from.unwrap_or_default()))
-            }
+        match (&self.date, self.offer.controls.settle_from) {
+            (Some(date), _) => x.leaf("SttlmDt/Dt/Dt", date),
+            (None, Some(from)) => x.leaf("SttlmDt/Dt/DtTm", time(from)),
+            (None, None) => x.group("SttlmDt/DtCd/Prtry", |x| {
+                x.leaf("Id", When::UNDATED_CODE);
+                x.leaf("Issr", ISSUER);
+            }),
         }
     }
 
@@ -75,6 +79,9 @@ impl Described {
 
     /// A stream does not say this, so it is worked out as the node does.
     fn is_failing(&self) -> bool {
+        if self.trade.is_some() {
+            return self.offer.is_failing;
+        }
         let has_cash =
             self.currency.iter().chain([&self.security]).any(|it| it.kind == InstrumentKind::Cash);
         let hours = if has_cash { Hours::UntilCashCutOff } else { Hours::UntilClose };
@@ -253,6 +260,7 @@ impl Described {
         let OfferStatus { terms, settled_quantity, settled_cash, .. } = &self.offer;
         x.group("Txs", |x| {
             x.id("AcctOwnrTxId", &self.reference());
+            self.trade.iter().for_each(|it| x.id("MktInfrstrctrTxId", it.as_str()));
             x.group("TxDtls", |x| {
                 x.leaf("TxActvty/Cd", "SETT");
                 self.movement(x);

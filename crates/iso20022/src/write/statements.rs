@@ -1,11 +1,14 @@
-//! The pages of statements, and the notification of a movement of cash.
+//! The pages of statements, and the messages about one movement.
 
 use jiff::civil::Date;
-use ledger::{Memo, Offset, Reference, TradeKey};
+use ledger::{LegKind, Memo, Offset, Reference, TradeKey};
 
 use super::xml::{Xml, decimal, time};
 use super::{Document, MessageId};
 use crate::directory::{Asset, Holder};
+
+/// Stands for the `TxId` of a trade that no sese.023 or offer has instructed.
+pub const NO_REFERENCE: &str = "NONREF";
 
 /// One debit or credit of a party's holdings.
 pub struct Posting {
@@ -20,8 +23,11 @@ pub struct Posting {
     pub units: u64,
     pub is_credit: bool,
     pub counterparty: Holder,
-    /// The cash that an offer's securities moved against.
+    /// The cash that these securities moved against.
     pub payment: Option<(Asset, u64)>,
+    /// This is such cash, or settles an offer.
+    pub is_settlement: bool,
+    pub kind: LegKind,
     pub memo: Memo,
 }
 
@@ -177,15 +183,43 @@ impl Posting {
         })
     }
 
+    /// sese.025, for securities that have moved without an offer.
+    pub fn confirmation(&self, owner: &Holder) -> Document {
+        let transaction_type = match self.kind {
+            LegKind::Issue { .. } => "ISSU",
+            LegKind::Redeem => "REDM",
+            LegKind::Transfer if self.counterparty.party == owner.party => "OWNI",
+            LegKind::Transfer => "TRAD",
+        };
+        Document::new("sese.025.001.11", "SctiesSttlmTxConf", |x| {
+            x.group("TxIdDtls", |x| {
+                x.id("AcctOwnrTxId", NO_REFERENCE);
+                x.id("MktInfrstrctrTxId", self.trade.id.as_str());
+                x.movement(!self.is_credit, self.payment.is_some());
+            });
+            x.leaf("TradDtls/FctvSttlmDt/Dt/Dt", self.date);
+            x.security(&self.asset);
+            x.group("QtyAndAcctDtls", |x| {
+                x.quantity("SttldQty/Qty", &self.asset, self.asset.usual_form(), self.units);
+                x.account(owner);
+            });
+            x.leaf("SttlmParams/SctiesTxTp/Cd", transaction_type);
+            x.parties(!self.is_credit, owner, &self.counterparty);
+            if let Some((currency, units)) = &self.payment {
+                x.group("SttldAmt", |x| x.money(currency, *units, "CdtDbtInd", !self.is_credit));
+            }
+        })
+    }
+
     fn entry(&self, x: &mut Xml) {
         x.money(&self.asset, self.units, "CdtDbtInd", self.is_credit);
         x.leaf("Sts/Cd", "BOOK");
         x.leaf("BookgDt/DtTm", time(self.at));
         x.leaf("ValDt/Dt", self.date);
-        let [domain, family, kind] = match (&self.reference, self.is_credit) {
-            (Some(_), _) => ["SECU", "SETT", "TRAD"],
-            (None, true) => ["PMNT", "RCDT", "BOOK"],
-            (None, false) => ["PMNT", "ICDT", "BOOK"],
+        let [domain, family, kind] = match (self.is_settlement, self.is_credit) {
+            (true, _) => ["SECU", "SETT", "TRAD"],
+            (false, true) => ["PMNT", "RCDT", "BOOK"],
+            (false, false) => ["PMNT", "ICDT", "BOOK"],
         };
         x.group("BkTxCd/Domn", |x| {
             x.leaf("Cd", domain);
@@ -212,7 +246,7 @@ impl Posting {
     }
 
     fn transaction(&self, x: &mut Xml, owner: &Holder) {
-        x.id("AcctOwnrTxId", self.reference.as_ref().map_or("NONREF", Reference::as_str));
+        x.id("AcctOwnrTxId", self.reference.as_ref().map_or(NO_REFERENCE, Reference::as_str));
         x.id("MktInfrstrctrTxId", self.trade.id.as_str());
         x.group("TxDtls", |x| {
             x.leaf("TxActvty/Cd", "SETT");

@@ -35,7 +35,11 @@ pub async fn get_registry(
         it.bics.is_empty() && it.parties.len() + it.instruments.len() + it.isins.len() <= FEW_NAMES
     });
     let read = move |snapshot: &LedgerSnapshot| {
-        let answer = |directory: &_| answer_with(snapshot, directory, body.without_members);
+        let upgraded_at = snapshot.upgraded_at()?.0;
+        let answer = |directory: &_| v1::GetRegistryResponse {
+            upgraded_at,
+            ..answer_with(snapshot, directory, body.without_members)
+        };
         if let Some(query) = query {
             return Ok(answer(&snapshot.look_up(query)?));
         }

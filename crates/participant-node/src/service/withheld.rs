@@ -43,7 +43,7 @@ impl Caller {
     pub(super) fn withhold_progress(&self, status: &mut OfferStatus) {
         if self.claims.may_read(&status.terms.party).is_err() {
             (status.waiting_for, status.near_misses, status.settlements) = Default::default();
-            status.counterparty_settle_by = None;
+            (status.counterparty_settle_by, status.note) = Default::default();
         }
     }
 }

@@ -20,6 +20,7 @@ use crate::{CallError, LedgerSnapshot, Tie, Topic};
 
 pub struct MakeOffer {
     offer: Offer,
+    note: ledger::OfferNote,
     /// Whether the call is answered only once the offer has ended, and not once it is in the log.
     waits: bool,
     /// Until the node has read past this, what was last sent may yet be sequenced.
@@ -29,7 +30,7 @@ pub struct MakeOffer {
 
 impl MakeOffer {
     pub fn new(offer: Offer, waits: bool) -> Self {
-        Self { offer: offer.as_filed(), waits, sent_until: None, barrier: ReadBarrier::default() }
+        Self { offer: offer.as_filed(), note: offer.note, waits, sent_until: None, barrier: ReadBarrier::default() }
     }
 
     /// A repeat gives the offer as it was made, or as it stands now.
@@ -111,7 +112,7 @@ impl Command for MakeOffer {
             if !is_on_its_way && !offer.terms.delivers() {
                 snapshot.check_backlog(offer.settle_by, rng)?;
             }
-            Ok((waiting, (!is_on_its_way).then(|| snapshot.offer_notice(offer, rng)).transpose()?))
+            Ok((waiting, (!is_on_its_way).then(|| snapshot.offer_notice(offer, &self.note, rng)).transpose()?))
         })?;
         if let Some(submission) = send {
             self.sent_until = None;

@@ -278,6 +278,8 @@ pub const REFERENCES: Table<(Party, Reference), Serial> = Table::new(b'1');
 pub const CLOSED_REFERENCES: Table<OfferName, ()> = Table::new(0xc1);
 /// When a change of an offer last used up its tag without taking effect.
 pub const PUT_OFF_CHANGES: Table<OfferKey, Offset> = Table::new(0xc2);
+/// The notes of the offers that have one.
+pub const OFFER_NOTES: Table<OfferName, ledger::OfferNote> = Table::new(0x9a);
 /// The instructions that those have filed.
 pub const OFFER_LINKS: Table<InstructionKey, OfferLink> = Table::new(b'2');
 /// The quantity that a deliverer last released of each of those, once it may deliver a part.
@@ -332,6 +334,8 @@ pub const DUE_DATES: Table<InstructionKey, Vec<(Offset, Offset)>> = Table::new(0
 pub const FIRST_CANCELLATIONS: Table<stream::DedupKey, Offset> = Table::new(0xdd);
 /// Each party's latest, oldest first.
 pub const ANNOUNCEMENTS: Table<Party, Vec<(Offset, Announcement)>> = Table::new(0xdc);
+/// Where format 7 took over, unless the ledger was founded under it.
+pub const UPGRADED_AT: Table<(), Offset> = Table::new(0x9b);
 /// When an offer matched, by its first instruction.
 pub const MATCH_TIMES: Table<InstructionKey, Offset> = Table::new(0x17);
 /// The offset from which dates follow their days. A node may open a calendar long after it was listed.

@@ -63,6 +63,9 @@ struct Details {
     /// Your own name for the offer, which no other member learns. Each can be used once
     #[arg(long)]
     reference: Reference,
+    /// Up to 256 bytes for your own later use, which no other member learns
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    note: ledger::OfferNote,
     /// By how much the deliverer's cash may differ from yours. The deliverer's is paid
     #[arg(long, default_value_t = 0, value_name = "AMOUNT")]
     tolerance: u64,
@@ -96,7 +99,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         Direction::Deliver { to, details } => (OfferDirection::Deliver, to, details),
         Direction::Receive { from, details } => (OfferDirection::Receive, from, details),
     };
-    let Details { quantity, instrument, cash, reference, tolerance, min_partial, .. } = details;
+    let Details { quantity, instrument, cash, reference, tolerance, min_partial, note, .. } = details;
     let wait = if details.wait { Wait::ForOutcome } else { Wait::No };
     details.caller.call(async |connection| {
         let (client, party) = (&connection.client, connection.party()?.clone());
@@ -107,7 +110,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             Some(when) => when.end(client, Some(repeated)).await?,
             None => Offset::ZERO,
         };
-        let offer = Offer { reference, terms, tolerance, min_partial, settle_by, controls };
+        let offer = Offer { reference, terms, tolerance, min_partial, settle_by, controls, note };
         let status = match details.settle_within {
             Some(span) => client.make_offer_within(&offer, span, wait).await?,
             None => client.make_offer(&offer, wait).await?,

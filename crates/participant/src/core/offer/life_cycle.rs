@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use base::version::Feature;
 use ledger::{
-    Code, Coordination, InstructionState, Obstacle, Offer, OfferStatus, OfferTerms, Offset, Party,
+    Code, Coordination, InstructionState, Obstacle, Offer, OfferNote, OfferStatus, OfferTerms, Offset, Party,
     Term, TradeKey,
 };
 use seal::Release;
@@ -28,7 +28,7 @@ use crate::state::change_log::Changeable;
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::schema::{
     Advice, Bond, CLOSED_REFERENCES, Expiry, INSTRUCTION_RECORDS, InstructionKey,
-    InstructionRecord, MATCH_TIMES, OFFER_CHANGES, OFFER_COUNTS, OFFER_LINKS, OFFERS, OPEN_OFFERS,
+    InstructionRecord, MATCH_TIMES, OFFER_CHANGES, OFFER_COUNTS, OFFER_LINKS, OFFER_NOTES, OFFERS, OPEN_OFFERS,
     OfferId, OfferKey, OfferLink, OfferName, OfferRecord, PUT_OFF_CHANGES, Pairing, REFERENCES,
     Serial, Stance, Timer, UNTOLD_OFFERS,
 };
@@ -51,7 +51,12 @@ impl Step<'_> {
         match notice {
             _ if !self.context.protocol().allows(Feature::Offers) => Ok(()),
             OfferNotice::Made { offer, id, release } if is_own(&offer.terms.party) => {
-                self.file_offer(offer, *id, *release, now)
+                self.file_offer(offer, &OfferNote::default(), *id, *release, now)
+            }
+            OfferNotice::MadeWithNote { offer, id, release, note }
+                if is_own(&offer.terms.party) && self.context.is_live() =>
+            {
+                self.file_offer(offer, note, *id, *release, now)
             }
             OfferNotice::Advised { key, told } if is_own(&key.0) => {
                 self.update_offer(key, now, |step, record| step.note_advice(record, *told, now))
@@ -101,6 +106,7 @@ impl Step<'_> {
     fn file_offer(
         &mut self,
         offer: &Offer,
+        note: &OfferNote,
         id: OfferId,
         release: Option<Release>,
         now: Offset,
@@ -115,6 +121,9 @@ impl Step<'_> {
         }
         let key = self.next_offer_key(&name.0)?;
         REFERENCES.insert(&mut self.db, &name, &key.1);
+        if !note.as_str().is_empty() {
+            OFFER_NOTES.insert(&mut self.db, &name, note);
+        }
         let mut record = OfferRecord::new(offer.clone(), id, now);
         record.offer.controls.settle_from = self.present_date(offer.controls.settle_from)?;
         let advice = record.advice();

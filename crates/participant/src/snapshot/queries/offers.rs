@@ -14,7 +14,7 @@ use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::book::{Book, MatchingField};
 use crate::state::openings;
 use crate::state::schema::{
-    ALLEGED_OFFERS, Advice, OFFER_COUNTS, OFFERS, OPEN_OFFERS, OfferKey, OfferRecord, REFERENCES,
+    ALLEGED_OFFERS, Advice, OFFER_COUNTS, OFFER_NOTES, OFFERS, OPEN_OFFERS, OfferKey, OfferRecord, REFERENCES,
     Serial,
 };
 
@@ -79,7 +79,7 @@ impl LedgerSnapshot<'_> {
         is_silent: IsSilent,
     ) -> Answer<OfferStatus> {
         if record.state.is_final() {
-            return Ok(record.status(key.1, self.offset));
+            return self.with_note(record.status(key.1, self.offset));
         }
         let case = record.trade_key().map(|trade| (key.0.clone(), trade));
         let mut theirs = None;
@@ -104,7 +104,14 @@ impl LedgerSnapshot<'_> {
                 status.near_misses.extend(self.near_miss(&record.offer, field)?);
             }
         }
-        Ok(status)
+        self.with_note(status)
+    }
+
+    /// The note has a row of its own, so that no change of the offer repeats it.
+    pub(super) fn with_note(&self, status: OfferStatus) -> Answer<OfferStatus> {
+        let Some(reference) = status.reference.clone() else { return Ok(status) };
+        let note = OFFER_NOTES.get(self.db, &(status.terms.party.clone(), reference))?;
+        Ok(OfferStatus { note: note.unwrap_or_default(), ..status })
     }
 
     fn is_failing(&self, Offer { terms, controls, .. }: &Offer) -> bool {

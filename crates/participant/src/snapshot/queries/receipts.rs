@@ -88,6 +88,12 @@ impl LedgerSnapshot<'_> {
         Ok(ConsortiumKeys { directory: self.registry()?.directory, ..self.keys_without_names()? })
     }
 
+    /// Up to where the ledger has run under a format before 7. It is zero if it never has.
+    pub fn upgraded_at(&self) -> Answer<ledger::Offset> {
+        let row = crate::state::schema::UPGRADED_AT.get(self.db, &())?;
+        Ok(if self.context.is_live() { row.unwrap_or_default() } else { self.offset })
+    }
+
     pub fn keys_without_names(&self) -> Answer<ConsortiumKeys> {
         let eras = ERAS.with_prefix(self.db, &()).collect::<Result<_, _>>()?;
         Ok(ConsortiumKeys {

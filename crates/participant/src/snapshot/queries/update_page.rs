@@ -124,7 +124,8 @@ impl LedgerSnapshot<'_> {
         let mut offers = Vec::new();
         if wanted.offers {
             let (found, reached) = self.changes(party, after, until.min(through))?;
-            (offers, through) = (found, through.min(reached));
+            offers = found.into_iter().map(|it| self.with_note(it)).collect::<Answer<_>>()?;
+            through = through.min(reached);
         }
         if wanted.allegements {
             // A party with no other news is searched further, or every batch would ask about it again.

@@ -27,6 +27,7 @@ impl LedgerSnapshot<'_> {
     pub(crate) fn offer_notice(
         &self,
         offer: &Offer,
+        note: &ledger::OfferNote,
         rng: &mut impl CryptoRng,
     ) -> Answer<Submission> {
         let (party, me) = (&offer.terms.party, self.context.me());
@@ -47,7 +48,8 @@ impl LedgerSnapshot<'_> {
                 others.push(self.contribute(&side, (term, offer.controls), rng)?);
             }
         }
-        let made = (me, OfferNotice::Made { offer: offer.clone(), id, release }.into());
+        let made = OfferNotice::MadeWithNote { offer: offer.clone(), id, release, note: note.clone() };
+        let made = (me, made.into());
         let subject = offer_subject(party, &offer.reference);
         Ok(self.notices([made].into_iter().chain(others), &subject, offer.settle_by)?)
     }

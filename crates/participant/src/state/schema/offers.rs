@@ -365,7 +365,7 @@ impl OfferRecord {
     }
 
     pub fn status(&self, serial: Serial, offset: Offset) -> OfferStatus {
-        let Offer { reference, terms, tolerance, min_partial, settle_by, controls } =
+        let Offer { reference, terms, tolerance, min_partial, settle_by, controls, note } =
             self.offer.clone();
         let (mut waiting_for, mut settlements) = (self.waiting_for.clone(), Vec::new());
         if let Some(pairing) = &self.pairing {
@@ -382,6 +382,7 @@ impl OfferRecord {
             offset,
             number: serial.0,
             reference: Some(reference),
+            note,
             terms,
             tolerance,
             min_partial,
@@ -418,6 +419,7 @@ impl Advice {
             offset,
             number: serial.0,
             reference: None,
+            note: Default::default(),
             terms,
             tolerance: 0,
             min_partial: self.min_partial,
