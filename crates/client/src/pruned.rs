@@ -28,7 +28,10 @@ impl Client {
                     _ => {
                         let message = "One replica has pruned history that another may still have. \
                                        Start that one, or take it out of the profile.";
-                        return Err(Problem { message: message.into(), ..Code::Unavailable.into() });
+                        return Err(Problem {
+                            message: message.into(),
+                            ..Code::Unavailable.into()
+                        });
                     }
                 }
             }
@@ -47,11 +50,13 @@ impl Client {
         let mut stub = self.shared.replicas[replica].connection().await.ok()?.stub();
         match party.map(Party::to_string) {
             Some(party) => {
-                let request = v1::FollowUpdatesRequest { party, after, allegements, instructions, offers };
+                let request =
+                    v1::FollowUpdatesRequest { party, after, allegements, instructions, offers };
                 first_refusal(stub.follow_updates(self.authorized(request)).await).await
             }
             None => {
-                let request = v1::FollowAllUpdatesRequest { after, allegements, instructions, offers };
+                let request =
+                    v1::FollowAllUpdatesRequest { after, allegements, instructions, offers };
                 first_refusal(stub.follow_all_updates(self.authorized(request)).await).await
             }
         }

@@ -131,8 +131,12 @@ impl Feed {
                 return Err(error);
             };
             if code == Code::HistoryPruned {
-                let wanted = Subscription { instructions: true, offers: true, ..Subscription::default() };
-                source.client.check_all_have_pruned(source.party, database.offset(), wanted).await?;
+                let wanted =
+                    Subscription { instructions: true, offers: true, ..Subscription::default() };
+                source
+                    .client
+                    .check_all_have_pruned(source.party, database.offset(), wanted)
+                    .await?;
             }
             match code {
                 Code::HistoryPruned if self.accepts_gaps => {

@@ -34,7 +34,11 @@ impl Origin {
         let Particulars { transaction_type, trade_date, common_id, form } = &self.particulars;
         let form = if *form == QuantityForm::FaceAmount { 'F' } else { 'U' };
         let (date, id) = (trade_date.as_deref().unwrap_or(NO_DATE), common_id.as_deref());
-        let text = format!("{MARK} {:016x} {form} {transaction_type} {date} {}", self.digest, id.unwrap_or_default());
+        let text = format!(
+            "{MARK} {:016x} {form} {transaction_type} {date} {}",
+            self.digest,
+            id.unwrap_or_default()
+        );
         text.parse().expect("a CmonId has up to 35 characters that XML can hold")
     }
 
@@ -45,7 +49,11 @@ impl Origin {
         };
         let particulars = Particulars {
             transaction_type: Particulars::is_transaction_type(kind).then(|| kind.into())?,
-            trade_date: date.parse::<Date>().ok().filter(|it| it.year() > 1970).map(|it| it.to_string()),
+            trade_date: date
+                .parse::<Date>()
+                .ok()
+                .filter(|it| it.year() > 1970)
+                .map(|it| it.to_string()),
             common_id: (!id.is_empty()).then(|| id.into()),
             form: if form == "F" { QuantityForm::FaceAmount } else { QuantityForm::Units },
         };
@@ -60,7 +68,9 @@ mod tests {
     #[test]
     fn a_note_gives_back_all_that_went_into_it_and_another_programs_gives_nothing() {
         let longest = "𝄞".repeat(35);
-        for (date, id) in [(None, None), (Some("2027-03-01"), Some(" a b ")), (None, Some(&*longest))] {
+        for (date, id) in
+            [(None, None), (Some("2027-03-01"), Some(" a b ")), (None, Some(&*longest))]
+        {
             let particulars = Particulars {
                 transaction_type: "REPU".into(),
                 trade_date: date.map(Into::into),

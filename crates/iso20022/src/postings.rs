@@ -47,11 +47,18 @@ fn payment(movements: &[Movement], place: usize) -> Option<(Asset, u64)> {
     let cash = movements.iter().filter(|it| {
         !is_paid_with_another && it.is_against(own) && it.leg.instrument == first.leg.instrument
     });
-    Some((first.asset.clone(), cash.fold(0, |sum: u64, it| sum.saturating_add(it.leg.amount.get()))))
+    Some((
+        first.asset.clone(),
+        cash.fold(0, |sum: u64, it| sum.saturating_add(it.leg.amount.get())),
+    ))
 }
 
 impl Session {
-    async fn movements<'a>(&self, party: &Party, legs: &'a [Leg]) -> Result<Vec<Movement<'a>>, Problem> {
+    async fn movements<'a>(
+        &self,
+        party: &Party,
+        legs: &'a [Leg],
+    ) -> Result<Vec<Movement<'a>>, Problem> {
         let mut movements = Vec::new();
         for leg in legs {
             for (is_credit, counterparty) in leg.postings_of(party) {
@@ -72,8 +79,10 @@ impl Session {
         let settled = batch.offers.iter().filter_map(|it| Some((it.settlements.last()?, it)));
         let (settled, mut postings) = (HashMap::<_, _>::from_iter(settled), Vec::new());
         for update in batch.updates.iter().filter(|it| it.outcome == Outcome::Committed) {
-            let trade = TradeKey { submitter: update.submitter.clone(), id: update.trade_id.clone() };
-            let (offer, movements) = (settled.get(&trade), self.movements(party, &update.legs).await?);
+            let trade =
+                TradeKey { submitter: update.submitter.clone(), id: update.trade_id.clone() };
+            let (offer, movements) =
+                (settled.get(&trade), self.movements(party, &update.legs).await?);
             // An offer may be paid for with any instrument.
             let currency = offer.and_then(|it| it.terms.currency());
             let price = movements.iter().find(|it| Some(&it.leg.instrument) == currency);
@@ -90,7 +99,8 @@ impl Session {
                     is_credit: it.is_credit,
                     counterparty: self.holder(it.counterparty).await?,
                     payment: price.clone().or_else(|| payment(&movements, place)),
-                    is_settlement: offer.is_some() || movements.iter().any(|other| other.is_against(it)),
+                    is_settlement: offer.is_some()
+                        || movements.iter().any(|other| other.is_against(it)),
                     kind: it.leg.kind,
                     memo: it.leg.memo.clone(),
                 });
@@ -109,17 +119,21 @@ impl Session {
         if is_of_offer || instruction.state == InstructionState::Alleged {
             return Ok(Vec::new());
         }
-        let (movements, mut legs) = (self.movements(&instruction.party, &instruction.legs).await?, Vec::new());
+        let (movements, mut legs) =
+            (self.movements(&instruction.party, &instruction.legs).await?, Vec::new());
         for (place, own) in movements.iter().enumerate().filter(|(_, it)| !it.is_cash()) {
             let (payment, mut offer) = (payment(&movements, place), as_offer(&instruction, own));
-            offer.terms.cash = (payment.as_ref())
-                .and_then(|(currency, units)| Some((currency.instrument.clone(), Amount::new(*units).ok()?)));
+            offer.terms.cash = (payment.as_ref()).and_then(|(currency, units)| {
+                Some((currency.instrument.clone(), Amount::new(*units).ok()?))
+            });
             // ISO has no reason for a shortage of another leg's securities.
             let is_foreign = |short: &Instrument| {
                 *short != own.leg.instrument
                     && movements.iter().any(|it| it.leg.instrument == *short && !it.is_cash())
             };
-            offer.waiting_for.retain(|it| !matches!(it, Obstacle::Funds(short) if is_foreign(short)));
+            offer
+                .waiting_for
+                .retain(|it| !matches!(it, Obstacle::Funds(short) if is_foreign(short)));
             legs.push(Described {
                 currency: payment.map(|(currency, _)| currency),
                 trade: Some(instruction.key.id.clone()),
@@ -139,7 +153,11 @@ fn as_offer(instruction: &InstructionStatus, movement: &Movement) -> OfferStatus
         note: Default::default(),
         terms: OfferTerms {
             party: instruction.party.clone(),
-            direction: if movement.is_credit { OfferDirection::Receive } else { OfferDirection::Deliver },
+            direction: if movement.is_credit {
+                OfferDirection::Receive
+            } else {
+                OfferDirection::Deliver
+            },
             counterparty: movement.counterparty.clone(),
             instrument: movement.leg.instrument.clone(),
             quantity: movement.leg.amount,

@@ -279,7 +279,8 @@ impl Session {
             let kind = if is_cash { "cash" } else { "securities" };
             let subject = format_args!("{kind} {party} {submitter} {id} {}", branch.count());
             let id = branch.id(it.at, subject, it.place);
-            let document = if is_cash { it.notification(&id, &owner) } else { it.confirmation(&owner) };
+            let document =
+                if is_cash { it.notification(&id, &owner) } else { it.confirmation(&owner) };
             let mut message = Outgoing::new(id, Some(&owner), it.trade.id.as_str(), document);
             message.is_possible_duplicate = it.at <= self.state.place().doubted_through;
             news.notifications.push(message);

@@ -64,7 +64,9 @@ impl Session {
         let identity = (client.founded_at().await?, blake3::hash(owner.as_bytes()).into());
         let present = client.offset().await?;
         let (history_begins, upgraded_at) = match state.place().identity {
-            None => (start_of_history(gateway, &client, identity.0).await?, client.upgraded_at().await?),
+            None => {
+                (start_of_history(gateway, &client, identity.0).await?, client.upgraded_at().await?)
+            }
             Some(_) => Default::default(),
         };
         let check = state.change(move |tables| {

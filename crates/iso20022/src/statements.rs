@@ -10,9 +10,7 @@ use client::{ConsortiumKeys, Holdings, ReadAt, Show};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use jiff::civil::Date;
-use ledger::{
-    Calendar, Code, InstrumentKind, OfferFilter, Offset, Party, Problem,
-};
+use ledger::{Calendar, Code, InstrumentKind, OfferFilter, Offset, Party, Problem};
 
 use crate::GatewayError;
 use crate::branch::Branch;

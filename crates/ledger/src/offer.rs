@@ -6,8 +6,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Code, Controls, InstructionState, Instrument, Leg, Obstacle, OfferNote, Offset, Party, Priority,
-    Problem, Term, TradeKey,
+    Amount, Code, Controls, InstructionState, Instrument, Leg, Obstacle, OfferNote, Offset, Party,
+    Priority, Problem, Term, TradeKey,
 };
 
 const MAX_REFERENCE_CHARS: usize = 64;
@@ -227,7 +227,11 @@ impl Offer {
             Priority::Unspecified => Priority::Normal,
             given => given,
         };
-        Self { controls: Controls { priority, revision: 0, ..self.controls }, note: OfferNote::default(), ..self.clone() }
+        Self {
+            controls: Controls { priority, revision: 0, ..self.controls },
+            note: OfferNote::default(),
+            ..self.clone()
+        }
     }
 
     pub fn check(&self) -> Result<(), Problem> {

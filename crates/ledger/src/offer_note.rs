@@ -29,7 +29,8 @@ impl FromStr for OfferNote {
         if text.len() > MAX_BYTES {
             return Err(Problem::new(Code::TooLarge, "A `note` has at most 256 bytes"));
         }
-        let unfit = || Problem::new(Code::InvalidRequest, "A `note` has only characters that XML can hold");
+        let unfit =
+            || Problem::new(Code::InvalidRequest, "A `note` has only characters that XML can hold");
         is_xml(text).then(|| Self(text.into())).ok_or_else(unfit)
     }
 }
@@ -61,6 +62,9 @@ mod tests {
         let longest: OfferNote = "é".repeat(128).parse().unwrap();
         assert_eq!(format!("{longest:?}"), "OfferNote(256 bytes)");
         let refusal = |text: &str| text.parse::<OfferNote>().unwrap_err().code;
-        assert_eq!([refusal(&"x".repeat(257)), refusal("a\0")], [Code::TooLarge, Code::InvalidRequest]);
+        assert_eq!(
+            [refusal(&"x".repeat(257)), refusal("a\0")],
+            [Code::TooLarge, Code::InvalidRequest]
+        );
     }
 }

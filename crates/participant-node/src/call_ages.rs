@@ -43,7 +43,8 @@ mod tests {
     #[test]
     fn a_token_that_has_neighbours_can_show_no_queue() {
         let own = Parties::from_iter(["bank-a".parse().unwrap()]);
-        let is_timed = |act| CallAges::of(&Claims::new(Parties::All, act, Duration::from_secs(60))).is_some();
+        let is_timed =
+            |act| CallAges::of(&Claims::new(Parties::All, act, Duration::from_secs(60))).is_some();
         assert_eq!([own, Parties::NONE, Parties::All].map(is_timed), [false, false, true]);
     }
 

@@ -137,7 +137,16 @@ impl Tls {
         server.alpn_protocols = names.chain([ANY_VERSION.into()]).collect();
         let (connector, server) = (Arc::new(client).into(), Arc::new(server));
         let (sequencers, knocker) = (Pins::watch(authority, pinned)?, knocker.map(Arc::new));
-        Ok(Self { identity, versions, sequencers, knocker, replicas_tag: None, connector, server, verifier })
+        Ok(Self {
+            identity,
+            versions,
+            sequencers,
+            knocker,
+            replicas_tag: None,
+            connector,
+            server,
+            verifier,
+        })
     }
 
     /// For a replica, with a secret that all replicas share and that serves nothing else.

@@ -204,7 +204,10 @@ async fn a_feed_records_no_gap_while_the_twin_that_has_the_history_is_down() {
     office.test.nodes.stop(twin).await.unwrap();
     let log = office.test.dir().join("feed.log");
     let mut command = office.command("bank-c");
-    command.arg("--accept-gaps").env("HARBOURLINE_LOG", "warn").stderr(std::fs::File::create(&log).unwrap());
+    command
+        .arg("--accept-gaps")
+        .env("HARBOURLINE_LOG", "warn")
+        .stderr(std::fs::File::create(&log).unwrap());
     let _feed = crate::Feed(command.spawn().unwrap());
     let says_why = async || std::fs::read_to_string(&log).ok()?.find("another may still have");
     eventually("it waits for the twin", says_why).await;

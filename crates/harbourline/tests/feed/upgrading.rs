@@ -54,7 +54,11 @@ async fn offers_that_were_passed_over_and_then_pruned_are_a_gap() {
     let office = BackOffice::open(&Consortium { history_seconds, ..consortium(3) }).await;
     // Once it is withdrawn and pruned, the node has no trace of it for `bank-c`.
     office.offer("deliver 7 EUR --to bank-c --as bank-a --reference early");
-    success(harbourline().args("offers cancel early --as bank-a --dir".split(' ')).arg(office.test.dir()));
+    success(
+        harbourline()
+            .args("offers cancel early --as bank-a --dir".split(' '))
+            .arg(office.test.dir()),
+    );
     let passed = office.pass_over_offers().await;
     let (client, party) = (office.test.client("bank-c").await, party("bank-c"));
     let is_pruned = async || client.follow_offers(&party, Offset::ZERO).next().await?.err();

@@ -65,7 +65,8 @@ async fn an_outbox_that_is_open_to_all_is_shut() {
 async fn a_gateway_refuses_to_start_on_an_open_outbox_that_it_cannot_shut() {
     let test = market().await;
     fs::create_dir(test.dir().join("gateway")).unwrap();
-    symlink(format!("/proc/{}/task", std::process::id()), test.dir().join("gateway/outbox")).unwrap();
+    symlink(format!("/proc/{}/task", std::process::id()), test.dir().join("gateway/outbox"))
+        .unwrap();
     let (_, why) = failure(&mut command(&test, "iso20022 gateway --as bank-a"));
     assert!(why.contains("is open to all users") && why.contains("chmod o-rwx"), "{why}");
 }

@@ -141,8 +141,17 @@ async fn a_new_state_confirms_only_the_part_that_moves_and_as_it_was_instructed(
     buyer.expect("sese.031", &[">after<"]).await;
     run(&test, "issue 60000 XS0001 --to bank-b --as registrar");
     let last = buyer.expect("sese.025", &[]).await;
-    let paths = ["SttldQty/FaceAmt", "PrevslySttldQty/FaceAmt", "SttldAmt/Amt", "SctiesTxTp/Cd", "TradDt/Dt/Dt"];
-    assert_eq!(paths.map(|it| field(&last, it)), ["60000", "40000", "59700.00", "REPU", "2026-03-02"]);
+    let paths = [
+        "SttldQty/FaceAmt",
+        "PrevslySttldQty/FaceAmt",
+        "SttldAmt/Amt",
+        "SctiesTxTp/Cd",
+        "TradDt/Dt/Dt",
+    ];
+    assert_eq!(
+        paths.map(|it| field(&last, it)),
+        ["60000", "40000", "59700.00", "REPU", "2026-03-02"]
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -30,7 +30,8 @@ fn the_example_settles_at_the_deliverers_amount_and_answers_a_broken_file() {
             "SttldAmt/CdtDbtInd",
             "TradDt/Dt/Dt",
         ];
-        let confirmations = messages.iter().filter(|it| it.contains("sese.025") && !it.contains("ISSU"));
+        let confirmations =
+            messages.iter().filter(|it| it.contains("sese.025") && !it.contains("ISSU"));
         let confirmed = Vec::from_iter(confirmations.map(|it| paths.map(|path| field(it, path))));
         assert_eq!(confirmed, [[reference, "100000", "99500.00", sign, "2026-03-02"]]);
         assert_eq!(
@@ -398,7 +399,10 @@ async fn an_instruction_with_the_date_code_matches_an_offer_without_a_date_that_
     buyer.send(&instruction);
     buyer.expect("sese.024", &["<Umtchd>"]).await;
     fund(test.cluster(), "bank-b", "XS0001", 100_000).await;
-    run(&test, "offer deliver 100000 XS0001 --to bank-a --settle-within 1h --as bank-b --reference S");
+    run(
+        &test,
+        "offer deliver 100000 XS0001 --to bank-a --settle-within 1h --as bank-b --reference S",
+    );
     buyer.expect("sese.025", &["P-77", code]).await;
 }
 

@@ -95,9 +95,9 @@ impl Session {
             after = reached;
         }
         let finish = self.state.change(move |tables| {
- tables.report_news(news)?;
- tables.parties.put(party.as_str(), &None)
- });
- finish.await
+            tables.report_news(news)?;
+            tables.parties.put(party.as_str(), &None)
+        });
+        finish.await
     }
 }

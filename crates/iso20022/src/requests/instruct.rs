@@ -108,7 +108,8 @@ impl Session {
                     let (made_by, particulars) = (Some(number), Some(particulars));
                     // It could otherwise settle before its hold or cancellation has come again.
                     offer.controls.is_held |= consent.is_withheld;
-                    let note = Note { made_by, particulars, instruction, consent, ..Note::default() };
+                    let note =
+                        Note { made_by, particulars, instruction, consent, ..Note::default() };
                     tables.notes.put(key, &note)?;
                     tables.owners.put((key.1, key.0), &ids)?;
                 }
@@ -169,7 +170,8 @@ impl Session {
                 }
                 // Any other code would tell the bank that nothing can settle under the reference.
                 Ok(_) if reason.code != "REFE" => {
-                    let why = format!("An earlier instruction with this TxId stands. {}", reason.text);
+                    let why =
+                        format!("An earlier instruction with this TxId stands. {}", reason.text);
                     reason = Reason::new("REFE", why);
                 }
                 Err(problem) if crate::is_own_trouble(&problem) => return Err(problem.into()),
@@ -229,11 +231,14 @@ impl Session {
             (case.number, offer.terms.party.clone(), offer.reference.clone());
         let owner = self.holder(&party).await?;
         let made = self.make(offer.clone(), was_sent).await.map_err(Stop::from);
-        let (is_made, answer) = match made.and_then(|it| check_particulars(&case.request.action, it)) {
-            Ok(status) => (true, self.status_answer(case, &owner, status).await?),
-            Err(Stop::Rejected(reason)) => (false, self.answer_unmade(case, Some(&owner), reason).await?),
-            Err(Stop::Failed(error)) => return Err(error),
-        };
+        let (is_made, answer) =
+            match made.and_then(|it| check_particulars(&case.request.action, it)) {
+                Ok(status) => (true, self.status_answer(case, &owner, status).await?),
+                Err(Stop::Rejected(reason)) => {
+                    (false, self.answer_unmade(case, Some(&owner), reason).await?)
+                }
+                Err(Stop::Failed(error)) => return Err(error),
+            };
         let given = match &case.request.action {
             Action::Instruct(Ok(it)) if is_made => Some((it.particulars.clone(), digest_of(it))),
             _ => None,
@@ -355,7 +360,8 @@ impl Session {
             quantity,
             cash: cash.map(|(currency, amount)| (currency.instrument, amount)),
         };
-        let settle_by = settle_from.unwrap_or_default().max(self.now().await?).plus(self.gateway.keep_open);
+        let settle_by =
+            settle_from.unwrap_or_default().max(self.now().await?).plus(self.gateway.keep_open);
         let (priority, is_held) = (given.priority, given.is_held);
         Ok(Offer {
             tolerance,

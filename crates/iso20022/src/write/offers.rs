@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use ledger::{
-    Calendar, Hours, InstructionState, InstrumentKind, NearMiss, Obstacle, OfferStatus, TradeId, Window,
+    Calendar, Hours, InstructionState, InstrumentKind, NearMiss, Obstacle, OfferStatus, TradeId,
+    Window,
 };
 
 use super::Document;

@@ -30,7 +30,13 @@ pub struct MakeOffer {
 
 impl MakeOffer {
     pub fn new(offer: Offer, waits: bool) -> Self {
-        Self { offer: offer.as_filed(), note: offer.note, waits, sent_until: None, barrier: ReadBarrier::default() }
+        Self {
+            offer: offer.as_filed(),
+            note: offer.note,
+            waits,
+            sent_until: None,
+            barrier: ReadBarrier::default(),
+        }
     }
 
     /// A repeat gives the offer as it was made, or as it stands now.
@@ -112,7 +118,12 @@ impl Command for MakeOffer {
             if !is_on_its_way && !offer.terms.delivers() {
                 snapshot.check_backlog(offer.settle_by, rng)?;
             }
-            Ok((waiting, (!is_on_its_way).then(|| snapshot.offer_notice(offer, &self.note, rng)).transpose()?))
+            Ok((
+                waiting,
+                (!is_on_its_way)
+                    .then(|| snapshot.offer_notice(offer, &self.note, rng))
+                    .transpose()?,
+            ))
         })?;
         if let Some(submission) = send {
             self.sent_until = None;

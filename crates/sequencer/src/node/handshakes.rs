@@ -168,7 +168,9 @@ mod tests {
         let (other, folder) = (shell::Authority::generate().unwrap(), tempfile::tempdir().unwrap());
         let stranger =
             Tls::load(&other.issue_files(Identity::Sequencer(2), folder.path()).unwrap());
-        assert!(replica_overtakes_most_of(Some(stranger.unwrap().with_replicas_tag([2; 32]))).await);
+        assert!(
+            replica_overtakes_most_of(Some(stranger.unwrap().with_replicas_tag([2; 32]))).await
+        );
     }
 
     /// The crowd are members, unless they are `strangers`. One thread does all, as at a replica that is short of processors.

@@ -80,7 +80,10 @@ fn a_revocation_takes_the_urgent_lane_and_no_grant_uses_up_its_room() {
     let granted = classes(&scene.stage.log);
     scene.stage.revoke("a", "mallory");
     let revoked = classes(&scene.stage.log)[granted.len()];
-    assert!(revoked == stream::Class::Urgent && !granted.contains(&revoked), "{revoked:?} after {granted:?}");
+    assert!(
+        revoked == stream::Class::Urgent && !granted.contains(&revoked),
+        "{revoked:?} after {granted:?}"
+    );
 }
 
 #[test]

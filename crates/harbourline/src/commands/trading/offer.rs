@@ -99,7 +99,8 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         Direction::Deliver { to, details } => (OfferDirection::Deliver, to, details),
         Direction::Receive { from, details } => (OfferDirection::Receive, from, details),
     };
-    let Details { quantity, instrument, cash, reference, tolerance, min_partial, note, .. } = details;
+    let Details { quantity, instrument, cash, reference, tolerance, min_partial, note, .. } =
+        details;
     let wait = if details.wait { Wait::ForOutcome } else { Wait::No };
     details.caller.call(async |connection| {
         let (client, party) = (&connection.client, connection.party()?.clone());

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use base::version::Feature;
 use ledger::{
-    Code, Coordination, InstructionState, Obstacle, Offer, OfferNote, OfferStatus, OfferTerms, Offset, Party,
-    Term, TradeKey,
+    Code, Coordination, InstructionState, Obstacle, Offer, OfferNote, OfferStatus, OfferTerms,
+    Offset, Party, Term, TradeKey,
 };
 use seal::Release;
 use store::{Read, StoreError};
@@ -28,9 +28,9 @@ use crate::state::change_log::Changeable;
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::schema::{
     Advice, Bond, CLOSED_REFERENCES, Expiry, INSTRUCTION_RECORDS, InstructionKey,
-    InstructionRecord, MATCH_TIMES, OFFER_CHANGES, OFFER_COUNTS, OFFER_LINKS, OFFER_NOTES, OFFERS, OPEN_OFFERS,
-    OfferId, OfferKey, OfferLink, OfferName, OfferRecord, PUT_OFF_CHANGES, Pairing, REFERENCES,
-    Serial, Stance, Timer, UNTOLD_OFFERS,
+    InstructionRecord, MATCH_TIMES, OFFER_CHANGES, OFFER_COUNTS, OFFER_LINKS, OFFER_NOTES, OFFERS,
+    OPEN_OFFERS, OfferId, OfferKey, OfferLink, OfferName, OfferRecord, PUT_OFF_CHANGES, Pairing,
+    REFERENCES, Serial, Stance, Timer, UNTOLD_OFFERS,
 };
 
 /// An offer to receive is alleged only if it is still unmatched after this long, unless it asks after a dropped one.

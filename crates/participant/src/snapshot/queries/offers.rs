@@ -14,8 +14,8 @@ use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::book::{Book, MatchingField};
 use crate::state::openings;
 use crate::state::schema::{
-    ALLEGED_OFFERS, Advice, OFFER_COUNTS, OFFER_NOTES, OFFERS, OPEN_OFFERS, OfferKey, OfferRecord, REFERENCES,
-    Serial,
+    ALLEGED_OFFERS, Advice, OFFER_COUNTS, OFFER_NOTES, OFFERS, OPEN_OFFERS, OfferKey, OfferRecord,
+    REFERENCES, Serial,
 };
 
 /// A page ends after so many rows, however few of them it shows.

@@ -48,7 +48,8 @@ impl LedgerSnapshot<'_> {
                 others.push(self.contribute(&side, (term, offer.controls), rng)?);
             }
         }
-        let made = OfferNotice::MadeWithNote { offer: offer.clone(), id, release, note: note.clone() };
+        let made =
+            OfferNotice::MadeWithNote { offer: offer.clone(), id, release, note: note.clone() };
         let made = (me, made.into());
         let subject = offer_subject(party, &offer.reference);
         Ok(self.notices([made].into_iter().chain(others), &subject, offer.settle_by)?)
