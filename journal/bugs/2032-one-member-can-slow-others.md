@@ -1,12 +1,29 @@
-# 2032: one member or caller can slow others
+# 2032: one member or caller could slow others
 
-**This bug is open.** An independent, model-run reading of the journal listed six ways. None moves money, and no fix was tried.
+An independent, model-run reading of the journal listed six ways. None moved money. Three had bugs of their own: [3736](3736-a-member-that-never-votes-aborts-its-batches.md),
+[3737](3737-an-issuer-reserved-funds-after-an-earlier-deadline.md) and [4540](4540-the-default-quota-lets-a-member-fill-others-disks.md). The other three are fixed here.
 
-| way | how it stands |
-| --- | --- |
-| A counterparty asks to cancel and lifts that, again and again | `a_counterparty_cannot_lengthen_a_partys_history_at_will` is expected to fail. Each change is true, and the party must see the latest. A second reading agrees: a cap would either hide a standing request or refuse to lift one, and replacing earlier changes would rewrite what followers have read. The party ends it by cancelling too |
-| A member never votes on a batch (3736) | `a_member_that_never_votes_holds_up_no_trade_of_others_in_its_batch` is expected to fail. A batch has one verdict |
-| A coordinator uses a release after an earlier deadline (3737) | [Fixed since](3737-an-issuer-reserved-funds-after-an-earlier-deadline.md) |
-| A token lies in `sent_us` | `a_caller_whose_stamps_stand_still_shows_no_queue` is expected to fail. It shows the false wait, and not the shedding. A real queue in a client gives the same stamps, and they count only while the API is saturated |
-| A stranger claims to be a replica in a handshake | `it_also_overtakes_strangers_that_claim_to_be_replicas` is expected to fail. Checking the claim first costs as much as the answer, and outside the queue a stranger could have that done on every thread |
-| The default quota is large | It is [bug 4540](4540-the-default-quota-lets-a-member-fill-others-disks.md) |
+## A counterparty asks to cancel and lifts that, again and again
+
+Each change is true, and the party must see the latest, so its history grew. A cap at the receiver would hide a standing request, and replacing earlier changes would rewrite what followers have read.
+So the offer's own node refuses a release once the offer has had 1,000 changes. The offer then stays held, which is true, and can be cancelled. A cap of 100 was considered, but a refused release leaves a funded trade unsettled, and no honest day should reach it.
+That stops a client. A member that rewrites its node is bound by its quota, as with anything else that it sends.
+
+`a_counterparty_cannot_lengthen_a_partys_history_at_will` now runs to the cap, and then wants no growth at all.
+
+## A token lies in `sent_us`
+
+Stamps that stand still look like a queue in front of the node, which then sheds everybody's new work while its API is saturated. A real queue gives the same stamps, so no check can tell.
+
+A study proposed that a token's stamps shed only its own calls. That takes a second controller for each token, in a mechanism that has about 130 constants and is to be replaced.
+Instead, stamps count only from a token that may act for all parties, which has no neighbour. A tenant's token is held to its own quota of calls, which refuses it early too. The driver uses tokens for all parties, so no measured figure changes.
+
+`a_token_that_has_neighbours_can_show_no_queue` replaces a test that asked the impossible, that such stamps show no wait.
+
+## A stranger claims to be a replica
+
+Replicas have a queue of handshakes to themselves, and anybody could claim a place in it. Checking a signature first costs as much as the answer.
+The claim is now 32 bytes that are derived from the archive's key, and checking it is one comparison. While that key is being replaced, replicas with different keys wait among the members.
+Whoever can read the replicas' own traffic can copy the tag, and gains only the place in the queue.
+
+`it_also_overtakes_strangers_that_claim_to_be_replicas` shows it.

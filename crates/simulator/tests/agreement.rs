@@ -176,27 +176,24 @@ fn a_coordinator_fetches_the_allegement_of_a_short_side_that_it_had_no_room_for(
 }
 
 #[test]
-#[should_panic(expected = "known issue 2032")]
 fn a_counterparty_cannot_lengthen_a_partys_history_at_will() {
     let mut stage = Stage::default();
     stage.make_offer(offer("sale", "a delivers b 1 BOND")).unwrap();
     stage.make_offer(offer("purchase", "b receives a 1 BOND")).unwrap();
-    let [earlier, later] = [(); 2].map(|()| {
-        for _ in 0..50 {
+    let release = Amendment { hold: Some(false), ..Amendment::default() };
+    let [earlier, later] = [501, 50].map(|rounds| {
+        let refusals = (0..rounds).filter_map(|_| {
             pass(&mut stage, SECOND);
             stage.cancel_offer("b", "purchase").unwrap();
             pass(&mut stage, SECOND);
-            stage
-                .amend_offer(
-                    "b",
-                    "purchase",
-                    Amendment { hold: Some(false), ..Amendment::default() },
-                )
-                .unwrap();
-        }
-        stage.offer_changes("a", Offset::ZERO).unwrap().len()
+            stage.amend_offer("b", "purchase", release).err().map(|it| it.code)
+        });
+        (Vec::from_iter(refusals), stage.offer_changes("a", Offset::ZERO).unwrap().len())
     });
-    assert!(later < earlier + 50, "known issue 2032: {earlier}, and then {later}");
+    assert_eq!(earlier.0, [ledger::Code::TooLarge]);
+    assert_eq!(later, (vec![ledger::Code::TooLarge; 50], earlier.1));
+    stage.cancel_offer("a", "sale").unwrap();
+    assert!(stage.offer("a", "sale").state.is_final());
 }
 
 /// Bug 3760.

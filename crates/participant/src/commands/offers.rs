@@ -18,6 +18,8 @@ use crate::state::change_log::Changeable;
 use crate::state::schema::OfferRecord;
 use crate::{CallError, LedgerSnapshot, Tie, Topic};
 
+const MAX_REVISION_TO_RELEASE: u32 = 1_000;
+
 pub struct MakeOffer {
     offer: Offer,
     note: ledger::OfferNote,
@@ -193,6 +195,18 @@ fn change_of(
     Ok(change.filter(|it| *it != OfferChange::standing(record)))
 }
 
+/// The counterparty's history has each hold and each release, so they cannot alternate without end.
+fn check_release(change: &OfferChange, record: &OfferRecord) -> Result<(), Problem> {
+    let controls = record.offer.controls;
+    let releases = controls.is_held && !change.controls.is_held
+        || record.is_cancel_requested && !change.is_cancel_requested;
+    if releases && controls.revision >= MAX_REVISION_TO_RELEASE {
+        let rule = "An offer that has had 1,000 changes is released no more. Cancel it, and make another";
+        return Err(Problem::new(Code::TooLarge, rule));
+    }
+    Ok(())
+}
+
 fn look(
     call: &Revising,
     snapshot: &LedgerSnapshot,
@@ -227,6 +241,7 @@ fn look(
     let next = call.next(snapshot, record.made_at, turn, change.is_none())?;
     Ok(match next {
         Next::Send if !is_ending => {
+            change.iter().try_for_each(|it| check_release(it, &record))?;
             // A date may have moved beyond the deadline, and that must not block a hold.
             if let Some(change) = change.filter(|it| it.settle_by != status.settle_by) {
                 if change.settle_by <= now {
