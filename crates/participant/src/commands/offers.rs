@@ -201,7 +201,8 @@ fn check_release(change: &OfferChange, record: &OfferRecord) -> Result<(), Probl
     let releases = controls.is_held && !change.controls.is_held
         || record.is_cancel_requested && !change.is_cancel_requested;
     if releases && controls.revision >= MAX_REVISION_TO_RELEASE {
-        let rule = "An offer that has had 1,000 changes is released no more. Cancel it, and make another";
+        let rule =
+            "An offer that has had 1,000 changes is released no more. Cancel it, and make another";
         return Err(Problem::new(Code::TooLarge, rule));
     }
     Ok(())
