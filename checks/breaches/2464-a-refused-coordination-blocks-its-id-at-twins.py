@@ -4,8 +4,8 @@
 bank-a has twins. It coordinates a trade with an expiry an hour ahead while bank-b is down, and the call fails with `NODE_SILENT`. bank-b comes back and both sides instruct.
 bank-a coordinates again, now with 20 s, and gets `ID_CONFLICT`, which says that the failed call's time stands. Nothing stands, and nothing settles.
 
-The cause: `advance` (participant/src/snapshot/submissions/trade_command.rs) logs `CoordinationHeld` for the twin before it asks whether the sides' nodes are heard. The row stays
-when the call is then refused. With CONTROL=1 bank-a has one replica."""
+The cause: the call logged its expiry for the twin before it asked whether the sides' nodes were heard, and the row stayed
+when it was then refused. With CONTROL=1 bank-a has one replica."""
 from harness import *
 
 
@@ -20,10 +20,10 @@ def scenario():
         c.send(link, "bank-a", "coordinate", dict(sides=["bank-a", "bank-b"], expires_at=int(time.time() + seconds) * 10**6, wait=True, **terms))
         return json.load(link.getresponse())
 
-    threading.Timer(0.5, c.kill, ["bank-b"]).start()
+    assert outcome(c.call("bank-a", "coordinate", sides=["bank-b"], coordinator="bank-a", trade_id="probe", settle_by=FAR)) == "PENDING"
+    c.kill("bank-b")
+    assert until(lambda: "KIND_NODE" in str(c.call("bank-a", "instruction", party="bank-a", coordinator="bank-a", trade_id="probe")), 30)
     first = outcome(coordinate(3600))
-    if first == "error UNAVAILABLE":
-        return "the first call leaves its outcome open"
     assert first == "error NODE_SILENT", first
     c.up("bank-b")
     for party in "bank-a", "bank-b":

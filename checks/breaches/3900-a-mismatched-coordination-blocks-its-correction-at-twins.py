@@ -1,13 +1,11 @@
 #!/usr/bin/env python3
-"""ledger.proto: "A failed call changes nothing, unless its code is `UNAVAILABLE` or `INTERNAL`". instructions.md: a coordination without a
-settle-by time "lasts only as long as its call". What worked with the last release keeps working. (E2, N9)
+"""ledger.proto: "A failed call changes nothing, unless its code is `UNAVAILABLE` or `INTERNAL`". What worked with the last release keeps working. (E2, N9)
 
 Trigger: no fault. A coordinator with twins forgets a side, and gets INSTRUCTION_MISMATCH with "Coordinate again with the right sides". It
 does so, with a fresh expiry, and gets ID_CONFLICT, since the failed call's time "stands". The sides' instructions expire.
-Format 5 and a lone node commit the trade. With HANG_UP=1 the first call is right, and its client hangs up.
+Format 5 and a lone node commit the trade.
 
-Cause: the fix of 2464 takes a logged expiry back only if admission turns the call away (`turned_away` in participant/src/commands/submit.rs),
-and not after any other failure. Since the fix of 3000, `keep_to` refuses a later expiry too.
+Cause: the failed call's expiry stayed in the log, and barred any other.
 
 CONTROL=1 gives the coordinator one replica.
 """
@@ -33,14 +31,8 @@ def scenario():
 
     sides = threading.Timer(3, instruct)
     sides.start()
-    if os.environ.get("HANG_UP"):
-        link = c.connect("central-bank")
-        c.send(link, "central-bank", "coordinate", coordination("a", "b"))
-        time.sleep(1)
-        link.close()
-    else:
-        first = outcome(c.call("central-bank", "coordinate", **coordination("a")))
-        assert first == "error INSTRUCTION_MISMATCH", first
+    first = outcome(c.call("central-bank", "coordinate", **coordination("a")))
+    assert first == "error INSTRUCTION_MISMATCH", first
     sides.join()
     again = c.call("central-bank", "coordinate", **coordination("a", "b"))
     if outcome(again) != "COMMITTED":

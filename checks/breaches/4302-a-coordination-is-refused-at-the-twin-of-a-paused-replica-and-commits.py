@@ -5,9 +5,8 @@ A coordinator with twins is answered PENDING for a coordination that lasts a min
 twin, waits two seconds and hangs up. Its next try there has a nearer expiry, and is REFUSED where it should get ID_CONFLICT. The first replica then runs
 on, the sides instruct, and the money moves.
 
-Cause: a call that hangs up takes back the logged expiry even if another replica's call has logged it (`drop_coordination` in
-participant/src/snapshot/submissions/held_coordinations.rs). Only that other replica logs it again, so nothing guards the id for as long as it is paused,
-cut off or behind. CONTROL=1 leaves out the repeat that hangs up."""
+Cause: the coordination was in one replica's memory, and a call that hung up took its logged expiry back, even if the other replica had logged it.
+CONTROL=1 leaves out the repeat that hangs up."""
 import os
 import signal
 import time

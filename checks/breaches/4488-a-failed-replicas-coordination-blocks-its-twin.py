@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-"""docs/integrate/instructions.md: a coordination without a settle-by time "lasts only as long as its call". This is what the fix of 3900 leaves.
+"""docs/integrate/instructions.md: a coordination "stands until it expires, even if its call hangs up", and either replica sees it through.
 
-A coordinator's replica is killed while such a call waits. The client goes to the twin with a fresh expiry, and gets ID_CONFLICT.
+A coordinator's replica is killed while a call without a settle-by time waits. The client goes to the twin with a fresh expiry, and gets ID_CONFLICT.
+That is true only if the first coordination then settles the trade.
 
-Cause: only the replica that logged an expiry takes it back (participant/src/snapshot/submissions/held_coordinations.rs), since its twin cannot tell
-a failure from a pause. With CONTROL=1 the client hangs up before the replica is killed."""
+Cause: the coordination was in that replica's memory, and only its expiry in the log. With CONTROL=1 the client hangs up before the replica is killed."""
 import os
-import time
 
 from harness import Broken, Cluster, leg, outcome, run, until
 
@@ -23,18 +22,17 @@ def scenario():
 
     link = c.connect("venue")
     c.send(link, "venue", "coordinate", coordination())
-    time.sleep(2)
+    until(lambda: c.call("venue", "instruction", 1, party="venue", **NAME).get("sides"), 10)
     if os.environ.get("CONTROL"):
         link.close()
-    time.sleep(2)
     c.kill("venue")
+    again = c.call("venue", "coordinate", 1, **coordination())
+    assert outcome(again) == "error ID_CONFLICT", again
     for party in "ab":
         assert "error" not in c.call(party, "instruct", party=party, legs=[leg("a", "b", 100)], **NAME)
-    again = c.call("venue", "coordinate", 1, **coordination())
-    if outcome(again) == "error ID_CONFLICT" and not until(lambda: c.balance("b") == 100, 5):
-        raise Broken(f"the first call is over and nothing settles, yet the next got ID_CONFLICT: {again['error']['message']}")
-    assert outcome(again) == "COMMITTED", again
-    return "the second coordination committed"
+    if not until(lambda: c.balance("b") == 100, 20):
+        raise Broken(f"nothing settles, yet the twin said ID_CONFLICT: {again['error']['message']}")
+    return "the twin saw the first coordination through"
 
 
 run(scenario)

@@ -1,21 +1,19 @@
 #!/usr/bin/env python3
-"""docs/integrate/api.md: a trade that was answered PENDING is lost only by a crash of its node. This is what the fix of 4203 leaves.
+"""docs/integrate/api.md: "`PENDING` means that the log has it."
 
-The nodes run this build, and format 5 is in force. A coordination is PENDING at one replica, whose link then stalls. At the twin a repeat hangs up, and a rival
+A coordination is PENDING at one replica, whose link then stalls. At the twin a repeat hangs up, and a rival
 with an early settle-by time is taken. Both sides instruct long before the first call's expiry, and nothing settles.
 
-Cause: the repeat's barrier says that all calls are over, until the first call has answered it through the log. Needs $FORMAT_5_HARBOURLINE. CONTROL=1 leaves out the stall."""
+Cause: the coordination was in one replica's memory, and the repeat told the log that all calls were over. CONTROL=1 leaves out the stall."""
 import os
 import time
 
 from harness import Broken, Cluster, leg, outcome, run, until
-from releases import release
 from uplink import Uplink
 
 
 def scenario():
-    with release(5):
-        c = Cluster({"central-bank": 1, "venue": 2, "a": 1, "b": 1}, sequencers=4)
+    c = Cluster({"central-bank": 1, "venue": 2, "a": 1, "b": 1}, sequencers=4)
     uplink = Uplink(c, "venue")
     c.up()
     c.fund("a", 100)

@@ -11,3 +11,11 @@
 **Which test shows it.** `a_coordinator_fetches_the_allegement_of_a_short_side_that_it_had_no_room_for`, in `simulator/tests/agreement.rs`, failed without the fix.
 
 **What it cost.** It needs format 6.
+
+## It came back
+
+**How it showed.** The script failed again on `1d234e7d`. On real processes the ring netted if only the trade in which bank-a receives was coordinated early, and not if only the other was.
+
+**The cause.** The opt-in to netting rode on the allegement. A side whose release was on file was never recalled, and a receiver releases at once.
+
+**The fix.** [No record is dropped](../one-record-for-each-side.md), so the recall alleges nothing any more. The test above went with it. `a_ring_nets_however_much_its_members_have_stored_at_a_late_coordinator` has this case.

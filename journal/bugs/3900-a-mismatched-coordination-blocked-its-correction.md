@@ -26,4 +26,6 @@ The simulator then found that a full outbox could fail such a call with `OVERLOA
 
 **What is left.** A waiting call sends its note again at every poll until it has read it, which helps to fill that outbox.
 
-**Known issues that it leaves:** [4488](4488-a-failed-replicas-coordination-blocks-its-twin.md).
+## The end of it
+
+All of this went when [the coordination itself was logged](../pending-means-sequenced.md). A mismatched one can still be corrected, as `one_that_has_forgotten_a_side_fails_and_can_be_corrected_with_a_fresh_expiry` shows. One whose client hangs up now stands.

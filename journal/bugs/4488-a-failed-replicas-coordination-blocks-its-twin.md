@@ -6,6 +6,6 @@
 
 **The cause.** Only the replica that logged an expiry takes it back, since its twin cannot tell a failure from a pause.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** [The coordination itself is logged](../pending-means-sequenced.md), so the twin settles it. A fresh expiry still conflicts, but truly.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** `a_replica_that_has_only_the_log_sees_a_pending_coordination_through`. Its script wanted the second call to commit, and now wants the first coordination to.

@@ -6,6 +6,6 @@
 
 **The cause.** The old keys count for ten minutes, and only the client can seal the trade again.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** [No trade is called pending before it is sequenced](../pending-means-sequenced.md). Its call is still open, so it gets `STALE_REGISTRY`, and the client seals again.
 
-**Which test shows it.** `a_sealed_trade_whose_first_send_was_lost_goes_out_again_until_its_expiry`, which is expected to fail. It was not run on real processes.
+**Which test shows it.** `a_sealed_trade_that_a_rotation_keeps_from_the_log_is_never_called_pending`. It was not run on real processes.

@@ -6,6 +6,8 @@
 
 **The cause.** The issuer hears only of the expiry, from the side's node. Nothing commits without that node's vote.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** [The side's record](../one-record-for-each-side.md) goes to the issuers with an earlier deadline, in the same message as the amendment, and with every later change. It says how long a release may last. An issuer's row counts as a withdrawal from the deadline until then.
 
-**Which test shows it.** `nor_does_it_while_the_sides_node_is_away`, which is expected to fail. It was not run on real processes.
+**What is left.** If the issuer's node has no room for that message, the amendment takes effect alone and the record follows, as a cancellation's does.
+
+**Which test shows it.** `nor_does_it_while_the_sides_node_is_away`, and the two tests after it. They were not run on real processes.

@@ -6,6 +6,6 @@
 
 **The cause.** The repeat's barrier says that all calls are over, until the first call has answered it.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** [The coordination itself is logged](../pending-means-sequenced.md), and nothing trades under format 5 any more.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** Its script, now under the present format, and `a_repeat_that_hangs_up_lets_in_no_other_time`.

@@ -191,6 +191,7 @@ class Allegement:
     names_sides: bool
     settle_from: int = 0
     hold: bool = False
+    omits_legs: bool = False
 
 
 @dataclass(frozen=True)

@@ -20,7 +20,7 @@
  */
 
 /**
- * @typedef {Term & {from: string, legs: Leg[], withdrawn: boolean, names_sides: boolean}} Allegement
+ * @typedef {Term & {from: string, legs: Leg[], omits_legs: boolean, withdrawn: boolean, names_sides: boolean}} Allegement
  */
 
 /**

@@ -39,7 +39,7 @@ pub mod api_messages {
         for mut trade_command in begun.into_iter().flatten().flatten() {
             let progress =
                 stage.ask(&host, |snapshot| snapshot.advance(&mut trade_command, &mut rng));
-            progress.ok().and_then(|it| stage.send(member("a"), it.send?));
+            progress.ok().and_then(|it| stage.send(member("a"), it.send?.0));
             assert_eq!(stage.halted("a"), None);
         }
 

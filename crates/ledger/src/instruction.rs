@@ -293,6 +293,8 @@ pub struct Allegement {
     pub from: Party,
     /// None for a mere coordinator, and none once it is withdrawn.
     pub legs: Vec<Leg>,
+    /// It has legs, and the node had no room to show them. It matches all the same.
+    pub omits_legs: bool,
     pub term: Term,
     pub settle_from: Option<Offset>,
     pub is_held: bool,

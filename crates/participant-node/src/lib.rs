@@ -19,7 +19,6 @@ mod backups;
 mod call_ages;
 mod calls;
 mod certificates;
-mod coordinations;
 mod cursors;
 mod deferred_calls;
 mod earlier_stores;

@@ -18,7 +18,6 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use crate::coordinations::OpenCoordinations;
 use crate::cursors::Cursors;
 use crate::deferred_calls::{Deferred, DeferredCalls, Subject};
 use crate::flusher::Flusher;
@@ -51,7 +50,6 @@ pub struct Shared {
     pub workers: Workers,
     pub cursors: Cursors,
     pub deferred_calls: DeferredCalls,
-    pub coordinations: OpenCoordinations,
     /// The last ordinary read barrier that calls have shared, and the last urgent one.
     pub last_barriers: [Arc<LastBarrier>; 2],
     started: Instant,
@@ -113,7 +111,6 @@ impl Shared {
             workers: Workers::new(),
             cursors: Cursors::default(),
             deferred_calls: DeferredCalls::default(),
-            coordinations: OpenCoordinations::default(),
             last_barriers: std::array::from_fn(|_| Arc::new((Duration::ZERO, Ok(())).into())),
             started: Instant::now(),
             clock: Mutex::default(),

@@ -31,7 +31,7 @@ pub use self::barrier::ReadBarrier;
 pub use self::cancellation::Cancellation;
 pub use self::mandates::ChangeMandates;
 pub use self::offers::{ChangeOffer, MakeOffer};
-pub use self::submit::{SubmitCommand, SubmitResult};
+pub use self::submit::SubmitCommand;
 use crate::{CallError, LedgerSnapshot, Topic};
 
 /// An expiry passes without touching any topic, so a waiting call also looks this often.
@@ -121,15 +121,13 @@ pub struct PendingCommand<C> {
     /// The highest offset that it has seen, and when it first saw that, but for the node's own pauses since.
     reached: (Offset, Duration),
     stepped_at: Duration,
-    /// Set once no client is listening: when it may next take a step.
-    retry_at: Option<Duration>,
     may_begin: bool,
 }
 
 impl<C: Command> PendingCommand<C> {
     pub fn new(command: C, now: Duration) -> Self {
         let (reached, may_begin) = ((Offset::ZERO, now), !command.is_change());
-        Self { command, began: now, reached, stepped_at: now, retry_at: None, may_begin }
+        Self { command, began: now, reached, stepped_at: now, may_begin }
     }
 
     pub fn topic(&self) -> Topic {
@@ -137,26 +135,6 @@ impl<C: Command> PendingCommand<C> {
     }
 
     pub fn poll(
-        &mut self,
-        node: &mut impl Node,
-        now: Duration,
-        rng: &mut impl CryptoRng,
-    ) -> Result<Poll<C::Answer>, Problem> {
-        let Some(retry_at) = self.retry_at else { return self.step(node, now, rng) };
-        if now < retry_at {
-            return Ok(Poll::Pending(retry_at - now));
-        }
-        match self.step(node, now, rng) {
-            Err(problem) if problem.retryable() => {
-                let delay = problem.retry_after.unwrap_or(LOOK_AGAIN);
-                self.retry_at = Some(now + delay);
-                Ok(Poll::Pending(delay))
-            }
-            polled => polled,
-        }
-    }
-
-    fn step(
         &mut self,
         node: &mut impl Node,
         now: Duration,

@@ -4,9 +4,11 @@
 //! **Invariant:** such a log leaves the very votes and rows that the build of its format made of it. So a rule
 //! here never changes. One that format 7 has kept stays in the core, and serves both.
 
+mod allegements;
 mod census;
 mod changes;
 mod repetitions;
+mod held_coordinations;
 pub(crate) mod restatements;
 
 use base::version::{Feature, Protocol};
@@ -47,7 +49,13 @@ impl Step<'_> {
                 return self.replay_offer_change(notice, now);
             }
             Notice::Closure { .. } => {}
-            _ => return Ok(false),
+            Notice::CoordinationHeld { key, until } if is_own(&key.submitter) => {
+                self.on_coordination_held(key, *until, now)?;
+            }
+            Notice::CoordinationDropped { key, held } if is_own(&key.submitter) => {
+                self.on_coordination_dropped(key, *held)?;
+            }
+            _ => return self.replay_word_of_side(notice, delivery),
         }
         Ok(true)
     }

@@ -33,13 +33,13 @@ pub mod warm_up;
 
 pub use commands::{
     Amend, Announce, Cancellation, ChangeMandates, ChangeOffer, Command, MAX_STANDSTILL, MakeOffer,
-    Node, PendingCommand, Poll, ReadBarrier, Step, SubmitCommand, SubmitResult,
+    Node, PendingCommand, Poll, ReadBarrier, Step, SubmitCommand,
 };
 pub use inspect::Inspection;
 pub use netting_notice::{
     Answer as NettingAnswer, NettingNotice, ProposalId, Prospect, Question as NettingQuestion,
 };
-pub use notice::{CommitOffsets, CoordinatorSignal, Notice, Rider, SharedLegs, SurveyId};
+pub use notice::{CommitOffsets, CoordinatorSignal, Notice, OpenSide, Rider, SharedLegs, SideRecord, SideState, SurveyId};
 pub use offer_notice::OfferNotice;
 pub use reconcile::{
     Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,

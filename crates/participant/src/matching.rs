@@ -27,7 +27,7 @@ use crate::Context;
 use crate::state::schema::{
     ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, ControlRecord, DROPPED_UNTIL,
     INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, NETTING_CONSENTS,
-    NettingConsent, OfferLink, Rank, Resource, Shortfall, TIME_LIMITS, TimeLimit, WaitKey,
+    OfferLink, Rank, Resource, Shortfall, TIME_LIMITS, TimeLimit, UPGRADED_AT, WaitKey,
 };
 use crate::state::standing::Standing;
 
@@ -46,7 +46,10 @@ pub struct MatchState {
     pub offer: Option<OfferLink>,
     /// This is what the coordinator has last told the sides.
     told_limit: Option<TimeLimit>,
-    consent: NettingConsent,
+    /// The coordinator has said that all allow netting.
+    is_unanimous: bool,
+    /// The others have had its record, unless that has changed since. What they were told before format 7 may be lost.
+    is_recorded: bool,
 }
 
 /// What a node does for an instruction with no client there.
@@ -85,7 +88,7 @@ pub struct Assessment {
     pub is_last_side: bool,
     /// The same, whether or not it has released itself, perhaps under keys that are now retired.
     pub others_are_ready: bool,
-    /// If it has a settle-by time: the nodes that its trade is known to need.
+    /// If it [is seen through](InstructionRecord::is_seen_through): the nodes that its trade is known to need.
     pub needed_members: FlatSet<MemberId>,
 }
 
@@ -128,9 +131,11 @@ impl MatchState {
         let offer = offer_link(db, &case)?;
         let told_limit = if life.may_pause() { TIME_LIMITS.get(db, &case)? } else { None };
         let consent = life.allows_netting().then(|| NETTING_CONSENTS.get(db, &case));
-        let consent = consent.transpose()?.flatten().unwrap_or_default();
+        let is_unanimous = consent.transpose()?.flatten().is_some_and(|it| it.is_unanimous);
+        let is_recorded = life.alleged_at.is_some() && UPGRADED_AT.get(db, &())? < life.alleged_at;
+        let heard = BTreeMap::new();
         let mut match_state =
-            Self { case, life, side, heard: BTreeMap::new(), offer, told_limit, consent };
+            Self { case, life, side, heard, offer, told_limit, is_unanimous, is_recorded };
         if let Some(mut allegers) = ALLEGERS.get(db, &match_state.case)? {
             let named = match_state.named();
             allegers.retain(|it| named.contains(it));
@@ -178,7 +183,8 @@ impl MatchState {
             heard: BTreeMap::new(),
             offer: None,
             told_limit: None,
-            consent: NettingConsent::default(),
+            is_unanimous: false,
+            is_recorded: false,
         })
     }
 
@@ -218,6 +224,19 @@ impl MatchState {
         named
     }
 
+    /// The sides that a coordinator has named in its own instruction alone, while it has yet to coordinate.
+    pub fn further_sides(&self) -> impl Iterator<Item = &Party> {
+        let is_to_coordinate = self.case.0 == self.case.1.submitter && self.life.coordinates.is_none();
+        let (sides, named) = (self.side.iter().flat_map(|it| &it.sides), self.named());
+        sides.flat_map(|it| &it.parties).filter(move |it| is_to_coordinate && !named.contains(it))
+    }
+
+    /// Those that reserve funds on the party's word.
+    pub fn issuers(&self, context: &Context) -> impl Iterator<Item = Party> {
+        let sent = self.legs().filter(|leg| leg.sender == self.case.0);
+        sent.filter_map(|leg| context.directory.issuer(&leg.instrument).ok())
+    }
+
     /// For one that is open and has no attempt in flight. One that has lacked funds keeps its place in the
     /// waitlist, and releases nothing, until it `has_turn`: the funds may be meant for smaller ones.
     pub fn assess(
@@ -241,13 +260,13 @@ impl MatchState {
         // counts for the state, which a rotation must not change unseen.
         let is_current = |it: &Contribution| {
             let confirms = |member| it.parcels.contains_key(&member);
-            it.release.is_some_and(|release| !context.has_rekeyed(release.edition, confirms))
+            it.release.is_none_or(|release| !context.has_rekeyed(release.edition, confirms))
         };
         let is_own = |it: &Contribution| it.party == self.case.0;
         let others_can_serve = !released.is_empty()
             && !restraints.is_held
             && released.iter().all(|it| is_own(it) || is_current(it))
-            && !obstacles.iter().any(Obstacle::is_objection);
+            && !obstacles.iter().any(|it| self.stops_attempt(it));
         let can_serve = others_can_serve && released.iter().all(|it| !is_own(it) || is_current(it));
         let others_are_ready = others_can_serve && unready.iter().all(|it| **it == self.case.0);
         let is_ready = can_serve && unready.len() == usize::from(self.pays_directly());
@@ -318,7 +337,7 @@ impl MatchState {
             assemble_at.filter(|_| is_ready).map(|at| (at, FollowUp::Assemble)),
             self.recall_at(db, context, &obstacles, now)?.map(|at| (at, FollowUp::Recall)),
             release_at.map(|at| (at, FollowUp::Release)),
-            self.allege_at(context).map(|at| (at, FollowUp::Allege)),
+            self.allege_at().map(|at| (at, FollowUp::Allege)),
             (state == InstructionState::Pending && self.owes_consent())
                 .then(|| (self.life.filed_at.plus(ALLEGE_AFTER.0), FollowUp::TellConsent)),
             owes_time_limit
@@ -341,6 +360,15 @@ impl MatchState {
         })
     }
 
+    /// One that is to fail at once makes its attempt whatever the sides object, so that all have an outcome.
+    fn stops_attempt(&self, obstacle: &Obstacle) -> bool {
+        match obstacle {
+            _ if self.life.term.retries() => obstacle.is_objection(),
+            Obstacle::InstructedOtherwise(party) => *party == self.case.0,
+            _ => false,
+        }
+    }
+
     /// In format 4, only those of the coordinator and of the party's own legs hold a release back.
     fn overlooks_suspensions(&self, context: &Context) -> bool {
         let sides = self.legs().flat_map(|it| [&it.sender, &it.receiver]);
@@ -361,7 +389,7 @@ impl MatchState {
         context: &Context,
     ) -> FlatSet<MemberId> {
         let mut members = FlatSet::new();
-        if self.life.term.retries() {
+        if self.life.is_seen_through() {
             let Directory { parties, instruments, .. } = &*context.directory;
             let own = self.legs().any(|leg| leg.has_side(&self.case.0)).then_some(&self.case.0);
             members.extend(named.iter().copied().chain(own).filter_map(|it| parties.get(it)));
@@ -378,7 +406,7 @@ impl MatchState {
         let counterparties = side.counterparties();
         let mut found = Vec::from_iter(counterparties.iter().filter_map(|other| {
             self.disagreement(other, |it| {
-                it.names_sides == side.sides.is_some() && it.legs == side.legs_with(other)
+                it.names_sides == side.sides.is_some() && it.has_legs(&side.legs_with(other))
             })
         }));
         let coordinator = &side.key.submitter;
@@ -468,13 +496,9 @@ impl MatchState {
         Ok(self.unheard_sides(obstacles).next().map(|_| self.life.filed_at.plus(ASK_SIDES_AFTER)))
     }
 
-    /// Once, and once more for each counterparty that has since said that it has not heard. Only a
-    /// hostile one asks again after its instruction has expired, to use up this node's quota.
-    pub fn allege_at(&self, context: &Context) -> Option<Offset> {
-        let InstructionRecord { term, filed_at, alleged_at, .. } = self.life;
-        let mut heard = self.heard.iter().filter(|(from, _)| !self.life.lapsed.contains(from));
-        let is_owed = alleged_at.is_none_or(|at| heard.any(|(_, it)| it.asks && at < it.at))
-            || self.owes_opt_in(context);
+    /// Once, and again whenever its record has changed.
+    pub fn allege_at(&self) -> Option<Offset> {
+        let (term, filed_at, is_owed) = (self.life.term, self.life.filed_at, !self.is_recorded);
         // Until a match binds, an offer to deliver speaks for its instruction.
         if self.offer.as_ref().is_some_and(|it| !it.is_bound) && !self.pays_directly() {
             return None;

@@ -1,6 +1,7 @@
 //! What participants tell each other, and themselves, outside a trade. Whatever changes a vote goes
 //! through the log first, so that every replica and every replay sees it at the same moment.
 
+mod side_record;
 mod wire;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use seal::{Contribution, Excerpt, Release};
 use serde::{Deserialize, Serialize};
 use stream::{DedupKey, MemberId};
 
+pub use self::side_record::{OpenSide, SideRecord, SideState};
 use crate::Statement;
 use crate::state::change_log::Changeable;
 use crate::state::schema::{MadeChange, Role, TimeLimit, Timing};
@@ -36,9 +38,9 @@ pub enum Notice {
     ToSides { key: TradeKey, to: BTreeSet<Party>, word: CoordinatorSignal },
     /// From a node to itself, each second while it meets overload. It may wait long for a leader, so it says when that was.
     Overload { reports: crate::overload::Reports, seen_at: Offset },
-    /// From a party's host to itself, and to the hosts of its counterparties and its coordinator.
+    /// Until format 7, which has [`Self::Side`].
     Allegement { from: Party, key: TradeKey, term: Term, to: BTreeMap<Party, SharedLegs> },
-    /// The same, and to the hosts of the issuers, which must reserve nothing on its word any more.
+    /// The same.
     Cancellation { from: Party, key: TradeKey, term: Term, to: BTreeSet<Party> },
     /// From an owner's host to an issuer's, or the other way round.
     Statement(Statement),
@@ -72,9 +74,9 @@ pub enum Notice {
     /// It has the tag of what it rules out, so the sequencer takes only one of the two.
     /// `named` has the other parties that the refused call named.
     Refusal { party: Party, key: TradeKey, role: Role, is_overloaded: bool, named: BTreeSet<Party> },
-    /// From a party's host to itself, and to the host of a party that may be waiting for it: its time is over.
+    /// Until format 7, which has [`Self::Side`].
     Expiry { from: Party, key: TradeKey, to: Party },
-    /// From a coordinator's host to itself, if it has twins: a call without a settle-by time waits for its sides.
+    /// Until format 7: a replica holds a coordination without a settle-by time in its memory.
     CoordinationHeld { key: TradeKey, until: Offset },
     /// In place of an instruction that has controls.
     ControlledInstruction {
@@ -85,7 +87,7 @@ pub enum Notice {
     },
     /// From a party's host to itself. `barrier` is its nonce.
     Amendment { party: Party, key: TradeKey, amendment: Amendment, barrier: Option<u64> },
-    /// In place of an allegement, if the instruction is dated, held or amended. It replaces an earlier one.
+    /// Until format 7, in place of an allegement, if the instruction is dated, held or amended.
     RevisedAllegement {
         from: Party,
         key: TradeKey,
@@ -109,11 +111,11 @@ pub enum Notice {
         release: Option<Release>,
         rider: Rider,
     },
-    /// From format 6, this takes back a [`Self::CoordinationHeld`] whose call has ended without an outcome.
+    /// In format 6, this takes back a [`Self::CoordinationHeld`].
     CoordinationDropped { key: TradeKey, held: Deadline },
-    /// It follows the allegement of a side that allows netting, to its own host and the coordinator's.
+    /// In format 6, it follows the allegement of a side that allows netting.
     OptIn { from: Party, key: TradeKey },
-    /// From format 6, in place of a revised allegement, if an earlier close has cut the deadline that was `given`.
+    /// In format 6, in place of a revised allegement, if an earlier close has cut the deadline that was `given`.
     CutAllegement {
         from: Party,
         key: TradeKey,
@@ -124,7 +126,7 @@ pub enum Notice {
     },
     /// From format 6, from a party's host to itself: an abandoned history had this change.
     LostChange { party: Party, subject: Changeable, change: MadeChange },
-    /// From format 6, in place of [`Self::Expiry`]. It names the earliest deadline that the party knew of.
+    /// In format 6, in place of [`Self::Expiry`]. It names the earliest deadline that the party knew of.
     DatedExpiry { from: Party, key: TradeKey, to: Party, deadline: Offset },
     /// From format 6, from a node to itself: a history that was given up had this cancellation, `at` that offset.
     CancelledEarlier { subject: Changeable, at: Offset },
@@ -132,7 +134,7 @@ pub enum Notice {
     Announcement(Party, Box<crate::Announcement>),
     /// From format 6, from a node to itself: the change with this nonce has succeeded without taking a revision.
     MetChange { subject: Changeable, nonce: u64 },
-    /// From format 6, in place of the cancellation of a coordinator that only passes a side's on.
+    /// In format 6, in place of the cancellation of a coordinator that only passes a side's on.
     SideCancelled { key: TradeKey, term: Term, to: BTreeSet<Party> },
     /// From format 6, from a party's host to itself: an abandoned history cancelled this before it expired.
     CancelledInTime { party: Party, key: TradeKey, at: Offset },
@@ -140,6 +142,12 @@ pub enum Notice {
     OfferCancelledInTime { party: Party, reference: Reference, at: Offset },
     /// From a party's host to itself, in place of the instruction that it has cancelled.
     Closure { party: Party, key: TradeKey },
+    /// From the coordinator's host to itself: one that is to fail at once must wait for a side.
+    BriefCoordination { coordination: Coordination, expires_at: Offset },
+    Side(Box<SideRecord>),
+    /// From a party's host to itself: a suspension has begun or ended since the core last looked at the instruction.
+    /// It is no turn, so the instruction keeps its place in any waitlist.
+    Recheck { party: Party, key: TradeKey },
 }
 
 /// What a coordination adds to its coordinator's own instruction, which has the same id and settle-by time.
@@ -179,7 +187,7 @@ pub enum CoordinatorSignal {
     AllOptedIn,
 }
 
-/// What an allegement says to one party.
+/// What an allegement said to one party, until format 7.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SharedLegs {
     /// Those between the two.

@@ -233,7 +233,7 @@ pub fn check_contributions(contributions: &[Contribution]) -> Result<(), Problem
 }
 
 /// The code's usual advice, to take a new id, would pay twice if these instructions settled after all.
-fn mismatch(what: &str) -> Problem {
+pub fn mismatch(what: &str) -> Problem {
     let message = format!(
         "{what}. No trade was made, and the instructions can still settle. Coordinate again with \
          the right sides, or have every side cancel its instruction before it takes a new id."

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use envelope::Seed;
 use ledger::TradeKey;
-use participant::{SubmitCommand, Topic};
+use participant::Topic;
 use workload::check::{self, Answer, Findings, Read, Record, Said, Stream};
 use workload::trace::{InstrumentId, PartyId, Trade, TradeIndex};
 
@@ -35,7 +35,7 @@ use self::treasuries::Treasuries;
 use crate::dice::millis;
 use crate::environment::{Checked, Environment, require};
 use crate::faults::WARM_UP;
-use crate::nodes::{Nodes, calls};
+use crate::nodes::Nodes;
 use crate::schedule::{self, ProcessId, State};
 use crate::tally::Group;
 use crate::witness::mandates::Decided;
@@ -133,8 +133,6 @@ pub struct Clients {
     by_key: BTreeMap<TradeKey, TradeIndex>,
     orders: Vec<Order>,
     calls: BTreeMap<CallId, Call>,
-    /// What is left of calls that have been answered.
-    remainders: Vec<calls::Call<SubmitCommand>>,
     /// Each with the terms that it is about, unless it is about the id alone.
     answers: Vec<(Option<usize>, Answer)>,
     streams: Vec<Stream>,
@@ -209,7 +207,6 @@ impl Clients {
             by_key: BTreeMap::new(),
             orders: Vec::new(),
             calls: BTreeMap::new(),
-            remainders: Vec::new(),
             answers: Vec::new(),
             streams: parties.map(|party| Stream { party, batches: Vec::new() }).collect(),
             reads: Vec::new(),
@@ -260,7 +257,6 @@ impl Clients {
             Event::Look => {
                 Event::Look.after(env, LOOK_EVERY);
                 self.advance_calls(env, nodes, |_| true)?;
-                self.advance_remainders(env, nodes)?;
                 self.mandates.advance(env, nodes)?;
                 if !self.is_written_off {
                     self.adopt_what_may_commit(env);
@@ -308,7 +304,6 @@ impl Clients {
         self.is_written_off = true;
         self.orders.iter_mut().for_each(|order| order.is_answered = true);
         self.calls.clear();
-        self.remainders.clear();
     }
 
     /// As the documents tell them to after a loss: they forget what they were told of the `lost`

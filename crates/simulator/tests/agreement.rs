@@ -1,16 +1,16 @@
-//! Two nodes come to agree on an instruction, whatever either has dropped or has read too late.
+//! Two nodes come to agree on an instruction, whatever either has had no room to show or has read too late.
 
 // Helpers may panic as freely as the tests that call them.
 #![allow(clippy::unwrap_used)]
 
 use std::time::Duration;
 
-use harbourline_simulator::stage::{Stage, key, member, offer, party, trade};
+use harbourline_simulator::stage::{Stage, key, legs, member, offer, party, trade};
 use ledger::InstructionState::{self, Alleged, Expired, InFlight, Pending, Settled, Unmatched};
-use ledger::{Amendment, Amount, Code, Offer, Offset, Term};
+use ledger::{Amendment, Amount, Code, Controls, Coordination, Instruction, Offer, Offset, Sides, Term};
 use participant::state::schema::CHARGES;
-use participant::{InstructionQuery, Notice};
-use stream::{DedupKey, Submission};
+use participant::Notice;
+use seal::Change;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -83,19 +83,22 @@ fn a_latecomer_that_extends_hears_of_the_expiry_although_its_first_answer_was_ne
 }
 
 #[test]
-fn a_side_expires_with_a_coordinator_that_never_named_the_sides() {
+fn a_side_expires_with_a_coordinator_that_has_named_it_only_among_its_sides() {
     for delay in [0, 3] {
         let mut stage = Stage::default();
-        instruct(&mut stage, "b", "b/t", 2 * SECOND);
+        let side = |name, text| {
+            let sides = Some(Sides::from_iter(["a", "b", "c"].map(party)));
+            Instruction { party: party(name), key: key("b/t"), legs: legs(text), sides }
+        };
+        stage.hand_in(side("b", PAYMENT), Some(2 * SECOND)).unwrap();
         pass(&mut stage, delay * SECOND);
-        stage.instruct_within(Some(HOUR), "c", trade("b/t", "a pays c 5 EUR")).unwrap();
+        stage.hand_in(side("c", "a pays c 5 EUR"), Some(HOUR)).unwrap();
         pass(&mut stage, 3 * SECOND);
         assert_eq!(state(&stage, "c", "b/t"), Ok(Expired), "{delay}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue 3733")]
 fn a_stranger_cannot_tell_an_id_that_has_expired_from_one_that_was_never_used() {
     let mut stage = Stage::default();
     instruct(&mut stage, "b", "b/used", 2 * SECOND);
@@ -105,7 +108,7 @@ fn a_stranger_cannot_tell_an_id_that_has_expired_from_one_that_was_never_used() 
         pass(&mut stage, 3 * SECOND);
         state(&stage, "c", guess).unwrap()
     });
-    assert_eq!(used, unused, "known issue 3733");
+    assert_eq!(used, unused);
 }
 
 #[test]
@@ -137,42 +140,72 @@ fn a_cancellation_ends_its_allegement_however_much_its_member_has_stored() {
     }
 }
 
+/// The allegement was on its way when the cancellation overtook it.
 #[test]
-fn withdrawals_leave_a_members_allegements_their_room() {
+fn a_cancelled_instruction_is_not_alleged_by_an_older_record() {
     let mut stage = Stage::default();
-    let (author, until) = (stage.keyring(member("a")), stage.now().plus(5 * SECOND));
-    let withdrawal = |number| {
-        let (from, key, term) = (party("a"), key(&format!("b/{number}")), Term::SettleBy(until));
-        let notice = Notice::Cancellation { from, key, term, to: [party("b")].into() };
-        let sent = Notice::submission([(member("b"), notice)], DedupKey([0; 16]), until, &author);
-        Submission { once: None, ..sent.unwrap() }
-    };
-    stage.send_all(member("a"), (0..8200).map(withdrawal));
-    let query = InstructionQuery {
-        party: party("b"),
-        include_finished: false,
-        include_ending: false,
-        first: None,
-        page_size: 9,
-    };
-    for (name, count) in [("c/beside", 1), ("c/later", 2)] {
-        instruct(&mut stage, "a", name, HOUR);
-        pass(&mut stage, 3 * SECOND);
-        let (page, _) = stage.ask(&query.party, |it| it.instructions(&query, &|_| false)).unwrap();
-        assert_eq!(page.len(), count);
-    }
+    charge(&mut stage, "b", 12);
+    instruct(&mut stage, "a", "c/t", HOUR);
+    let (mut prompt, before) = (stage.fork(), stage.log.len());
+    pass(&mut prompt, SECOND);
+    assert!(stage.cancel("a", "c/t").unwrap());
+    stage.send_all(member("a"), prompt.log.drain(before..).map(|it| it.submission));
+    assert_eq!(state(&prompt, "b", "c/t"), Ok(Alleged));
+    assert_eq!(state(&stage, "b", "c/t"), Err(Code::UnknownInstruction));
 }
 
 #[test]
-fn a_coordinator_fetches_the_allegement_of_a_short_side_that_it_had_no_room_for() {
+fn a_coordinator_knows_of_a_short_side_however_much_its_member_has_stored() {
     let mut stage = Stage::default();
     charge(&mut stage, "c", 4);
     ["a", "b"].into_iter().for_each(|side| instruct(&mut stage, side, "c/t", HOUR));
     pass(&mut stage, SECOND);
     stage.coordinate_within(Some(HOUR), "c/t", &["a", "b"]).unwrap();
-    assert_eq!(state(&stage, "c", "c/t"), Ok(Unmatched));
-    pass(&mut stage, 3 * SECOND);
     assert_eq!(state(&stage, "c", "c/t"), Ok(Pending));
+}
+
+#[test]
+fn a_side_hears_of_an_expiry_however_much_its_member_has_stored() {
+    let mut stage = Stage::default();
+    charge(&mut stage, "b", 4);
+    instruct(&mut stage, "a", "c/t", HOUR);
+    pass(&mut stage, 3 * SECOND);
+    instruct(&mut stage, "b", "c/t", 4 * SECOND / 10);
+    pass(&mut stage, SECOND);
+    assert_eq!(state(&stage, "a", "c/t"), Ok(Expired));
+}
+
+#[test]
+fn a_ring_nets_however_much_its_members_have_stored_at_a_late_coordinator() {
+    let mut stage = Stage::default();
+    stage.govern(&Change::SetNettingAgent { name: "mint".into() }).unwrap();
+    charge(&mut stage, "c", 4);
+    let (ring, term) = ([("c/there", PAYMENT), ("c/back", "b pays a 10 EUR")], Term::SettleBy(Offset::MAX));
+    for (name, text) in ring {
+        for party in ["a", "b"].map(party) {
+            let side = Instruction { party, key: key(name), legs: legs(text), sides: None };
+            stage.instruct_with(side, term, Controls { netting: true, ..Controls::default() }).unwrap();
+        }
+    }
+    pass(&mut stage, 3 * SECOND);
+    for (name, _) in ring {
+        let coordination = Coordination { key: key(name), sides: ["a", "b"].map(party).into() };
+        stage.coordinate_with(coordination, term, true).unwrap();
+    }
+    pass(&mut stage, 5 * SECOND);
+    assert_eq!(state(&stage, "c", "c/there"), Ok(Settled));
+}
+
+#[test]
+fn a_coordinator_that_has_asked_already_hears_of_a_held_side_that_expires_unalleged() {
+    let mut stage = Stage::default();
+    stage.coordinate_within(Some(HOUR), "c/t", &["a", "b"]).unwrap();
+    pass(&mut stage, 3 * SECOND);
+    let side = Instruction { party: party("b"), key: key("c/t"), legs: legs(PAYMENT), sides: None };
+    let (term, held) = (Term::SettleBy(stage.now().plus(SECOND / 5)), Controls { is_held: true, ..Controls::default() });
+    stage.instruct_with(side, term, held).unwrap();
+    pass(&mut stage, SECOND);
+    assert_eq!(state(&stage, "c", "c/t"), Ok(Expired));
 }
 
 #[test]
@@ -239,8 +272,8 @@ fn a_request_to_cancel_is_withdrawn_at_both_ends_although_it_overtook_an_advice(
     assert_eq!([stage.offer("a", "S").state, stage.offer("b", "P").state], [Pending; 2]);
 }
 
-/// `b` releases for 3 s, and not again while `a` holds. `c` has no room for its allegements, and so misses that it extends
-/// the trade `extended`. It coordinates after the `delay`.
+/// `b` releases for 3 s, and not again while `a` holds. It extends the trade `extended`, and has used up its
+/// allowance at `c`. It coordinates after the `delay`.
 fn coordinated_after_an_extension(extended: &str, delay: Duration) -> Stage {
     let mut stage = Stage::default();
     stage.fund("a", "10 EUR");
@@ -262,7 +295,7 @@ fn set_hold(stage: &mut Stage, hold: bool) {
 
 /// Bug 3761.
 #[test]
-fn a_trade_outlasts_an_old_deadline_although_its_coordinator_had_no_room_for_the_extension() {
+fn a_trade_outlasts_an_old_deadline_although_its_side_has_used_up_its_allowance() {
     for tenths in [0, 10, 29] {
         let mut stage = coordinated_after_an_extension("c/t", tenths * SECOND / 10);
         stage.restart("c", stage.disk("c"));
@@ -275,7 +308,7 @@ fn a_trade_outlasts_an_old_deadline_although_its_coordinator_had_no_room_for_the
 }
 
 #[test]
-fn a_coordinator_that_may_have_missed_an_extension_ends_with_a_side_that_made_none() {
+fn a_late_coordinator_ends_with_a_side_that_has_extended_only_another_trade() {
     let mut stage = coordinated_after_an_extension("c/other", SECOND);
     pass(&mut stage, 3 * SECOND);
     assert_eq!(["a", "b", "c"].map(|it| state(&stage, it, "c/t")), [Ok(Expired); 3]);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use harbourline_simulator::stage::{Stage, key, legs, member, party, trade};
 use ledger::InstructionState::{self, Alleged, Pending, Settled};
 use ledger::{Amount, Controls, Instruction, Offset, Outcome, Priority, Term};
+use participant::{PendingCommand, Poll, SubmitCommand};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -179,7 +180,7 @@ fn a_plain_trade_whose_first_send_was_lost_is_sealed_again_after_a_rotation() {
     let mut rng = stage.rng.clone();
     let mut call = stage.ask(&party("a"), |it| it.submit(&payment, expiry, &mut rng)).unwrap();
     let mut next_send = |stage: &Stage| {
-        stage.ask(&party("a"), |it| it.advance(&mut call, &mut rng)).unwrap().send.unwrap()
+        stage.ask(&party("a"), |it| it.advance(&mut call, &mut rng)).unwrap().send.unwrap().0
     };
     let lost = next_send(&stage);
     stage.rotate_keys("b");
@@ -208,35 +209,27 @@ fn the_advices_for_a_silent_member_trickle_out_and_hold_up_no_other() {
     assert_eq!(stage.offers("b", Default::default()).len(), 700);
 }
 
+/// Only its client can seal it again.
 #[test]
-fn a_sealed_trade_whose_first_send_was_lost_goes_out_again_while_the_old_keys_count() {
-    for (rotated, later, goes_out) in [("a", SECOND, true), ("b", SECOND, true), ("b", HOUR, false)]
-    {
-        assert_eq!(is_sent_again_after_a_rotation(rotated, later), goes_out);
+fn a_sealed_trade_that_a_rotation_keeps_from_the_log_is_never_called_pending() {
+    for (rotated, later) in [("a", SECOND), ("b", SECOND), ("b", HOUR)] {
+        let mut stage = Stage::default();
+        stage.fund("a", "10 EUR");
+        stage.trust("b", "a", Amount::MAX);
+        let (payment, rng) = (trade("a/t", "a pays b 10 EUR"), &mut stage.rng.clone());
+        let (key, channels) = (seal::SealingKey::random(rng), Default::default());
+        let sealed = seal::seal(&payment, Offset::MAX, &stage.registry, &key, &channels, rng);
+        let call = stage.ask(&party("a"), |it| it.submit_sealed(&party("a"), sealed.unwrap()));
+        let mut call = PendingCommand::new(SubmitCommand::new(call.unwrap(), false), Duration::ZERO);
+        stage.have_no_room_for(&["b"]);
+        assert!(matches!(stage.poll_at(member("a"), &mut call, Duration::ZERO), Ok(Poll::Pending(_))));
+        stage.pass_to(stage.now().plus(SECOND));
+        stage.have_no_room_for(&[]);
+        stage.rotate_keys(rotated);
+        stage.pass_to(stage.now().plus(10 * SECOND + later));
+        let problem = stage.poll_at(member("a"), &mut call, SECOND).err().unwrap();
+        assert_eq!(problem.code, ledger::Code::StaleRegistry);
+        stage.submit(&payment).unwrap();
+        assert_eq!(stage.balance("b", "EUR", "mint"), 10);
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue 4491")]
-fn a_sealed_trade_whose_first_send_was_lost_goes_out_again_until_its_expiry() {
-    assert!(is_sent_again_after_a_rotation("b", HOUR), "known issue 4491");
-}
-
-/// For a trade that its client has sealed, whose first send lapsed so long ago.
-fn is_sent_again_after_a_rotation(rotated: &str, later: Duration) -> bool {
-    let mut stage = Stage::default();
-    stage.fund("a", "10 EUR");
-    stage.trust("b", "a", Amount::MAX);
-    let (payment, rng) = (trade("a/t", "a pays b 10 EUR"), &mut stage.rng.clone());
-    let (key, channels) = (seal::SealingKey::random(rng), Default::default());
-    let sealed = seal::seal(&payment, Offset::MAX, &stage.registry, &key, &channels, rng).unwrap();
-    let mut call = stage.ask(&party("a"), |it| it.submit_sealed(&party("a"), sealed)).unwrap();
-    let mut next_send =
-        |stage: &Stage| stage.ask(&party("a"), |it| it.advance(&mut call, rng)).ok()?.send;
-    let lost = next_send(&stage).unwrap();
-    stage.rotate_keys(rotated);
-    stage.pass_to(lost.expires_at.plus(later));
-    let sent = next_send(&stage).and_then(|again| stage.send(member("a"), again));
-    assert_eq!(stage.balance("b", "EUR", "mint"), if sent.is_some() { 10 } else { 0 });
-    sent.is_some()
 }

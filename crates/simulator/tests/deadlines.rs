@@ -41,7 +41,7 @@ fn give(stage: &mut Stage, name: &str, term: Term) -> Result<TradeState, Problem
     let mut call = PendingCommand::new(SubmitCommand::new(trade_command, true), Duration::ZERO);
     let polled = stage.poll_at(member(name), &mut call, Duration::ZERO)?;
     stage.pass_to(stage.now());
-    Ok(if let Poll::Ready(answer) = polled { answer.status.state } else { TradeState::Pending })
+    Ok(if let Poll::Ready(answer) = polled { answer.state } else { TradeState::Pending })
 }
 
 fn give_within(stage: &mut Stage, name: &str, span: Duration) {
@@ -98,7 +98,7 @@ fn the_pause_after_an_abort_ends_before_the_earliest_settle_by_time() {
 
 #[test]
 fn a_repeat_with_another_time_is_refused_with_the_time_that_stands() {
-    for (name, waits) in [("a", true), ("a", false), ("c", true)] {
+    for (name, waits) in [("a", true), ("a", false), ("c", true), ("c", false)] {
         let term = if waits { Term::SettleBy } else { Term::Once };
         let mut stage = Stage::default();
         let end = stage.now().plus(HOUR);
@@ -112,49 +112,6 @@ fn a_repeat_with_another_time_is_refused_with_the_time_that_stands() {
     }
 }
 
-fn with_twin_coordinators() -> Stage {
-    let mut stage = Stage::default();
-    stage.registry.roster.certificates.insert(member("c"), vec![Default::default(); 2]);
-    stage.publish_registry();
-    stage
-}
-
-/// Each call here is made from the log alone, as a twin's is.
-#[test]
-fn a_twin_refuses_an_earlier_expiry_than_that_of_a_coordination_which_the_other_holds() {
-    let mut stage = with_twin_coordinators();
-    let [early, end, late] = [5, 10, 20].map(|it| stage.now().plus(it * SECOND));
-    for (standing, seconds) in [(end, 10), (late, 5)] {
-        for _ in 0..2 {
-            assert_eq!(give(&mut stage, "c", Term::Once(standing)), Ok(TradeState::Pending));
-        }
-        for other in [stage.now(), early, standing.plus(SECOND)] {
-            let problem = give(&mut stage, "c", Term::Once(other)).unwrap_err();
-            assert_eq!(problem.standing_deadline.map(|it| it.at), Some(standing), "{problem}");
-        }
-        pass(&mut stage, seconds * SECOND);
-    }
-    assert_eq!(give(&mut stage, "c", Term::Once(end)).unwrap_err().code, Code::IdConflict);
-    pass(&mut stage, 6 * SECOND);
-    assert_eq!(give(&mut stage, "c", Term::Once(end)), Ok(TradeState::Refused));
-}
-
-#[test]
-fn of_two_expiries_that_twins_take_at_once_the_first_in_the_log_stands() {
-    let mut stage = with_twin_coordinators();
-    let terms = [10, 20].map(|it| Term::Once(stage.now().plus(it * SECOND)));
-    stage.pause("c");
-    terms.into_iter().for_each(|it| _ = give(&mut stage, "c", it).unwrap());
-    stage.wake("c");
-    let answers = terms.map(|it| give(&mut stage, "c", it).map_err(|it| it.code));
-    assert_eq!(answers, [Ok(TradeState::Pending), Err(Code::IdConflict)]);
-}
-
-fn waiting_coordination(stage: &Stage, span: Duration) -> SubmitCommand {
-    let term = Term::Once(stage.now().plus(span));
-    SubmitCommand::new(stage.ask(&party("c"), |it| trade_command(it, "c", term)).unwrap(), true)
-}
-
 /// Polls it each second, and returns its answer and its age.
 fn finish(
     stage: &mut Stage,
@@ -162,38 +119,12 @@ fn finish(
 ) -> (Result<TradeState, Code>, u32) {
     for age in 0..100 {
         match stage.poll_at(member("c"), &mut call, age * SECOND) {
-            Ok(Poll::Ready(answer)) => return (Ok(answer.status.state), age),
+            Ok(Poll::Ready(answer)) => return (Ok(answer.state), age),
             Ok(Poll::Pending(_)) => pass(stage, SECOND),
             Err(problem) => return (Err(problem.code), age),
         }
     }
     panic!("the call is never answered");
-}
-
-#[test]
-fn a_repeat_without_a_time_takes_that_of_the_coordination_which_stands() {
-    for seconds in [5, 60] {
-        let mut stage = with_twin_coordinators();
-        let term = Term::Once(stage.now().plus(seconds * SECOND));
-        give(&mut stage, "c", term).unwrap();
-        let repeat = waiting_coordination(&stage, 30 * SECOND).with_default_expiry();
-        let (answer, age) = finish(&mut stage, PendingCommand::new(repeat, Duration::ZERO));
-        assert_eq!(answer, Ok(TradeState::Refused));
-        assert!((seconds..seconds + 3).contains(&age), "{age} s in place of {seconds}");
-    }
-}
-
-#[test]
-fn a_coordination_that_is_turned_away_while_it_waits_leaves_no_expiry_standing() {
-    let mut stage = with_twin_coordinators();
-    let mut call = PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO);
-    stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
-    pass(&mut stage, PERIOD);
-    stage.silence("b", true);
-    assert_eq!(finish(&mut stage, call).0, Err(Code::NodeSilent));
-    stage.silence("b", false);
-    let term = Term::Once(stage.now().plus(SECOND));
-    assert!(give(&mut stage, "c", term).is_ok());
 }
 
 #[test]
@@ -386,7 +317,7 @@ fn have_refused(stage: &mut Stage, refused: &str) {
         stage.have_no_room_for(if age < 30 { &["c"] } else { &[] });
         let polled = stage.poll_at(member(refused), &mut first, age * SECOND).unwrap();
         pass(stage, SECOND);
-        if let Poll::Ready(answer) = polled { Some(answer.status.state) } else { None }
+        if let Poll::Ready(answer) = polled { Some(answer.state) } else { None }
     });
     assert_eq!(answer, Some(TradeState::Refused));
 }
@@ -448,53 +379,6 @@ fn a_suspension_is_named_as_the_obstacle_for_as_long_as_it_lasts() {
         give_within(&mut stage, "c", HOUR);
         assert_eq!(states(&stage), [Settled; 3]);
     }
-}
-
-#[test]
-fn a_coordination_that_has_forgotten_a_side_can_be_corrected_with_a_fresh_expiry() {
-    let mut stage = with_twin_coordinators();
-    stage.fund("a", "10 EUR");
-    let term = Term::Once(stage.now().plus(HOUR));
-    let slip = Coordination { key: key("c/t"), sides: [party("a")].into() };
-    let slip = stage.ask(&party("c"), |it| it.coordinate(slip, term)).unwrap();
-    let mut call = PendingCommand::new(SubmitCommand::new(slip, true), Duration::ZERO);
-    stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
-    give(&mut stage, "a", term).unwrap();
-    assert_eq!(finish(&mut stage, call).0, Err(Code::InstructionMismatch));
-    let mut call = PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO);
-    stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
-    give(&mut stage, "b", term).unwrap();
-    finish(&mut stage, call).0.unwrap();
-    assert_eq!(stage.balance("b", "EUR", "b"), 10);
-}
-
-#[test]
-fn a_coordination_whose_client_hangs_up_takes_back_an_expiry_that_was_still_on_its_way() {
-    let mut stage = with_twin_coordinators();
-    let mut call = PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO);
-    stage.delay("c");
-    stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
-    let mut withdrawal = call.withdrawal(Duration::ZERO).unwrap();
-    stage.poll_at(member("c"), &mut withdrawal, Duration::ZERO).unwrap();
-    stage.let_through("c");
-    finish(&mut stage, withdrawal).0.unwrap_err();
-    let fresh = Term::Once(stage.now().plus(HOUR));
-    assert_eq!(give(&mut stage, "c", fresh), Ok(TradeState::Pending));
-}
-
-#[test]
-fn no_settle_by_time_takes_the_place_of_a_coordination_that_stands() {
-    let mut stage = with_twin_coordinators();
-    let [soon, end] = [SECOND, HOUR].map(|it| stage.now().plus(it));
-    give(&mut stage, "c", Term::Once(end)).unwrap();
-    for term in [soon, end].map(Term::SettleBy) {
-        let legs = legs("c pays b 1 EUR");
-        let side = Instruction { party: party("c"), key: key("c/t"), legs, sides: None };
-        for answer in [give(&mut stage, "c", term), stage.instruct_until(side, term)] {
-            assert_eq!(answer.unwrap_err().code, Code::IdConflict);
-        }
-    }
-    assert_eq!(give(&mut stage, "c", Term::Once(end)), Ok(TradeState::Pending));
 }
 
 /// In the trade `a/t`, `a` pays `b` and `b` pays `c`. Nobody has funds.
@@ -577,23 +461,4 @@ fn a_coordination_that_has_missed_its_settle_by_time_can_close_its_id() {
     assert_eq!(finish(&mut stage, call).0, Ok(TradeState::Refused));
     let later = Term::SettleBy(stage.now().plus(HOUR));
     assert_eq!(give(&mut stage, "c", later).unwrap_err().code, Code::IdConflict);
-}
-
-#[test]
-fn a_repeat_that_hangs_up_leaves_the_expiry_of_a_call_that_still_waits() {
-    let mut stage = with_twin_coordinators();
-    let calls =
-        [(); 2].map(|()| PendingCommand::new(waiting_coordination(&stage, HOUR), Duration::ZERO));
-    let [mut first, repeat] = calls.map(|mut call| {
-        stage.poll_at(member("c"), &mut call, Duration::ZERO).unwrap();
-        pass(&mut stage, PERIOD);
-        call
-    });
-    finish(&mut stage, repeat.withdrawal(Duration::ZERO).unwrap()).0.unwrap_err();
-    stage.poll_at(member("c"), &mut first, Duration::ZERO).unwrap();
-    pass(&mut stage, PERIOD);
-    let rival = Term::SettleBy(stage.now().plus(HOUR));
-    assert_eq!(give(&mut stage, "c", rival).unwrap_err().code, Code::IdConflict);
-    finish(&mut stage, first.withdrawal(Duration::ZERO).unwrap()).0.unwrap_err();
-    assert_eq!(give(&mut stage, "c", rival), Ok(TradeState::Pending));
 }

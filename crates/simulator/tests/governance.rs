@@ -119,7 +119,7 @@ fn a_trade_sealed_for_retired_keys_is_not_sent_but_still_gets_its_outcome() {
     };
     stage.rotate_keys("c");
     let request = hand_in(&stage, "a/t1").unwrap().send.expect("it is not for c");
-    stage.send(member("a"), request);
+    stage.send(member("a"), request.0);
 
     stage.rotate_keys("b");
     assert_eq!(hand_in(&stage, "a/t2").err().map(|it| it.code), Some(Code::StaleRegistry));

@@ -32,7 +32,7 @@ fn submit_with(stage: &mut Stage, registry: &Registry, legs: &str) -> Result<(),
     let progress = stage.ask(&party("a"), |snapshot| {
         snapshot.advance(&mut snapshot.submit_sealed(&party("a"), sealed)?, rng)
     })?;
-    stage.send(member("a"), progress.send.unwrap());
+    stage.send(member("a"), progress.send.unwrap().0);
     Ok(())
 }
 

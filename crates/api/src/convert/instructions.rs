@@ -243,6 +243,7 @@ impl From<Allegement> for v1::Allegement {
             legs: convert_all(allegement.legs),
             expires_at,
             settle_by,
+            omits_legs: allegement.omits_legs,
             names_sides: allegement.names_sides,
             withdrawn: allegement.is_withdrawn,
             settle_from: allegement.settle_from.unwrap_or_default().0,
@@ -262,6 +263,7 @@ impl TryFrom<v1::Allegement> for Allegement {
             legs: try_convert_all(allegement.legs)?,
             term: term(allegement.expires_at, allegement.settle_by)
                 .ok_or_else(|| garbled("expiry"))?,
+            omits_legs: allegement.omits_legs,
             names_sides: allegement.names_sides,
             is_withdrawn: allegement.withdrawn,
             settle_from: given_offset(allegement.settle_from),

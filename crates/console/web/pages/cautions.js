@@ -38,11 +38,11 @@ const exactly = (leg) =>
  */
 function disagreements(party, draft, onFile) {
   /** @type {(it: Allegement) => boolean} */
-  const agrees = ({ from, legs, names_sides, settle_by }) => {
+  const agrees = ({ from, legs, omits_legs, names_sides, settle_by }) => {
     const ours = draft.legs.filter((it) => [it.sender, it.receiver].includes(from));
+    const hasLegs = ours.length === legs.length && contains(ours.map(exactly), legs.map(exactly));
     return (
-      ours.length === legs.length &&
-      contains(ours.map(exactly), legs.map(exactly)) &&
+      (omits_legs ? ours.length > 0 : hasLegs) &&
       (!legs.length || names_sides === draft.namesSides) &&
       (settle_by === "0") === (draft.term?.settle_by === "0") &&
       (draft.coordinator !== party || draft.sides.includes(from))

@@ -190,7 +190,9 @@ const Allegements = ({ instruction }) => html`
         {
           title: "Legs",
           cell: (row) =>
-            row.legs.map((leg) => html`<${Leg} leg=${leg} />`),
+            row.omits_legs
+              ? "This node has no room to show them."
+              : row.legs.map((leg) => html`<${Leg} leg=${leg} />`),
         },
       ]}
     />

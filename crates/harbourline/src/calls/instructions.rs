@@ -80,7 +80,7 @@ pub fn change_text(
 }
 
 pub fn allegement_text(
-    Allegement { key, from, legs, term, settle_from, is_held, names_sides, is_withdrawn, .. }: &Allegement,
+    Allegement { key, from, legs, omits_legs, term, settle_from, is_held, names_sides, is_withdrawn, .. }: &Allegement,
     quantities: &Quantities,
 ) -> String {
     let what = format!("{} of {}", key.id, key.submitter);
@@ -91,6 +91,8 @@ pub fn allegement_text(
         + if *names_sides { ", naming its sides" } else { "" };
     if *is_withdrawn {
         format!("{from} has cancelled {what}.")
+    } else if *omits_legs {
+        format!("{from} has instructed {what}, {terms}. This node has no room to show its legs.")
     } else if legs.is_empty() {
         format!("{from} has instructed {what}, {terms}.")
     } else {
@@ -175,6 +177,7 @@ pub fn allegement_json(allegement: &Allegement) -> Value {
         "from": allegement.from,
         "names_sides": allegement.names_sides,
         "legs": Value::from_iter(allegement.legs.iter().map(leg_json)),
+        "omits_legs": allegement.omits_legs,
         "expires_at": expires_at,
         "settle_by": settle_by,
         "settle_from": allegement.settle_from,

@@ -64,30 +64,34 @@ async fn a_stranger_cannot_keep_calls_open_without_end() {
     }
 }
 
-async fn take_every_place(greedy: &Raw) {
-    // Each keeps its place after it is answered, waiting for a side that will never instruct.
+/// The calls keep their places for as long as the stream of their answers is kept.
+async fn take_every_place(greedy: &Raw) -> tonic::Streaming<v1::ExchangeResponse> {
+    // Each waits for a side that will never instruct.
     let coordinations = stream::iter(0..40_000).map(|number| {
         let call = Call::Coordinate(v1::CoordinateRequest {
             coordinator: "pension-fund".into(),
             trade_id: format!("t{number}"),
             sides: vec!["pension-fund".into(), "bank-b".into()],
             expires_at: u64::MAX,
+            wait: true,
             ..Default::default()
         });
         v1::ExchangeRequest { number, call: Some(call), brief: true, ..Default::default() }
     });
-    let answers = greedy.stub().exchange(greedy.request(coordinations)).await.unwrap();
-    let answers = in_time(answers.into_inner().collect::<Vec<_>>()).await;
-    assert!(answers.into_iter().any(|it| {
-        matches!(it.unwrap().answer, Some(Answer::Problem(problem)) if problem.code == "OVERLOADED")
-    }));
+    let mut answers = greedy.stub().exchange(greedy.request(coordinations)).await.unwrap().into_inner();
+    loop {
+        let answer = in_time(answers.message()).await.unwrap().unwrap().answer;
+        if matches!(answer, Some(Answer::Problem(it)) if it.message.contains("in progress")) {
+            return answers;
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_party_that_takes_every_place_does_not_shut_out_its_neighbour_or_its_own_retractions() {
     let test = market().await;
     let greedy = Raw::connect(test.profile("pension-fund")).await;
-    take_every_place(&greedy).await;
+    let _places = take_every_place(&greedy).await;
 
     let cancel = v1::CancelInstructionRequest {
         party: "pension-fund".into(),

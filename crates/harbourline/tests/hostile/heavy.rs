@@ -3,7 +3,7 @@
 use commit::codec::encode;
 use commit::{BlindLeaf, BlindTree, Keyring, MAX_LEAVES, Message};
 use ledger::{Amount, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Rights, Term};
-use participant::Notice;
+use participant::{Notice, SideRecord, SideState};
 use stream::{Class, DedupKey, Event, MemberId, Submission, Timestamp};
 
 use crate::flood::Payer;
@@ -89,11 +89,9 @@ async fn trades_commit_while_their_issuer_is_sent_mandates_by_the_million() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn trades_commit_while_their_issuer_is_sent_notices_of_half_a_million_names() {
     let market = market().await;
-    let notice = Notice::Cancellation {
-        from: "bank-c".parse().unwrap(),
-        key: trade("bank-c", "t1", Vec::new()).key,
-        term: Term::Once(Timestamp::MAX),
-        to: (0..500_000).map(|number| format!("{number:x}").parse().unwrap()).collect(),
-    };
+    let case = ("bank-c".parse().unwrap(), trade("bank-c", "t1", Vec::new()).key);
+    let to = (0..500_000).map(|number| format!("{number:x}").parse().unwrap());
+    let record = SideRecord::ended(case, Term::Once(Timestamp::MAX), SideState::Cancelled, to);
+    let notice = SideRecord { ballast: Vec::new(), ..record }.into();
     trade_during(&market, to_issuer(&market, vec![notice]).await, 24).await;
 }

@@ -4,12 +4,14 @@
 use std::sync::Arc;
 
 use api::v1;
-use ledger::{Code, Controls, Coordination, Deadline, Instruction, Offset, Problem, Term, Trade};
+use ledger::{Code, Controls, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey};
 use participant::snapshot::submissions::admission;
-use participant::{PendingCommand, SubmitCommand, Topic, TradeCommand};
+use participant::state::schema::Role;
+use participant::{Context, PendingCommand, SubmitCommand, Topic, TradeCommand};
 use seal::Sealed;
+use stream::AdmissionRequest;
 
-use crate::coordinations::OpenCoordination;
+use crate::deferred_calls::Deferred;
 use crate::pairing::{Half, Release};
 use crate::service::{Caller, Taken};
 use crate::shared::Shared;
@@ -28,7 +30,6 @@ pub async fn submit(shared: &Arc<Shared>, mut caller: Caller, body: v1::SubmitRe
         caller,
         command(shared, trade_command, waits, given == 0)?.closing_if(closes),
         None,
-        None,
     )
     .await
 }
@@ -46,7 +47,6 @@ pub async fn submit_sealed(
         shared,
         caller,
         command(shared, trade_command, body.wait, false)?.closing_if(body.close_if_refused),
-        None,
         None,
     )
     .await
@@ -68,14 +68,11 @@ pub async fn instruct(
     let controls = Controls { net_funding: body.net_funding, netting: body.netting, ..controls };
     let instruction = Instruction::try_from(body)?;
     let term = term(given)?;
-    let subject = || Some((instruction.party.clone(), Topic::Trade(instruction.key.clone())));
     let outline = |context: &_| admission::of_instruction(&instruction, term, context);
-    let _deferred = shared.glance(caller.terms(), subject, outline).await?;
+    let role = (&instruction.party, &instruction.key, Role::Side);
+    let _deferred = admit(shared, &caller, role, outline).await?;
     let term = or_default(term, shared)?;
-    let (standing, mut trade_command) = shared.ask(|snapshot| {
-        let standing = shared.coordinations.standing(&instruction.key, snapshot.offset());
-        Ok((standing, snapshot.instruct_with(instruction, term, controls)?))
-    })?;
+    let mut trade_command = shared.ask(|it| it.instruct_with(instruction, term, controls))?;
     let mut release = None;
     if let Some(Half::Instruction(carrier)) = half
         && let Some((rider, waiting)) = carrier.pick_up(|| caller.claims.check_live()).await?
@@ -84,7 +81,7 @@ pub async fn instruct(
         release = Some(waiting);
     }
     let command = command(shared, trade_command, waits, given == (0, 0))?.closing_if(closes);
-    run(shared, caller, command.beside(standing), None, release).await
+    run(shared, caller, command, release).await
 }
 
 pub async fn coordinate(
@@ -99,31 +96,33 @@ pub async fn coordinate(
     let coordination = Coordination::try_from(body)?;
     let term = term(given)?;
     let key = &coordination.key;
-    let subject = || Some((key.submitter.clone(), Topic::Trade(key.clone())));
     let outline = |context: &_| admission::of_coordination(&coordination, term, context);
-    let _deferred = shared.glance(caller.terms(), subject, outline).await?;
+    let _deferred = admit(shared, &caller, (&key.submitter, key, Role::Submitter), outline).await?;
     let term = or_default(term, shared)?;
-    let (mut read_through, logged) =
-        shared.ask(|it| Ok((it.offset(), it.held_coordination(key)?)))?;
-    // The twin may have taken that expiry back.
-    if logged.is_some_and(|it| term != Term::Once(it.at)) {
-        Box::pin(caller.while_live(shared.catch_up())).await?;
-        read_through = shared.ask(|it| Ok(it.offset()))?;
-    }
-    let entry = (!term.retries()).then(|| {
-        let deadline = Deadline { at: term.end(), given_at: shared.now() };
-        shared.coordinations.enter(key, deadline, read_through)
-    });
-    let standing = shared.coordinations.standing(key, read_through);
     let trade_command =
         shared.ask(|snapshot| snapshot.coordinate_with(coordination, term, netting))?;
     let rider = half.as_ref().and_then(|_| trade_command.as_rider());
     let mut command = command(shared, trade_command, waits, given == (0, 0))?.closing_if(closes);
-    command = command.beside(standing);
     if let (Some(Half::Coordination(carried)), Some(rider)) = (half, rider) {
         command = command.carried_if(carried.ride(rider, || caller.claims.check_live()).await?);
     }
-    run(shared, caller, command, entry, None).await
+    run(shared, caller, command, None).await
+}
+
+/// A repeat of what the log has sends nothing, so it is never turned away.
+async fn admit(
+    shared: &Arc<Shared>,
+    caller: &Caller,
+    (party, key, role): (&Party, &TradeKey, Role),
+    outline: impl FnOnce(&Context) -> Option<AdmissionRequest>,
+) -> Result<Option<Arc<Deferred>>, Problem> {
+    let subject = || Some((party.clone(), Topic::Trade(key.clone())));
+    match shared.glance(caller.terms(), subject, outline).await {
+        Err(problem) if problem.retryable() && shared.ask(|it| it.has_logged(party, key, role))? => {
+            Ok(None)
+        }
+        glanced => glanced,
+    }
 }
 
 fn command(
@@ -138,52 +137,16 @@ fn command(
     Ok(if has_default_expiry { command.with_default_expiry() } else { command })
 }
 
-/// If this is dropped while it has its command, the node takes back what that has told the replica's twin.
-struct Unanswered<'a> {
-    shared: &'a Arc<Shared>,
-    caller: &'a Caller,
-    command: Option<PendingCommand<SubmitCommand>>,
-}
-
-impl Drop for Unanswered<'_> {
-    fn drop(&mut self) {
-        if let Some(mut it) = self.command.take().and_then(|it| it.withdrawal(self.shared.uptime()))
-        {
-            let (shared, caller) = (self.shared.clone(), self.caller.clone());
-            tokio::spawn(async move {
-                let _ = shared.drive(&caller.account, &mut it).await;
-                drop(caller);
-            });
-        }
-    }
-}
-
 async fn run(
     shared: &Arc<Shared>,
     caller: Caller,
     command: SubmitCommand,
-    entry: Option<OpenCoordination>,
     release: Option<Release>,
 ) -> Taken {
-    let mut call = Unanswered { shared, caller: &caller, command: None };
-    let command = call
-        .command
-        .insert(PendingCommand::new(command.brief_if(caller.is_brief), shared.uptime()));
-    let answer = shared.drive(&caller.account, command).await;
+    let mut command = PendingCommand::new(command.brief_if(caller.is_brief), shared.uptime());
+    let answer = shared.drive(&caller.account, &mut command).await;
     release.into_iter().for_each(|it| it.tell(command.has_sent_rider()));
-    let answer = answer?;
-    let remainder = call.command.take().and_then(|it| it.remainder(&answer, shared.uptime()));
-    drop(call);
-    let status = caller.shown_trade(answer.status);
-    if let Some(mut remainder) = remainder {
-        let shared = shared.clone();
-        // The call keeps its permit until the node has done with it.
-        tokio::spawn(async move {
-            let _ = shared.drive(&caller.account, &mut remainder).await;
-            drop((caller, entry));
-        });
-    }
-    Ok(status)
+    Ok(caller.shown_trade(answer?))
 }
 
 fn expiry(given: u64, shared: &Shared) -> Result<Offset, Problem> {

@@ -8,12 +8,11 @@ use store::StoreError;
 use stream::Delivery;
 
 use super::{Step, Topic};
-use crate::core::instruction::allegements::AllegedTimes;
 use crate::core::recovery::retransmit::Question;
 use crate::core::trade::look_ahead::Opened;
 use crate::state::announcements;
-use crate::state::schema::{BARRIERS, Timing};
-use crate::{Context, CoordinatorSignal, Notice, overload};
+use crate::state::schema::BARRIERS;
+use crate::{Context, CoordinatorSignal, Notice, SideState, overload};
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
 pub(super) const MAX_NOTICES: usize = 2;
@@ -42,11 +41,11 @@ impl OpenedNotices {
             Notice::Instruction { instruction, .. }
             | Notice::ControlledInstruction { instruction, .. }
             | Notice::CoordinatedInstruction { instruction, .. } => &instruction.key,
-            Notice::Coordination { coordination, .. } => &coordination.key,
+            Notice::Coordination { coordination, .. }
+            | Notice::BriefCoordination { coordination, .. } => &coordination.key,
             Notice::Contribution(side) => &side.key,
-            Notice::Turn { key, .. }
-            | Notice::Allegement { key, .. }
-            | Notice::RevisedAllegement { key, .. } => key,
+            Notice::Turn { key, .. } => key,
+            Notice::Side(record) if matches!(record.state, SideState::Open(_)) => &record.key,
             _ => return None,
         })
     }
@@ -69,6 +68,7 @@ fn feature_of(notice: &Notice) -> Option<Feature> {
         Notice::OptIn { .. } | Notice::ToSides { word: CoordinatorSignal::AllOptedIn, .. } => {
             Feature::NettingConsent
         }
+        Notice::BriefCoordination { .. } | Notice::Side(_) | Notice::Recheck { .. } => Feature::LiveRules,
         _ => return None,
     })
 }
@@ -119,17 +119,8 @@ impl Step<'_> {
                         now,
                     )?;
                 }
-                Notice::RevisedAllegement { from, key, settle_by, timing, to }
-                | Notice::CutAllegement { from, key, settle_by, timing, to, .. }
-                    if speaks_for(from) && has_controls =>
-                {
-                    let timing = Some(Timing { as_of: timing.as_of.min(now), ..*timing });
-                    let given = match notice {
-                        Notice::CutAllegement { given, .. } => Some(*given),
-                        _ => None,
-                    };
-                    let times = AllegedTimes { term: Term::SettleBy(*settle_by), timing, given };
-                    self.on_allegement(from, key, times, to, delivery)?;
+                Notice::Recheck { party, key } if is_own(party) => {
+                    self.reconsider(&(party.clone(), key.clone()), now)?;
                 }
                 Notice::Turn { party, key, release } if is_own(party) => {
                     self.on_turn(&(party.clone(), key.clone()), *release, delivery.timestamp)?;
@@ -137,13 +128,13 @@ impl Step<'_> {
                 Notice::Coordination { coordination, settle_by }
                     if is_own(&coordination.key.submitter) =>
                 {
-                    self.file_coordination(coordination, *settle_by, false, now)?;
+                    self.file_coordination(coordination, Term::SettleBy(*settle_by), false, now)?;
                 }
                 Notice::NettingCoordination { coordination, settle_by }
                     if is_own(&coordination.key.submitter)
                         && self.context.protocol().allows(Feature::Netting) =>
                 {
-                    self.file_coordination(coordination, *settle_by, true, now)?;
+                    self.file_coordination(coordination, Term::SettleBy(*settle_by), true, now)?;
                 }
                 Notice::CoordinatedInstruction {
                     instruction,
@@ -163,32 +154,17 @@ impl Step<'_> {
                         now,
                     )?;
                 }
-                Notice::CoordinationHeld { key, until } if is_own(&key.submitter) => {
-                    self.on_coordination_held(key, *until, delivery.timestamp)?;
-                }
-                Notice::CoordinationDropped { key, held } if is_own(&key.submitter) => {
-                    self.on_coordination_dropped(key, *held)?;
+                Notice::BriefCoordination { coordination, expires_at }
+                    if is_own(&coordination.key.submitter) =>
+                {
+                    self.file_coordination(coordination, Term::Once(*expires_at), false, now)?;
                 }
                 Notice::Refusal { party, key, role, is_overloaded, named } if is_own(party) => {
                     let row = ((party.clone(), key.clone()), *role);
                     self.file_refusal(row, *is_overloaded, named, delivery.timestamp)?;
                 }
-                Notice::Allegement { from, key, term, to } if speaks_for(from) => {
-                    let times = AllegedTimes { term: *term, timing: None, given: None };
-                    self.on_allegement(from, key, times, to, delivery)?;
-                }
-                Notice::OptIn { from, key } if speaks_for(from) => {
-                    self.on_opt_in(from, key, now)?
-                }
-                Notice::Cancellation { from, key, term, to } if speaks_for(from) => {
-                    self.on_cancellation(from, key, *term, to, delivery)?;
-                }
-                Notice::Expiry { from, key, to } if speaks_for(from) && self.shares_expiry() => {
-                    self.on_expiry_notice(from, key, to, delivery.timestamp)?;
-                }
-                Notice::DatedExpiry { from, key, to, deadline } if speaks_for(from) => {
-                    self.note_told_deadline(&(to.clone(), key.clone()), from, *deadline, now)?;
-                    self.on_expiry_notice(from, key, to, now)?;
+                Notice::Side(record) if speaks_for(&record.from) && record.pays_for_its_rows() => {
+                    self.on_side_record(record, delivery)?;
                 }
                 Notice::CancelledAlone { from, key, term, to } if is_own(from) => {
                     self.on_cancellation(from, key, *term, to, delivery)?;
@@ -234,9 +210,6 @@ impl Step<'_> {
                 }
                 Notice::MetChange { subject, nonce } if delivery.sender == self.context.me() => {
                     subject.note_nonce(&mut self.db, *nonce);
-                }
-                Notice::SideCancelled { key, term, to } if speaks_for(&key.submitter) => {
-                    self.on_side_cancelled(key, *term, to, (delivery.sender, now))?;
                 }
                 Notice::Netting(notice) => {
                     self.instructions.scheduler.netting.on_notice(notice, delivery, self.context)

@@ -7,8 +7,7 @@ use std::ops::Range;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use base::version::Feature;
-use ledger::{Code, Obstacle, Offset, Outcome, Priority};
+use ledger::{Code, Offset, Outcome, Priority};
 use rand::CryptoRng;
 use store::{Read, StoreError};
 use stream::{AdmissionError, Congestion, MemberId, Submission, Work};
@@ -282,17 +281,13 @@ impl Look {
             _ => None,
         };
         if blocked.is_some() {
-            found.next = match_state.allege_at(context).map(|due| (due, FollowUp::Allege));
+            found.next = match_state.allege_at().map(|due| (due, FollowUp::Allege));
         }
         if let Some(ticket) = ticket.take_if(|it| refusals.must_wait(&it.needed_members)) {
             return Ok(Finding::MustWait(ticket));
         }
         let told = match_state.life.waiting_for.iter().filter(|it| it.is_suspension());
-        // A recount would take one that is funded, and awaits its turn, past the others in its waitlist.
-        let is_short = found.waiting_for.iter().any(|it| matches!(it, Obstacle::Funds(_)));
-        let has_other_suspensions = context.protocol().allows(Feature::SuspensionObstacles)
-            && (is_short || found.lack.is_none())
-            && told.ne(&found.suspensions);
+        let has_other_suspensions = told.ne(&found.suspensions);
         // The core has yet to hear that the funds have come, or that they have gone.
         let has_other_funds = self.has_turn() && blocked.is_none()
             || found.lack.is_some() && match_state.life.lack.is_none();
@@ -341,8 +336,9 @@ impl Look {
                     _ => offer(submission, work, ticket, rng),
                 }
             }
-            _ if has_other_funds || has_other_suspensions => {
-                offer(snapshot.recount(match_state)?, Work::Unpaced, None, rng)
+            _ if has_other_funds => offer(snapshot.recount(match_state)?, Work::Unpaced, None, rng),
+            _ if has_other_suspensions => {
+                offer(snapshot.recheck(match_state)?, Work::Unpaced, None, rng)
             }
             Some((due, _)) => Ok(Finding::DueAt(due)),
             None => Ok(Finding::Nothing),

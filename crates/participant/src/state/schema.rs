@@ -25,7 +25,7 @@ use base::version::Protocol;
 use bytes::Bytes;
 use commit::Roster;
 use ledger::{
-    Bic, Deadline, Instruction, InstructionChange, Instrument, InstrumentDetails, Isin, LotLabel,
+    Bic, Deadline, Instruction, InstructionChange, Instrument, InstrumentDetails, Isin, Leg, LotLabel,
     LotName, MandateTerms, OfferStatus, Offset, Party, Reference, Term, TradeKey,
 };
 use seal::legacy::v4::Directory;
@@ -45,7 +45,7 @@ pub use self::directory::{
 };
 pub use self::drift::{Census, OfferDispute, OfferFate, OfferName};
 pub use self::instructions::{
-    Alleged, Expiry, InstructionKey, InstructionRecord, Kept, NettingConsent, Role, Shortfall,
+    Alleged, Expiry, InstructionKey, InstructionRecord, Kept, NettingConsent, Recorded, Role, Shortfall, ShownLegs,
     Side, TimeLimit, Timer,
 };
 pub use self::mandates::{Budget, Direction, MandateKey};
@@ -191,7 +191,7 @@ pub const UNTOLD_EXPIRIES: Table<(MemberId, (InstructionKey, Party)), (Offset, O
     Table::new(b'&');
 /// The parties that a case named, if it was refused or ended without a trade, until each has asked after it. None is ever pruned.
 pub const UNANSWERED: Table<InstructionKey, BTreeSet<Party>> = Table::new(b'?');
-/// The parties that a coordinator which had named no sides has told of its expiry. None is ever pruned.
+/// The parties that a coordinator which had named no sides told of its expiry, in format 6.
 pub const ANSWERED_SIDES: Table<(TradeKey, Party), ()> = Table::new(0x07);
 
 /// Where each instruction or coordination of a party here stands. A row is also the party's claim on
@@ -209,7 +209,7 @@ pub const FORMER_DEADLINES: Table<InstructionKey, Offset> = Table::new(0xd9);
 pub const NETTING_CONSENTS: Table<InstructionKey, NettingConsent> = Table::new(0x5c);
 /// What its coordinator has last told an open instruction of the trade's time, from format 6 on.
 pub const TIME_LIMITS: Table<InstructionKey, TimeLimit> = Table::new(0x0c);
-/// The latest expiry until which one of the member's replicas may hold a coordination that has no settle-by time.
+/// Until format 7: how long a replica may hold a coordination that has no settle-by time in its memory.
 pub const HELD_COORDINATIONS: Table<TradeKey, Deadline> = Table::new(b';');
 /// The ids under which a call without an expiry was refused, and whether for overload. None is ever pruned.
 pub const REFUSALS: Table<(InstructionKey, Role), bool> = Table::new(b'!');
@@ -254,17 +254,19 @@ pub const PARCELS: Table<(TradeKey, Party), BTreeMap<MemberId, Bytes>> = Table::
 pub const CONTRIBUTORS: Table<TradeKey, BTreeMap<Party, Kept>> = Table::new(b'K');
 /// How many bytes of those rows are charged to each member.
 pub const CONTRIBUTION_CHARGES: Table<MemberId, u64> = Table::new(b'z');
-/// The last expiry of a member's contributions, and revised allegements to a coordinator, for which there was no room.
+/// The last expiry of a member's contributions for which there was no room.
 pub const DROPPED_UNTIL: Table<MemberId, Offset> = Table::new(b'd');
 /// What a party here has heard of another's instruction, by the one and then the other.
 pub const ALLEGEMENTS: Table<(InstructionKey, Party), Alleged> = Table::new(b'a');
+/// The legs of those rows, in order, as far as there was room. They are only shown.
+pub const ALLEGED_LEGS: Table<(InstructionKey, Party), Vec<Leg>> = Table::new(0xa8);
 /// The others that have a row of [`ALLEGEMENTS`] for a case.
 pub const ALLEGERS: Table<InstructionKey, BTreeSet<Party>> = Table::new(b'j');
 /// How many of those rows say that a party has cancelled an id.
 pub const WITHDRAWALS: Table<InstructionKey, u64> = Table::new(b'w');
 /// How many bytes of them are charged to each member.
 pub const CHARGES: Table<MemberId, u64> = Table::new(b'x');
-/// How many of those bytes are for withdrawals, from format 6 on.
+/// How many of those bytes are for withdrawals of format 6.
 pub const WITHDRAWAL_CHARGES: Table<MemberId, u64> = Table::new(0x08);
 /// The keys of those that a party is shown, by the offset at which each last changed.
 pub const ALLEGED_AT: Table<((Party, Offset), TradeKey, Party), ()> = Table::new(b'A');

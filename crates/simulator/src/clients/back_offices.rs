@@ -407,8 +407,7 @@ impl Clients {
                 Ok(Some(ChoreCall::SubmitCommand(call))) => {
                     let answer = call.poll(env, node)?;
                     if let Ok(Some(it)) = &answer
-                        && it.is_complete
-                        && it.status.state == TradeState::Pending
+                        && it.state == TradeState::Pending
                     {
                         let case = (&party, &plan.key);
                         match chore.task.clone() {
@@ -428,8 +427,8 @@ impl Clients {
                     }
                     // The caller may then take a new id, so this one must never settle.
                     plan.is_over |= plan.mixed_until.is_none()
-                        && matches!(&answer, Ok(Some(it)) if matches!(it.status.state, TradeState::Refused | TradeState::Overloaded));
-                    answer.map(|answer| answer.map(|it| it.is_complete))
+                        && matches!(&answer, Ok(Some(it)) if matches!(it.state, TradeState::Refused | TradeState::Overloaded));
+                    answer.map(|answer| answer.map(|_| true))
                 }
                 Ok(Some(ChoreCall::Cancel(call, began))) => {
                     let answer = call.poll(env, node)?;

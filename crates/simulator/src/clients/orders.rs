@@ -238,23 +238,6 @@ impl Clients {
         due.into_iter().try_for_each(|id| self.advance(env, nodes, id))
     }
 
-    /// Polls the calls that their nodes have answered, and now see through by themselves.
-    pub(super) fn advance_remainders(
-        &mut self,
-        env: &mut Environment,
-        nodes: &mut Nodes,
-    ) -> Checked {
-        for mut call in std::mem::take(&mut self.remainders) {
-            let Some(node) = nodes.participant(call.process).filter(|_| call.is_alive(env)) else {
-                continue;
-            };
-            if !is_running(env, call.process) || matches!(call.poll(env, node)?, Ok(None)) {
-                self.remainders.push(call);
-            }
-        }
-        Ok(())
-    }
-
     fn advance(&mut self, env: &mut Environment, nodes: &mut Nodes, id: CallId) -> Checked {
         let Some(Call { life, pending, order, .. }) = self.calls.get_mut(&id) else {
             return Ok(());
@@ -271,10 +254,7 @@ impl Clients {
             env.tally.add(Group::Calls, "held for a silent node", answer.is_none().into());
         }
         let Some(answer) = answer else { return Ok(()) };
-        if let (Ok(answer), Some(call)) = (&answer, pending.take()) {
-            self.remainders.extend(call.remainder(env, answer));
-        }
-        self.answer(env, id, answer.map(|it| it.status))
+        self.answer(env, id, answer)
     }
 
     fn answer(

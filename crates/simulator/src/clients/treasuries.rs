@@ -472,7 +472,7 @@ impl Script {
             Err(problem) => return Ok(Err(problem)),
         };
         let answer = match &mut call {
-            OpenCall::Submit(call) => call.poll(env, node)?.map(|it| it.map(|it| it.is_complete)),
+            OpenCall::Submit(call) => call.poll(env, node)?.map(|it| it.map(|_| true)),
             OpenCall::Amend(call) => call.poll(env, node)?.map(|it| it.map(|_| true)),
         };
         self.call = matches!(answer, Ok(None)).then_some(call);

@@ -3,7 +3,7 @@
 
 use ledger::{Amount, Instruction, Leg, OfferTerms, Term};
 use participant::state::schema::{Advice, Disclosure, OfferId, Stance};
-use participant::{Notice, OfferNotice, SharedLegs};
+use participant::{Notice, OfferNotice, SideRecord, SideState};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use seal::{Contribution, Release};
@@ -91,9 +91,9 @@ impl Hostile {
     pub fn confirm(&mut self, target: &Target) -> Submission {
         let terms = target.terms();
         let side = target.side(1, (terms.quantity.get(), terms.cash_amount()));
-        let shared = SharedLegs { legs: side.legs, names_sides: false, asks: true };
-        let (term, to) = (Term::SettleBy(Timestamp::MAX), [(terms.counterparty, shared)].into());
-        self.tell(target, [Notice::Allegement { from: side.party, key: side.key, term, to }])
+        let (term, to) = (Term::SettleBy(Timestamp::MAX), [(terms.counterparty, side.legs)].into());
+        let state = SideState::Open(Default::default());
+        self.tell(target, [SideRecord::new((side.party, side.key), term, state, to).into()])
     }
 
     /// As the deliverer, it releases `side`, and says that this has the `announced` quantity.

@@ -2,11 +2,8 @@
 
 use std::time::Duration;
 
-use ledger::{Code, Offset, Problem, TradeKey};
-use participant::{
-    CallError, Command, CoordinatorSignal, LedgerSnapshot, Node, Notice, PendingCommand, Poll,
-    SubmitCommand, SubmitResult,
-};
+use ledger::{Code, Offset, Problem};
+use participant::{CallError, Command, LedgerSnapshot, Node, PendingCommand, Poll};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Work};
@@ -16,14 +13,14 @@ use super::barriers::Turn;
 use crate::environment::{Breach, Checked, Environment, require};
 use crate::schedule::ProcessId;
 use crate::tally::Group;
-use crate::witness::TrueLog;
 
 /// A command in progress at one process. It outlives a restore, but not a crash.
 pub struct Call<C> {
     pub process: ProcessId,
     started_at: Duration,
     command: PendingCommand<C>,
-    sends: Sends,
+    /// The expiry of its last send, until its node has been seen to read past that.
+    on_its_way_until: Option<Offset>,
     /// The shared barrier that it has asked for.
     barrier: Option<Turn>,
     /// Whether its last poll found a member silent, even if the node then held the call.
@@ -38,7 +35,7 @@ impl<C: Command> Call<C> {
             process,
             started_at: env.now() - uptime,
             command,
-            sends: Sends::default(),
+            on_its_way_until: None,
             barrier: None,
             met_silence: false,
         }
@@ -65,7 +62,7 @@ impl<C: Command> Call<C> {
             env,
             node,
             now,
-            sends: &mut self.sends,
+            on_its_way_until: &mut self.on_its_way_until,
             has_passed_barrier,
             wanted_barrier: None,
             shut: None,
@@ -78,7 +75,7 @@ impl<C: Command> Call<C> {
             self.barrier = Some(node.barriers.join(class, self.command.topic()));
             node.pass_barriers(env)?;
         }
-        if let (Err(problem), Some(until)) = (&polled, self.sends.count_until()) {
+        if let (Err(problem), Some(until)) = (&polled, self.on_its_way_until) {
             require!(
                 !matches!(
                     problem.code,
@@ -94,53 +91,11 @@ impl<C: Command> Call<C> {
     }
 }
 
-impl Call<SubmitCommand> {
-    /// What the node goes on with after this answer, if anything.
-    pub fn remainder(self, env: &Environment, answer: &SubmitResult) -> Option<Self> {
-        let command = self.command.remainder(answer, env.schedule.uptime(self.process))?;
-        Some(Self { command, barrier: None, ..self })
-    }
-}
-
-/// What a call has sent that may still take effect.
-#[derive(Default)]
-struct Sends {
-    /// The expiry of its last send, until its node has been seen to read past that.
-    on_its_way_until: Option<Offset>,
-    notes: Vec<NoteOfExpiry>,
-}
-
-/// A coordination without a settle-by time has told its twin of its expiry, which bars any other under that id.
-struct NoteOfExpiry {
-    key: TradeKey,
-    until: Offset,
-    tag: Option<DedupKey>,
-    send_by: Offset,
-}
-
-impl Sends {
-    fn count_until(&self) -> Option<Offset> {
-        self.notes.iter().map(|it| it.until).chain(self.on_its_way_until).max()
-    }
-
-    fn forget_what_is_void(&mut self, at: &LedgerSnapshot, log: &TrueLog) -> Result<(), CallError> {
-        self.on_its_way_until.take_if(|until| *until <= at.offset());
-        let Some(last) = self.notes.last() else { return Ok(()) };
-        let standing = at.held_coordination(&last.key)?.map(|it| it.at);
-        let (read, me) = (log.between(Offset::ZERO, at.offset()), at.context().me());
-        let is_read = |tag| read.iter().any(|it| (it.sender, it.submission.once) == (me, tag));
-        self.notes.retain(|it| {
-            standing == Some(it.until) || at.offset() < it.send_by && !is_read(it.tag)
-        });
-        Ok(())
-    }
-}
-
 struct Host<'a, 'e> {
     env: &'a mut Environment<'e>,
     node: &'a mut ParticipantNode,
     now: Duration,
-    sends: &'a mut Sends,
+    on_its_way_until: &'a mut Option<Offset>,
     has_passed_barrier: bool,
     wanted_barrier: Option<Class>,
     shut: Option<AdmissionError>,
@@ -153,7 +108,7 @@ impl Node for Host<'_, '_> {
         question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
     ) -> Result<T, Problem> {
         let asked = self.node.ask(|snapshot| {
-            self.sends.forget_what_is_void(snapshot, &self.env.witness.log)?;
+            self.on_its_way_until.take_if(|until| *until <= snapshot.offset());
             question(snapshot)
         });
         asked.unwrap_or_else(|breach| {
@@ -182,19 +137,9 @@ impl Node for Host<'_, '_> {
     }
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {
-        let notices = self.node.own_notices_in(&submission);
-        let (tag, send_by) = (submission.once, submission.expires_at);
+        let send_by = submission.expires_at;
         self.node.send(self.env, submission)?;
-        match notices[..] {
-            // It only asks the sides for what they have already given.
-            [Notice::ToSides { word: CoordinatorSignal::Recall, .. }] => {}
-            [Notice::CoordinationHeld { ref key, until }] => {
-                self.sends.notes.push(NoteOfExpiry { key: key.clone(), until, tag, send_by });
-            }
-            // The note that it takes back counts until the log shows that.
-            [Notice::CoordinationDropped { .. }] => {}
-            _ => self.sends.on_its_way_until = Some(send_by),
-        }
+        *self.on_its_way_until = Some(send_by);
         Ok(())
     }
 }

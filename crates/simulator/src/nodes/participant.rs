@@ -13,7 +13,7 @@ use envelope::SecretKeys;
 use ledger::{Code, Problem};
 use participant::state::schema::{OFFER_ALLOWANCES, OfferAllowance};
 use participant::{
-    CallError, Context, Fault, LedgerSnapshot, Notice, Participant, Reconciler, Sweep, Topic,
+    CallError, Context, Fault, LedgerSnapshot, Participant, Reconciler, Sweep, Topic,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -30,7 +30,7 @@ use crate::dice::millis;
 use crate::environment::{Breach, Checked, Environment, narrate, require};
 use crate::objects::{Bucket, LEDGER, Stall, TradeCommands};
 use crate::schedule::{Life, ProcessId, Step};
-use crate::stage::{notices_in, own_votes};
+use crate::stage::own_votes;
 use crate::tally::Group;
 use crate::witness::stores::{Reports, check_state, replay, rows};
 
@@ -244,13 +244,6 @@ impl ParticipantNode {
     pub fn send(&mut self, env: &mut Environment, submission: Submission) -> Result<(), Problem> {
         let Phase::Reading(reading) = &mut self.phase else { return Err(Code::NotReady.into()) };
         reading.link.send(env, submission).map_err(|_| Code::Overloaded.into())
-    }
-
-    /// What the node would read in a submission of its own.
-    pub(super) fn own_notices_in(&self, submission: &Submission) -> Vec<Notice> {
-        let Phase::Reading(reading) = &self.phase else { return Vec::new() };
-        let Context { keyring, directory, .. } = reading.core.context();
-        notices_in(keyring.me(), submission, keyring, directory)
     }
 
     pub(super) fn link(&mut self) -> Option<&mut Link> {

@@ -200,7 +200,7 @@ impl Stage {
         let trade_command = self.nodes[&host].ask(|snapshot| begin(snapshot, &mut self.rng))?;
         let mut call = PendingCommand::new(SubmitCommand::new(trade_command, true), Duration::ZERO);
         if let Poll::Ready(answer) = self.poll(host, &mut call)? {
-            return Ok(answer.status.state);
+            return Ok(answer.state);
         }
         self.calls.push((host, call));
         self.run();

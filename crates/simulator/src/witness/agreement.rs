@@ -8,6 +8,7 @@ use ledger::{
     InstructionState as State, InstructionStatus, Obstacle, OfferStatus, Party, TradeKey,
 };
 use participant::InstructionQuery;
+use participant::state::schema::OfferLink;
 
 use crate::clients::Desk;
 use crate::environment::{Breach, Checked, Environment};
@@ -49,8 +50,8 @@ fn false_belief(
     let heard = own.allegements.iter().find(|it| it.from == other.party && !it.is_withdrawn);
     match heard {
         Some(_) if other.state == State::Cancelled => Some("a cancellation"),
-        // Until its own party instructs, a node need have no room for an allegement.
-        None if own.state == State::Alleged => None,
+        // The deliverer of an offer is silent until it has matched.
+        None if own.state == State::Alleged && other.key.id.as_str().starts_with(OfferLink::ID_PREFIX) => None,
         _ if other.state == State::Settled && own.state != State::Alleged => Some("a settlement"),
         _ if other.state.is_final() => None,
         None if sides.iter().any(|it| is_called_off(it, sides))

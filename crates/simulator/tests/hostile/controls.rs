@@ -106,13 +106,31 @@ fn nor_does_the_issuer_reserve_funds_for_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 4492")]
 fn nor_does_it_while_the_sides_node_is_away() {
     let mut scene = with_an_earlier_deadline();
     scene.stage.pause("a");
     wait(&mut scene);
     let at = attempt(&mut scene, "mallory/t");
-    assert!(!matches!(scene.ballot("mint", at), Ballot::Approve { .. }), "known issue 4492");
+    assert!(!matches!(scene.ballot("mint", at), Ballot::Approve { .. }));
+}
+
+#[test]
+fn nor_after_a_cancellation_whose_deadline_has_passed() {
+    let mut scene = with_an_earlier_deadline();
+    assert!(scene.stage.cancel("a", "mallory/t").unwrap());
+    wait(&mut scene);
+    let at = attempt(&mut scene, "mallory/t");
+    assert!(matches!(scene.ballot("mint", at), Ballot::Reject(_)));
+}
+
+#[test]
+fn an_issuer_that_was_told_of_an_earlier_deadline_is_told_of_a_later_one() {
+    let mut scene = with_an_earlier_deadline();
+    let later = Amendment { settle_by: Some(Offset::MAX), ..Amendment::default() };
+    assert!(scene.stage.amend("a", "mallory/t", later).unwrap());
+    wait(&mut scene);
+    let at = attempt(&mut scene, "mallory/t");
+    assert!(matches!(scene.ballot("mint", at), Ballot::Approve { .. }));
 }
 
 /// The margin call leaves 15 EUR. One payment fits, and the second does not while the first is undecided.

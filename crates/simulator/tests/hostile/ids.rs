@@ -280,7 +280,7 @@ fn nor_is_either_of_its_roles_with_a_settle_by_time_while_the_other_stands() {
                 snapshot.advance(&mut trade_command, &mut rng)
             })
         };
-        let first = progress(&stage, has_instructed, 60).unwrap().send.unwrap();
+        let first = progress(&stage, has_instructed, 60).unwrap().send.unwrap().0;
         stage.send(member("a"), first).unwrap();
         let answers = [11, 59, 60].map(|seconds| {
             stage.pass_to(at(seconds));

@@ -2,8 +2,8 @@
 
 use commit::{Ballot, Reason};
 use harbourline_simulator::hostile::Attack;
-use harbourline_simulator::stage::{key, member, trade};
-use ledger::{Coordination, Offset, Outcome, TradeState};
+use harbourline_simulator::stage::{key, member, party, trade};
+use ledger::{Coordination, Offset, Outcome};
 use participant::Notice;
 use seal::Contribution;
 
@@ -134,7 +134,8 @@ fn forged_instructions_do_not_displace_an_honest_trades() {
     let mut scene = Scene::new();
     scene.attack(Attack::ForgedInstructions, "c/t1", "a pays b 1 EUR");
     scene.stage.coordinate("c/t1", &["a", "b"]).unwrap();
-    assert_eq!(scene.stage.state("c", "c/t1"), Ok(TradeState::Unknown));
+    let status = scene.stage.instruction("c", "c/t1").unwrap();
+    assert_eq!(status.waiting_for, ["a", "b"].map(|it| ledger::Obstacle::NotInstructed(party(it))));
     for side in ["a", "b"] {
         scene.stage.instruct(side, trade("c/t1", "a pays b 60 EUR")).unwrap();
     }

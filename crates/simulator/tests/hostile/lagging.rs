@@ -24,7 +24,7 @@ fn call(stage: &Stage) -> Call {
 
 fn answer(stage: &mut Stage, call: &mut Call, age: u32) -> Result<Option<TradeState>, Problem> {
     Ok(match stage.poll_at(member("a"), call, age * SECOND)? {
-        Poll::Ready(answer) => Some(answer.status.state),
+        Poll::Ready(answer) => Some(answer.state),
         Poll::Pending(_) => None,
     })
 }
@@ -93,7 +93,7 @@ fn overload_lets_no_lagging_replica_refuse_any_sooner() {
 }
 
 #[test]
-fn a_trade_that_a_paused_node_has_called_pending_reaches_the_log() {
+fn a_paused_node_calls_no_trade_pending_until_it_is_in_the_log() {
     let mut stage = Scene::new().stage;
     stage.pause("a");
     stage.pass_to(stage.now().plus(20 * SECOND));
@@ -102,16 +102,12 @@ fn a_trade_that_a_paused_node_has_called_pending_reaches_the_log() {
     let trade_command = stage.ask(&party("a"), |it| it.submit(&payment, expires_at, &mut rng));
     let mut call =
         PendingCommand::new(SubmitCommand::new(trade_command.unwrap(), false), Duration::ZERO);
-    let Ok(Poll::Ready(taken)) = stage.poll_at(member("a"), &mut call, Duration::ZERO) else {
-        panic!("the trade is not taken");
-    };
-    assert_eq!(taken.status.state, TradeState::Pending);
+    assert_eq!(answer(&mut stage, &mut call, 0), Ok(None));
 
     stage.wake("a");
     assert_eq!(stage.outcome("b", "a/t1"), None);
-    if let Some(mut remainder) = call.remainder(&taken, Duration::ZERO) {
-        answer(&mut stage, &mut remainder, 1).unwrap();
-    }
+    assert_eq!(answer(&mut stage, &mut call, 1), Ok(None));
     stage.pass_to(stage.now());
+    assert!(answer(&mut stage, &mut call, 1).unwrap().is_some());
     assert_eq!(stage.outcome("b", "a/t1"), Some(Outcome::Committed));
 }

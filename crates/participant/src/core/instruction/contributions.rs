@@ -19,7 +19,7 @@ use seal::Contribution;
 use store::StoreError;
 use stream::MemberId;
 
-use crate::core::{Step, Topic};
+use crate::core::Step;
 use crate::state::openings;
 use crate::state::schema::{
     ALLEGEMENTS, CONTRIBUTION_CHARGES, CONTRIBUTIONS, CONTRIBUTORS, DROPPED_UNTIL,
@@ -61,13 +61,11 @@ impl Step<'_> {
             all.remove(&side.party);
         }
         let coordinator = (side.key.submitter.clone(), side.key.clone());
-        let life = side
-            .release
-            .map(|_| INSTRUCTION_RECORDS.get(&self.db, &coordinator))
-            .transpose()?
-            .flatten();
-        let life = life
-            .filter(|it| (it.is_waiting(now) || it.batch().is_some()) && it.coordinates.is_some());
+        let life = INSTRUCTION_RECORDS.get(&self.db, &coordinator)?.filter(|it| {
+            (it.is_waiting(now) || it.batch().is_some())
+                && it.coordinates.is_some()
+                && it.term.retries() == side.release.is_some()
+        });
         let mut kept = Kept { until: side.expires_at, charge: 0 };
         match life.as_ref().filter(|it| it.coordinates.iter().flatten().any(|it| *it == case.0)) {
             Some(life) => kept.until = kept.until.min(life.term.end()),
@@ -86,13 +84,11 @@ impl Step<'_> {
         CONTRIBUTIONS.insert(&mut self.db, &row, &outline);
         PARCELS.insert(&mut self.db, &row, &side.parcels);
         self.set_terms_among(all, &case, Some(kept))?;
-        // Only the call of a coordination that is to fail at once is waiting for it.
-        self.effects.touched.extend(side.release.is_none().then_some(Topic::Trade(row.0)));
         let life = life.filter(|it| it.is_waiting(now));
         life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
     }
 
-    pub(super) fn note_dropped(
+    pub(crate) fn note_dropped(
         &mut self,
         sender: MemberId,
         until: Offset,
@@ -205,13 +201,6 @@ impl Step<'_> {
             self.forget_contribution(&(side.clone(), trade.clone()))?;
         }
         Ok(())
-    }
-
-    fn may_have_missed_extension(&self, given: &Contribution) -> Result<bool, StoreError> {
-        let Ok(host) = self.context.directory.host(&given.party) else { return Ok(false) };
-        Ok(self.has_agreeing_ends()
-            && given.release.is_some()
-            && Some(given.expires_at) < DROPPED_UNTIL.get(&self.db, &host)?)
     }
 
     fn forget_contribution(&mut self, case: &InstructionKey) -> Result<(), StoreError> {

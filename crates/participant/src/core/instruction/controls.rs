@@ -165,7 +165,7 @@ impl Step<'_> {
 }
 
 /// The party's own allegement has come back from the log. One that has crossed an amendment is sent again.
-pub(super) fn note_allegement(life: &mut InstructionRecord, term: Term, said: Timing, now: Offset) {
+pub(crate) fn note_allegement(life: &mut InstructionRecord, term: Term, said: Timing, now: Offset) {
     life.alleged_at = Some(now);
     let Some(control) = &mut life.control else { return };
     let is_untrue = (said.is_held, term) != (control.controls.is_held, life.term);

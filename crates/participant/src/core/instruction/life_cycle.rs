@@ -11,7 +11,7 @@
 //! Stolen keys can commit an instruction's legs under its id whatever the node has voted. The instruction
 //! has then settled, even if it had ended otherwise, just as the id shows its first commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use base::FlatSet;
 use base::version::Feature;
@@ -24,19 +24,17 @@ use store::StoreError;
 use stream::Delivery;
 
 use crate::core::consequence::Consequence;
-use crate::core::instruction::allegements::AllegedTimes;
-use crate::core::instruction::controls::note_allegement;
 use crate::core::{Step, Topic};
 use crate::matching::{Assessment, MatchState, lacks, may_be_dropped};
 use crate::netting::Book;
-use crate::notice::{CoordinatorSignal, Rider, SharedLegs};
+use crate::notice::{CoordinatorSignal, Rider};
 use crate::overload;
 use crate::state::schema::{
     DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, LocalTrade,
     OfferLink, REFUSALS, Role, Side, TIME_LIMITS, TRADES, Timer,
 };
 use crate::state::standing::Standing;
-use crate::state::{cut_deadlines, openings};
+use crate::state::cut_deadlines;
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
 
@@ -79,24 +77,54 @@ impl Step<'_> {
     pub(crate) fn file_coordination(
         &mut self,
         Coordination { key, sides }: &Coordination,
-        settle_by: Offset,
+        term: Term,
         netting: bool,
         now: Offset,
     ) -> Result<(), StoreError> {
-        let (case, term) = ((key.submitter.clone(), key.clone()), Term::SettleBy(settle_by));
+        let case = (key.submitter.clone(), key.clone());
         if REFUSALS.get(&self.db, &(case.clone(), Role::Submitter))?.is_some() {
             return Ok(());
         }
-        let Some(mut life) = self.claim(&case, term, now, |it| it.coordinates.is_some())? else {
-            return Ok(());
+        let corrected = self.correct(&case, term, now)?;
+        let is_correction = corrected.is_some();
+        let claimed = match corrected {
+            None => self.claim(&case, term, now, |it| it.coordinates.is_some())?,
+            corrected => corrected,
         };
+        let Some(mut life) = claimed else { return Ok(()) };
         self.add_coordination(&mut life, key, (sides, netting), now)?;
         if life.side.is_none() {
             life.filed_at = now;
-            INSTRUCTIONS.insert(&mut self.db, &case, &None);
+            if !is_correction {
+                INSTRUCTIONS.insert(&mut self.db, &case, &None);
+            }
         }
         self.effects.touched.push(Topic::Trade(key.clone()));
         self.carry_on(&case, life, now)
+    }
+
+    /// Returns the life with the new time, if a coordination with this `term` may [correct](InstructionRecord::awaits_correction) it.
+    fn correct(
+        &mut self,
+        case: &InstructionKey,
+        term: Term,
+        now: Offset,
+    ) -> Result<Option<InstructionRecord>, StoreError> {
+        if term.retries() || term.end() < now {
+            return Ok(None);
+        }
+        let life = INSTRUCTION_RECORDS.get(&self.db, case)?;
+        let Some(life) = life.filter(|it| it.awaits_correction(&case.0, now)) else { return Ok(None) };
+        let mut end = term.end();
+        if let Some(as_side) = DEADLINES.get(&self.db, &(case.clone(), Role::Side))? {
+            let given = Deadline { at: end, given_at: now };
+            DEADLINES.put(&mut self.db, &(case.clone(), Role::Submitter), &given);
+            end = end.min(as_side.at);
+        }
+        self.clear_expiry(&(life.term.end(), case.clone(), Timer::InstructionRecord));
+        self.set_expiry((end, case.clone(), Timer::InstructionRecord));
+        self.extend_contributions(&case.1, life.coordinates.as_deref().unwrap_or_default(), end)?;
+        Ok(Some(InstructionRecord { term: Term::Once(end), ..life }))
     }
 
     /// It ends as the two filings would, but a new id is claimed, assessed and written only once.
@@ -116,7 +144,7 @@ impl Step<'_> {
         let Some(mut life) = claimed else {
             self.file_instruction(instruction, term, controls, release, now)?;
             let coordination = Coordination { key: key.clone(), sides: sides.clone() };
-            return self.file_coordination(&coordination, settle_by, *netting, now);
+            return self.file_coordination(&coordination, term, *netting, now);
         };
         self.add_side(&mut life, instruction, (controls, release), now)?;
         self.keep_deadlines(&case, &life, Deadline { at: settle_by, given_at: now });
@@ -256,7 +284,6 @@ impl Step<'_> {
         word: CoordinatorSignal,
         now: Offset,
     ) -> Result<(), StoreError> {
-        let may_allege = self.has_agreeing_ends();
         for party in to.iter().take(ledger::MAX_SIDES + 1) {
             let case = (party.clone(), key.clone());
             if let CoordinatorSignal::Recall = word {
@@ -276,12 +303,7 @@ impl Step<'_> {
                 CoordinatorSignal::HeldBack => life.is_held_back = true,
                 CoordinatorSignal::Recall if *party == key.submitter => life.must_recall = false,
                 CoordinatorSignal::Recall if life.recalls < MAX_ATTEMPTS => {
-                    // The coordinator's node may have had no room for the allegement either.
-                    let alleges = may_allege && life.term.retries() && life.alleged_at.is_some();
-                    if alleges {
-                        life.control.get_or_insert_default().owes_allegement = true;
-                    }
-                    life.recalls += u8::from(life.released.take().is_some() || alleges);
+                    life.recalls += u8::from(life.released.take().is_some());
                 }
                 CoordinatorSignal::Recall
                 | CoordinatorSignal::TimeLimit(_)
@@ -292,47 +314,9 @@ impl Step<'_> {
     }
 
     /// A side keeps a time limit only once it has instructed and may pause. So a coordinator tells it again then.
-    pub(super) fn repeat_time_limit(&mut self, case: &InstructionKey) -> Result<(), StoreError> {
+    pub(crate) fn repeat_time_limit(&mut self, case: &InstructionKey) -> Result<(), StoreError> {
         if case.0 == case.1.submitter && TIME_LIMITS.get(&self.db, case)?.is_some() {
             TIME_LIMITS.delete(&mut self.db, case);
-        }
-        Ok(())
-    }
-
-    pub(crate) fn on_allegement(
-        &mut self,
-        from: &Party,
-        key: &TradeKey,
-        AllegedTimes { mut term, mut timing, given }: AllegedTimes,
-        to: &BTreeMap<Party, SharedLegs>,
-        delivery: &Delivery,
-    ) -> Result<(), StoreError> {
-        let now = delivery.timestamp;
-        if let Some(timing) = &mut timing {
-            timing.settle_from = self.present_date(timing.settle_from)?;
-        }
-        let sender = (from.clone(), key.clone());
-        self.change_consent(&sender, |it| _ = it.opted_in.remove(from))?;
-        self.amend(&sender, now, |life| {
-            note_allegement(life, term, timing.unwrap_or_default(), now)
-        })?;
-        // It may have crossed another calendar.
-        if let Some(given) = given {
-            let end =
-                openings::present_deadline(&self.db, self.context.calendar(), term.end(), given)?;
-            term = Term::SettleBy(end);
-        }
-        self.correct_allegement(&sender, term.end(), now)?;
-        for (party, shared) in to {
-            let case = (party.clone(), key.clone());
-            self.file_allegement(
-                &case,
-                from,
-                AllegedTimes { term, timing, given },
-                shared,
-                delivery,
-            )?;
-            self.answer_latecomer(&case, from, term.end(), now)?;
         }
         Ok(())
     }
@@ -346,18 +330,15 @@ impl Step<'_> {
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
         let now = delivery.timestamp;
-        self.amend(&(from.clone(), key.clone()), now, |life| {
-            life.is_cancelling |= now <= life.term.end()
-        })?;
-        for party in to {
-            self.file_withdrawal(
-                &(party.clone(), key.clone()),
-                from,
-                term,
-                (delivery.sender, now),
-            )?;
-        }
-        Ok(())
+        self.note_cancellation(&(from.clone(), key.clone()), now)?;
+        to.iter().try_for_each(|party| {
+            let row = ((party.clone(), key.clone()), from.clone());
+            self.withdraw_side(&row, (term, Offset::ZERO), (delivery.sender, now), false)
+        })
+    }
+
+    pub(super) fn note_cancellation(&mut self, case: &InstructionKey, now: Offset) -> Result<(), StoreError> {
+        self.amend(case, now, |life| life.is_cancelling |= now <= life.term.end())
     }
 
     /// One that is in flight goes on, and ends with its attempt.
@@ -590,6 +571,10 @@ impl Step<'_> {
             found.name_suspensions();
         }
         let MatchState { case, life, .. } = match_state;
+        // The call of a coordination that is to fail at once may have to say so.
+        if found.state == InstructionState::Mismatched && !life.term.retries() {
+            self.effects.touched.push(Topic::Trade(case.1.clone()));
+        }
         let is_news = |it: &&Obstacle| {
             matches!(it, Obstacle::CancelledBy(_)) && !life.waiting_for.contains(it)
         };

@@ -5,8 +5,8 @@
 //! outbox of `reminders.rs`: those that never had its true time, and those that come after it.
 //!
 //! **Invariant:** an instruction ends early only on the word of a party that it names, which could as well
-//! have withheld its consent. Only such parties are told, and those that allege to a coordinator which has named no
-//! sides. Each is answered once.
+//! have withheld its consent. Only such parties are told, and the `sides` of a coordinator's own instruction. Each
+//! that comes later is answered once, which is enough since no record is dropped.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,12 +18,12 @@ use store::StoreError;
 use crate::core::Step;
 use crate::matching::MatchState;
 use crate::state::schema::{
-    ALLEGEMENTS, ALLEGERS, ANSWERED_SIDES, DEADLINES, INSTRUCTION_RECORDS, InstructionKey,
+    ALLEGEMENTS, DEADLINES, INSTRUCTION_RECORDS, InstructionKey,
     InstructionRecord, Role, UNANSWERED, UNTOLD_EXPIRIES,
 };
 
 /// A party that will see the end within this long anyway is not told.
-const SOON: Duration = Duration::from_secs(1);
+pub(crate) const SOON: Duration = Duration::from_secs(1);
 
 impl Step<'_> {
     pub(crate) fn shares_expiry(&self) -> bool {
@@ -80,7 +80,9 @@ impl Step<'_> {
         let MatchState { case, life, heard, .. } = match_state;
         let given = DEADLINES.get(&self.db, &(case.clone(), Role::Side))?;
         let alleged_to = life.alleged_at.map(|_| match_state.addressees()).unwrap_or_default();
-        let has_sent_nothing = life.lack.is_some() && life.released.is_none();
+        // An offer speaks for its instruction until that is alleged.
+        let has_sent_nothing = life.released.is_none()
+            && (life.lack.is_some() || self.context.is_live() && match_state.offer.is_none());
         // The withdrawal that it has passed on keeps the deadline that it had then.
         let has_withdrawn = self.passes_on_cancellations(life)
             && (heard.values().any(|it| it.is_withdrawn)
@@ -96,17 +98,12 @@ impl Step<'_> {
             };
             self.owe_expiry(case, other, waits_until, now);
         }
-        if case.0 == case.1.submitter && life.coordinates.is_none() {
-            let allegers = ALLEGERS.get(&self.db, case)?.unwrap_or_default();
-            for other in allegers.iter().filter(|it| !heard.contains_key(it)) {
-                let alleged = ALLEGEMENTS.get(&self.db, &(case.clone(), other.clone()))?;
-                self.answer_unnamed_side(
-                    case,
-                    other,
-                    alleged.map_or(now, |it| it.term.end()),
-                    now,
-                )?;
-            }
+        if !self.context.is_live() {
+            return self.answer_unnamed_sides(match_state, now);
+        }
+        for other in match_state.further_sides() {
+            let alleged = ALLEGEMENTS.get(&self.db, &(case.clone(), other.clone()))?;
+            self.owe_expiry(case, other, alleged.map_or(now, |it| it.term.end()), now);
         }
         Ok(())
     }
@@ -165,7 +162,7 @@ impl Step<'_> {
             UNANSWERED.put(&mut self.db, case, &unanswered);
             self.owe_expiry(case, other, until, now);
         }
-        self.answer_unnamed_side(case, other, until, now)
+        if self.context.is_live() { Ok(()) } else { self.answer_unnamed_side(case, other, until, now) }
     }
 
     /// Returns whether `other` has yet to be told, which is now of use `until` then.
@@ -182,27 +179,6 @@ impl Step<'_> {
         Ok(true)
     }
 
-    /// A coordinator whose own instruction has ended before it named the sides takes any party for one that alleges to it.
-    fn answer_unnamed_side(
-        &mut self,
-        case: &InstructionKey,
-        other: &Party,
-        until: Offset,
-        now: Offset,
-    ) -> Result<(), StoreError> {
-        let row = (case.1.clone(), other.clone());
-        if self.has_agreeing_ends()
-            && case.0 == case.1.submitter
-            && now.plus(SOON) < until
-            && INSTRUCTION_RECORDS.get(&self.db, case)?.is_some_and(|it| it.coordinates.is_none())
-            && ANSWERED_SIDES.get(&self.db, &row)?.is_none()
-        {
-            ANSWERED_SIDES.insert(&mut self.db, &row, &());
-            self.owe_expiry(case, other, until, now);
-        }
-        Ok(())
-    }
-
     /// The case is ending without a trade of its own. This keeps whom it names, since its legs will be
     /// pruned, and each replica does that in its own time.
     pub(crate) fn expect_latecomers(
@@ -215,7 +191,9 @@ impl Step<'_> {
         }
         let match_state = MatchState::own_part(&self.db, case, life)?;
         // Even a party whose time has run out here may come, with an extension that it made in time.
-        let named = match_state.named().into_iter().filter(|it| **it != case.0).cloned().collect();
+        let further = match_state.further_sides().filter(|_| self.context.is_live());
+        let named = match_state.named().into_iter().chain(further);
+        let named = named.filter(|it| **it != case.0).cloned().collect();
         UNANSWERED.insert(&mut self.db, case, &named);
         Ok(match_state.life)
     }
@@ -243,7 +221,7 @@ impl Step<'_> {
         UNANSWERED.get(&self.db, case)
     }
 
-    fn owe_expiry(&mut self, case: &InstructionKey, to: &Party, until: Offset, now: Offset) {
+    pub(crate) fn owe_expiry(&mut self, case: &InstructionKey, to: &Party, until: Offset, now: Offset) {
         if self.shares_expiry()
             && *to != case.0
             && now.plus(SOON) < until

@@ -1,5 +1,6 @@
-//! A release that is out has the deadline of its time. If its party gives an earlier one, and the instruction expires
-//! by that, the issuers are told as they are of a cancellation, so that they reserve nothing on its word.
+//! A release that is out has the deadline of its time. If its party gives an earlier one, its record goes to the
+//! issuers too, which then reserve nothing on its word after that. If the instruction expires, they are also told as
+//! they are of a cancellation, since it may have ended sooner, or before they had room for that record.
 
 use ledger::{InstructionState, Offset, Term};
 use store::StoreError;
@@ -37,9 +38,7 @@ impl Step<'_> {
             let own = MatchState::own_part(&self.db, case, life.clone())?;
             // Those that it names hear of its expiry.
             let named = own.named();
-            let sent = own.legs().filter(|leg| leg.sender == case.0);
-            let issuers =
-                sent.filter_map(|leg| self.context.directory.issuer(&leg.instrument).ok());
+            let issuers = own.issuers(self.context);
             let issuers = issuers.filter(|it| named.iter().all(|named| *named != it)).collect();
             self.owe_cancellation(case, Term::SettleBy(until), &issuers);
         }

@@ -383,8 +383,9 @@ impl Step<'_> {
         let to = BTreeSet::from_iter(to);
         self.owe_cancellation(case, Term::SettleBy(until), &to);
         // The outbox serves other nodes only. This does nothing unless the counterparty is on this one.
-        let theirs = (terms.counterparty.clone(), case.1.clone());
-        self.file_withdrawal(&theirs, &case.0, Term::SettleBy(until), (self.context.me(), now))
+        let theirs = ((terms.counterparty.clone(), case.1.clone()), case.0.clone());
+        let end = (Term::SettleBy(until), Offset::ZERO);
+        self.withdraw_side(&theirs, end, (self.context.me(), now), false)
     }
 
     /// Files the instruction for all that is left, and a receiver's coordination with it. If the id is
@@ -420,7 +421,7 @@ impl Step<'_> {
         }
         let sides = [terms.party.clone(), terms.counterparty.clone()].into();
         let coordination = Coordination { key: instruction.key, sides };
-        self.file_coordination(&coordination, *settle_by, controls.netting, now)
+        self.file_coordination(&coordination, Term::SettleBy(*settle_by), controls.netting, now)
     }
 
     pub(super) fn update_link(

@@ -1,7 +1,7 @@
 //! What became of a party's trades.
 
 use ledger::{
-    InFlight, InstructionState, Leg, Offset, Outcome, Party, Problem, Term, TradeKey, TradeState,
+    InFlight, InstructionState, Leg, Offset, Outcome, Party, Problem, TradeKey, TradeState,
     TradeStatus, Update,
 };
 use store::StoreError;
@@ -58,8 +58,8 @@ impl LedgerSnapshot<'_> {
                 let is_free = record.as_ref().is_none_or(|it| is_over && !it.is_conclusive());
                 let own_call = ((party.clone(), key.clone()), Role::Submitter);
                 let refusal = REFUSALS.get(self.db, &own_call)?.filter(|_| is_free);
-                match life.filter(|_| !is_over).map(|it| it.term) {
-                    Some(Term::SettleBy(_)) => TradeState::Pending,
+                match life.filter(|_| !is_over) {
+                    Some(it) if it.is_seen_through() => TradeState::Pending,
                     None if refusal == Some(true) => TradeState::Overloaded,
                     None if refusal == Some(false) => TradeState::Refused,
                     None if has_expired && *party == key.submitter && is_free => {

@@ -13,8 +13,8 @@ use crate::matching::MatchState;
 use crate::overload;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
-    ALLEGEMENTS, ALLEGERS, Alleged, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey,
-    InstructionRecord, TRADES, Timing, TradeRecord,
+    ALLEGED_LEGS, ALLEGEMENTS, ALLEGERS, Alleged, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey,
+    InstructionRecord, ShownLegs, TRADES, Timing, TradeRecord,
 };
 
 /// A page ends after this many keys of any table, however few of them it shows.
@@ -187,14 +187,21 @@ impl LedgerSnapshot<'_> {
         &self,
         case: InstructionKey,
         from: Party,
-        alleged: Alleged,
+        mut alleged: Alleged,
     ) -> Answer<Option<Allegement>> {
         let has_committed = |it: TradeRecord| matches!(it.decided, Some((Outcome::Committed, _)));
         let is_void = match alleged.is_withdrawn {
             true => TRADES.get(self.db, &case.1)?.is_some_and(has_committed),
             false => self.has_expired_with(&case, &from)?,
         };
-        Ok((alleged.is_shown && !is_void).then(|| allegement(case.1, from, alleged)))
+        if is_void || !alleged.is_shown {
+            return Ok(None);
+        }
+        if alleged.shown_legs() == ShownLegs::Kept {
+            let legs = ALLEGED_LEGS.get(self.db, &(case.clone(), from.clone()))?;
+            alleged.legs = legs.ok_or(StoreError::Damaged("an allegement's legs are gone".into()))?;
+        }
+        Ok(Some(allegement(case.1, from, alleged)))
     }
 
     /// Whether the case's own expiry ends the instruction of `other`, which sends no word back.
@@ -242,9 +249,10 @@ impl LedgerSnapshot<'_> {
 }
 
 fn allegement(key: TradeKey, from: Party, alleged: Alleged) -> Allegement {
+    let omits_legs = alleged.shown_legs() == ShownLegs::Omitted;
     let Alleged { at: offset, legs, term, names_sides, is_withdrawn, timing, .. } = alleged;
     let Timing { settle_from, is_held, .. } = timing.unwrap_or_default();
-    Allegement { offset, key, from, legs, term, settle_from, is_held, names_sides, is_withdrawn }
+    Allegement { offset, key, from, legs, omits_legs, term, settle_from, is_held, names_sides, is_withdrawn }
 }
 
 pub(crate) fn rough_bytes(legs: &[Leg]) -> usize {

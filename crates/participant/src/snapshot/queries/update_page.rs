@@ -197,8 +197,9 @@ impl LedgerSnapshot<'_> {
             let alleged =
                 ALLEGEMENTS.get(self.db, &((party.clone(), key.clone()), from.clone()))?;
             let alleged = alleged.ok_or(StoreError::Damaged("an allegement is gone".into()))?;
-            (reached, bytes) = (at, bytes + rough_bytes(&alleged.legs));
-            found.extend(self.shown_allegement((party.clone(), key), from, alleged)?);
+            let shown = self.shown_allegement((party.clone(), key), from, alleged)?;
+            (reached, bytes) = (at, bytes + rough_bytes(shown.as_ref().map_or(&[], |it| &it.legs)));
+            found.extend(shown);
         }
         Ok((found, through))
     }

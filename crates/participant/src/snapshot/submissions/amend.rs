@@ -78,7 +78,7 @@ impl LedgerSnapshot<'_> {
             let is_held = amendment.apply(controls).is_held;
             let timing = Timing { settle_from: controls.settle_from, is_held, as_of: Offset::MAX };
             let term = Term::SettleBy(new);
-            notices.extend(self.allegement_notices(side, match_state, term, Some(timing))?);
+            notices.extend(self.open_record(side, match_state, term, timing)?);
         }
         let whole = self.notices(notices, &("amendment", party, key, controls.revision), end)?;
         let restricts =

@@ -64,17 +64,10 @@ impl LedgerSnapshot<'_> {
     pub(crate) fn cancellation(&self, match_state: &MatchState) -> Answer<Withdrawal> {
         let ((party, key), term) = (&match_state.case, match_state.life.term);
         let mut told: BTreeSet<_> = match_state.named().into_iter().cloned().collect();
-        for leg in match_state.legs().filter(|leg| leg.sender == *party) {
-            told.insert(self.context.directory.issuer(&leg.instrument)?);
-        }
+        told.extend(match_state.issuers(self.context));
         let to = told.clone();
         let alone = Notice::CancelledAlone { from: party.clone(), key: key.clone(), term, to };
-        let notices = self.to_hosts(&told, |to| Notice::Cancellation {
-            from: party.clone(),
-            key: key.clone(),
-            term,
-            to,
-        })?;
+        let notices = self.cancelled_record(match_state, &told)?;
         let whole = self.notices(notices, &("cancellation", key, party), term.end())?;
         self.withdrawal(whole, alone)
     }

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use ledger::{
     Attempt, Code, Controls, Coordination, Deadline, Instruction, InstructionState, Offset,
-    Outcome, Problem, Term, TradeKey, TradeState, Update,
+    Outcome, Party, Problem, Term, TradeKey, TradeState, Update,
 };
 use seal::{Authority, CommandHash, SidesDigest};
 
+use crate::matching::contribution;
 use crate::snapshot::{Answer, CallError, LedgerSnapshot};
 use crate::state::schema::{
     DEADLINES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, LegsDigest, REFUSALS, Role,
@@ -115,6 +116,40 @@ impl LedgerSnapshot<'_> {
         Ok(given.is_some_and(|it| kept.contains(&it)))
     }
 
+    /// Of one that is to fail at once. The log may have its request, its notice, or both.
+    pub(crate) fn standing_of_brief_coordination(&self, it: &Coordination) -> Answer<DedupStatus> {
+        let terms = seal::coordination_terms(it);
+        let of_request = self.standing_of_request(&it.key, terms, Authority::Instructions)?;
+        let case = (it.key.submitter.clone(), it.key.clone());
+        let (DedupStatus::Absent, Some(life)) = (&of_request, INSTRUCTION_RECORDS.get(self.db, &case)?)
+        else {
+            return Ok(of_request);
+        };
+        let is_same = life.coordinates.as_ref().map(|filed| filed.iter().eq(&it.sides));
+        match life.awaits_correction(&case.0, self.offset) {
+            true if is_same == Some(true) => Err(self.mismatch(it, life.term)?.into()),
+            true => Ok(DedupStatus::Absent),
+            false => self.standing(&case, &life, is_same),
+        }
+    }
+
+    /// Why the sides that it names make no whole trade.
+    fn mismatch(&self, it: &Coordination, term: Term) -> Answer<Problem> {
+        let given = it.sides.iter().map(|side| contribution(self.db, &it.key, side, term, self.offset));
+        let given = given.collect::<Result<Option<Vec<_>>, _>>()?;
+        let of_sides = given.and_then(|all| seal::check_contributions(&all).err());
+        Ok(of_sides.unwrap_or_else(|| {
+            seal::mismatch("The coordinator has instructed legs of its own, and is not among the sides")
+        }))
+    }
+
+    /// Whether the log has something that the party handed in under that id, in that role.
+    pub fn has_logged(&self, party: &Party, key: &TradeKey, role: Role) -> Answer<bool> {
+        let case = (party.clone(), key.clone());
+        let life = INSTRUCTION_RECORDS.get(self.db, &case)?;
+        Ok(life.is_some_and(|it| it.has_role(role)) || self.conclusion(&case)?.is_some())
+    }
+
     /// Of one that waits.
     pub(crate) fn standing_of_coordination(
         &self,
@@ -179,12 +214,11 @@ impl LedgerSnapshot<'_> {
     /// one that its status shows. Any other would be taken for an amendment, which is a call of its own.
     pub(crate) fn check_deadline(
         &self,
-        row @ (case, _): &(InstructionKey, Role),
+        row @ (case, role): &(InstructionKey, Role),
         given: Offset,
     ) -> Answer<()> {
-        let Some(life) =
-            INSTRUCTION_RECORDS.get(self.db, case)?.filter(|it| it.term.end() != given)
-        else {
+        let differs = |it: &InstructionRecord| it.has_role(*role) && it.term.end() != given;
+        let Some(life) = INSTRUCTION_RECORDS.get(self.db, case)?.filter(differs) else {
             return Ok(());
         };
         let (first, own) =
@@ -284,14 +318,6 @@ fn given_a_time(TradeKey { submitter, id }: &TradeKey) -> Problem {
     let message = format!(
         "The id {id} of {submitter} has been given with a settle-by time, and so cannot be used \
          without. Take a new id only once that instruction is cancelled, expired or failed."
-    );
-    Problem { message, ..Code::IdConflict.into() }
-}
-
-pub(super) fn given_an_expiry(TradeKey { submitter, id }: &TradeKey, end: Offset) -> Problem {
-    let message = format!(
-        "The id {id} of {submitter} is being coordinated without a settle-by time until {end}, and \
-         so cannot be used with one. This call has changed nothing."
     );
     Problem { message, ..Code::IdConflict.into() }
 }

@@ -4,15 +4,14 @@
 
 use std::time::Duration;
 
-use ledger::{Controls, Coordination, Instruction, Offset, Party, Term};
+use ledger::{Controls, Coordination, Instruction, Offset};
 use rand::CryptoRng;
-use stream::{Class, MemberId, Submission, Work};
+use stream::{Class, Submission, Work};
 
 use crate::matching::{FollowUp, MatchState, may_be_dropped};
-use crate::notice::{CoordinatorSignal, Notice, SharedLegs};
+use crate::notice::{CoordinatorSignal, Notice};
 use crate::overload::Reports;
 use crate::snapshot::{Answer, LedgerSnapshot};
-use crate::state::cut_deadlines;
 use crate::state::schema::Timing;
 
 impl LedgerSnapshot<'_> {
@@ -75,10 +74,16 @@ impl LedgerSnapshot<'_> {
         Ok(Submission { class: Class::Completion, ..report })
     }
 
-    /// Has the core look again at a case whose funds, or whose standing in the registry, have changed.
+    /// Has the core look again at a case whose funds have changed.
     pub(crate) fn recount(&self, MatchState { case, life, .. }: &MatchState) -> Answer<Submission> {
         let notice = Notice::Turn { party: case.0.clone(), key: case.1.clone(), release: None };
         Ok(self.note_to_self(notice, &("recount", case, self.offset), life.term.end())?)
+    }
+
+    /// The same for its suspensions.
+    pub(crate) fn recheck(&self, MatchState { case, life, .. }: &MatchState) -> Answer<Submission> {
+        let notice = Notice::Recheck { party: case.0.clone(), key: case.1.clone() };
+        Ok(self.note_to_self(notice, &("recheck", case, self.offset), life.term.end())?)
     }
 
     /// The coordinator's `own` side goes straight in, with no release in the log.
@@ -109,16 +114,11 @@ impl LedgerSnapshot<'_> {
     ) -> Answer<Submission> {
         let (MatchState { case, life, .. }, release) = (match_state, Some(self.release()));
         let notice = Notice::Turn { party: case.0.clone(), key: case.1.clone(), release };
-        // A coordinator's node always has room for a brief one, and knows of no coordination that fails at once.
-        let term = match life.term {
-            Term::Once(end) => Term::Once(end.min(self.default_expiry())),
-            waits => waits,
-        };
         let notices = match self.release_of_part(match_state, rng)? {
             Some(notices) => notices,
             None => vec![
                 (self.context.me(), notice),
-                self.contribute(side, (term, life.controls()), rng)?,
+                self.contribute(side, (life.term, life.controls()), rng)?,
             ],
         };
         let extended_at = life.control.as_ref().map_or(Offset::ZERO, |it| it.extended_at);
@@ -130,49 +130,9 @@ impl LedgerSnapshot<'_> {
     fn allege(&self, side: &Instruction, match_state: &MatchState) -> Answer<Submission> {
         let (life, Controls { settle_from, is_held, .. }) =
             (&match_state.life, match_state.life.controls());
-        let is_retimed = life.control.as_ref().is_some_and(|it| it.retimed_at > Offset::ZERO);
         let timing = Timing { settle_from, is_held, as_of: self.offset };
-        let is_cut =
-            cut_deadlines::given(self.db, &match_state.case, match_state.offer.as_ref())?.is_some();
-        let timing = (settle_from.is_some() || is_held || is_retimed || is_cut).then_some(timing);
-        let notices = self.allegement_notices(side, match_state, life.term, timing)?;
+        let notices = self.open_record(side, match_state, life.term, timing)?;
         let subject = ("allegement", &side.key, &side.party, life.alleged_at);
         Ok(self.notices(notices, &subject, life.term.end())?)
-    }
-
-    /// Each counterparty is shown the legs between it and this party. A coordinator is shown none.
-    pub(crate) fn allegement_notices(
-        &self,
-        side @ Instruction { party, key, sides, .. }: &Instruction,
-        match_state: &MatchState,
-        term: Term,
-        timing: Option<Timing>,
-    ) -> Answer<Vec<(MemberId, Notice)>> {
-        let share = |other: Party| {
-            let legs = side.legs_with(&other);
-            let asks = !legs.is_empty() && !match_state.heard.contains_key(&other);
-            (other, SharedLegs { legs, names_sides: sides.is_some(), asks })
-        };
-        let given = cut_deadlines::given(self.db, &match_state.case, match_state.offer.as_ref())?
-            .filter(|_| term == match_state.life.term);
-        let mut notices = self.to_hosts(match_state.addressees(), |to| {
-            let to = to.into_iter().map(share).collect();
-            let (from, key, settle_by) = (party.clone(), key.clone(), term.end());
-            match (timing, given) {
-                (Some(timing), Some(given)) => {
-                    Notice::CutAllegement { from, key, settle_by, given, timing, to }
-                }
-                (Some(timing), None) => {
-                    Notice::RevisedAllegement { from, key, settle_by, timing, to }
-                }
-                (None, _) => Notice::Allegement { from, key, term, to },
-            }
-        })?;
-        if match_state.opts_in(self.context) {
-            let hosts = [self.context.me(), self.context.directory.host(&key.submitter)?];
-            let opt_in = |host| (host, Notice::OptIn { from: party.clone(), key: key.clone() });
-            notices.extend(base::FlatSet::from_iter(hosts).into_iter().map(opt_in));
-        }
-        Ok(notices)
     }
 }

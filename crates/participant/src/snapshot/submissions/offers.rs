@@ -118,7 +118,7 @@ impl LedgerSnapshot<'_> {
             is_held: controls.is_held,
             as_of: Offset::MAX,
         };
-        self.allegement_notices(side, found, Term::SettleBy(*settle_by), Some(timing))
+        self.open_record(side, found, Term::SettleBy(*settle_by), timing)
     }
 
     pub(crate) fn owed_advice(&self, key: &OfferKey) -> Answer<Option<Submission>> {

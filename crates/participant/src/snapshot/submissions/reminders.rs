@@ -4,8 +4,7 @@
 use std::collections::BTreeMap;
 
 use base::Bound;
-use base::version::Feature;
-use ledger::{Instrument, Offset, Party, Revocation};
+use ledger::{Instrument, Offset, Party, Revocation, Term};
 use stream::{MemberId, Submission};
 
 use crate::offer_notice::restatement;
@@ -15,7 +14,7 @@ use crate::state::schema::{
     UNSTATED_OFFERS, UNTOLD_CANCELLATIONS, UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS,
 };
 use crate::state::table::{Key, Row, Table};
-use crate::{Notice, OfferNotice};
+use crate::{Notice, OfferNotice, SideRecord, SideState};
 
 /// For each member, in one round.
 const MAX_CANCELLATIONS: Bound = Bound::window(16, 1);
@@ -48,20 +47,15 @@ impl LedgerSnapshot<'_> {
         }
         for (member, rows) in self.first_rows(&UNTOLD_CANCELLATIONS, MAX_CANCELLATIONS.get())? {
             for (case, (term, to)) in rows {
-                let (from, key) = case.clone();
-                let told = Notice::Told { member, from: from.clone(), key: key.clone() };
+                let told = Notice::Told { member, from: case.0.clone(), key: case.1.clone() };
                 let mut notices = vec![(me, told)];
                 // Once the instruction's time is over, nobody needs to hear of it.
                 if self.offset < term.end() {
-                    let is_passed_on = self.context.protocol().allows(Feature::Standing)
-                        && INSTRUCTION_RECORDS.get(self.db, &case)?.is_some_and(|it| {
+                    let is_passed_on = INSTRUCTION_RECORDS.get(self.db, &case)?.is_some_and(|it| {
                             !it.is_cancelling && it.coordinates.is_some_and(|it| it.len() > 2)
                         });
-                    let notice = match is_passed_on {
-                        true => Notice::SideCancelled { key, term, to },
-                        false => Notice::Cancellation { from, key, term, to },
-                    };
-                    notices.push((member, notice));
+                    let state = if is_passed_on { SideState::SideCancelled } else { SideState::Cancelled };
+                    notices.push((member, SideRecord::ended(case.clone(), term, state, to).into()));
                 }
                 let subject = ("reminder", member, case);
                 reminders.push(self.notices(notices, &subject, Offset::MAX)?.urgent());
@@ -83,15 +77,11 @@ impl LedgerSnapshot<'_> {
     }
 
     fn expiry_notice(&self, case: &InstructionKey, to: Party) -> Answer<Notice> {
-        let ((from, key), life) = (case.clone(), INSTRUCTION_RECORDS.get(self.db, case)?);
-        let deadlines =
-            life.map(|it| it.term.end()).into_iter().chain(EARLY_DEADLINES.get(self.db, case)?);
+        let term = INSTRUCTION_RECORDS.get(self.db, case)?.map(|it| it.term);
+        let deadlines = term.map(Term::end).into_iter().chain(EARLY_DEADLINES.get(self.db, case)?);
         let deadlines = deadlines.chain(LATE_DEADLINES.get(self.db, case)?);
-        let is_told = self.context.protocol().allows(Feature::BusinessDates);
-        Ok(match deadlines.min().filter(|it| is_told && *it <= self.offset) {
-            Some(deadline) => Notice::DatedExpiry { from, key, to, deadline },
-            None => Notice::Expiry { from, key, to },
-        })
+        let state = SideState::Expired { deadline: deadlines.min().filter(|it| *it <= self.offset) };
+        Ok(SideRecord::ended(case.clone(), term.unwrap_or(Term::Once(self.offset)), state, [to]).into())
     }
 
     fn owed_to_twins(&self) -> Answer<Vec<OfferNotice>> {

@@ -104,12 +104,6 @@ impl LedgerSnapshot<'_> {
         self.dedup_key(&(key, None::<&Party>))
     }
 
-    /// Whether a request that went out under the keys of that edition may go out again as it is.
-    pub(crate) fn retired_keys_still_count(&self, request: &Submission, edition: u64) -> bool {
-        let (roster, until) = (self.context.keyring.roster(), self.send_by(request.expires_at));
-        roster.retired_since(edition).all(|it| until <= it.until)
-    }
-
     /// Retired keys are for what was on its way. Nothing new goes out under them.
     pub(crate) fn check_keys_are_current(
         &self,

@@ -6,24 +6,21 @@
 
 use std::time::Duration;
 
-use base::version::Feature;
 use envelope::Seed;
 use ledger::{
-    Code, Controls, Coordination, Deadline, Instruction, Offset, Party, Problem, Term, Trade,
+    Code, Controls, Coordination, Instruction, Offset, Party, Problem, Term, Trade,
     TradeKey, TradeState, TradeStatus,
 };
 use rand::CryptoRng;
 use seal::{Authority, CommandHash, Draft, Opened, Sealed};
 use stream::{AdmissionError, MemberId, Submission, Work};
 
-use crate::matching::may_be_dropped;
 use crate::snapshot::submissions::admission;
-use crate::snapshot::submissions::dedup::{DedupStatus, given_an_expiry};
-use crate::snapshot::submissions::held_coordinations::LoggedExpiry;
+use crate::snapshot::submissions::dedup::DedupStatus;
 use crate::snapshot::submissions::request::{stale, unsound};
 use crate::snapshot::{Answer, LedgerSnapshot};
-use crate::state::schema::{CONTRIBUTORS, InstructionKey, OfferLink, Role};
-use crate::{CoordinatorSignal, Notice, Rider, overload};
+use crate::state::schema::{CONTRIBUTORS, INSTRUCTION_RECORDS, InstructionKey, OfferLink, Role};
+use crate::{Notice, Rider, overload};
 
 /// The longest time to retry for a coordination that a backlog turns away.
 const AFTER_A_BACKLOG: Duration = Duration::from_millis(1500);
@@ -34,17 +31,9 @@ pub struct TradeCommand {
     expires_at: Offset,
     /// The caller named no time, so the node chose the expiry.
     pub(crate) has_default_expiry: bool,
-    /// That has given way to the expiry of a coordination which stood already.
-    pub(crate) has_adopted_expiry: bool,
-    /// The expiry of the coordination that this replica was seeing through when the call came.
-    pub(crate) held_here: Option<Box<Deadline>>,
-    /// What a coordination knows of its expiry in the log, if that may be there.
-    pub(crate) logged: Option<Box<LoggedExpiry>>,
     task: Task,
     /// Until the node has read past this, what the trade command last sent may yet be sequenced.
     sent_until: Option<Offset>,
-    /// A send has gone out, and has lapsed.
-    was_lost: bool,
     /// The coordination that an instruction takes along if it can.
     rider: Option<Box<Rider>>,
     /// What it last made for the log had the rider.
@@ -67,21 +56,19 @@ enum Task {
         plain: Option<(Trade, bool)>,
     },
     Instruct(Instruction, Term, Controls),
-    /// One that waits is filed, and the node makes its attempts, in `follow_up.rs`. One that is to fail
-    /// at once saves that message, and the trade command makes its one attempt. The flag allows netting.
+    /// It is filed, and either replica makes its attempts, in `follow_up.rs`. One that is to fail at once saves
+    /// that message if its sides are all there, and sends its one attempt itself. The flag allows netting.
     Coordinate(Coordination, Term, bool),
 }
 
 pub struct Progress {
     pub status: TradeStatus,
     /// For admission control, and then the sequencer.
-    pub send: Option<Submission>,
-    /// The hosts of the sides that have yet to instruct. If one is silent, waiting is in vain.
+    pub send: Option<(Submission, Work)>,
+    /// The hosts of the sides for which that would wait, if it is to fail at once. If one is silent, it is in vain.
     pub awaited: Vec<MemberId>,
-    /// Whether the trade command's own message is in the log, so that it needs nobody to see it through.
+    /// Whether the log has what the call handed in.
     pub is_sequenced: bool,
-    /// The call must not be answered yet, since the log has still to tell the replica's twin of it.
-    pub awaits_twin: bool,
 }
 
 impl TradeCommand {
@@ -111,9 +98,9 @@ impl TradeCommand {
         &self.key
     }
 
-    /// Whether what it sends is a notice, and not a request.
-    pub(crate) fn sends_notice(&self) -> bool {
-        !matches!(self.task, Task::Submit { .. } | Task::Coordinate(_, Term::Once(_), _))
+    /// Whether it is an instruction or a coordination, whose time the core keeps once it is in the log.
+    pub(crate) fn is_of_instructions(&self) -> bool {
+        !matches!(self.task, Task::Submit { .. })
     }
 
     /// Who hands it in, under which id, and as what.
@@ -129,7 +116,9 @@ impl TradeCommand {
     fn named(&self) -> Vec<&Party> {
         match &self.task {
             Task::Instruct(side, ..) => {
-                side.counterparties().into_iter().chain([&self.key.submitter]).collect()
+                let further = side.sides.iter().filter(|_| side.party == self.key.submitter);
+                let named = side.counterparties().into_iter().chain([&self.key.submitter]);
+                named.chain(further.flat_map(|it| &it.parties)).collect()
             }
             Task::Coordinate(it, ..) => it.sides.iter().collect(),
             Task::Submit { .. } => Vec::new(),
@@ -150,7 +139,7 @@ impl TradeCommand {
         self.sent_until.is_some()
     }
 
-    pub(super) fn is_on_its_way(&self, now: Offset) -> bool {
+    fn is_on_its_way(&self, now: Offset) -> bool {
         self.sent_until.is_some_and(|until| now < until)
     }
 
@@ -158,49 +147,13 @@ impl TradeCommand {
         self.sent_until = None;
     }
 
-    /// What its submission counts as for admission control.
-    pub(crate) fn work(&self) -> Work {
-        match self.task {
-            Task::Submit { .. } => Work::New,
-            Task::Instruct(_, term, _) | Task::Coordinate(_, term @ Term::SettleBy(_), _) => {
-                admission::work_of_notice(&self.key, term)
-            }
-            Task::Coordinate(_, Term::Once(_), _) => Work::Prepared,
-        }
-    }
-
-    /// Neither a repeat of a coordination that stands nor its coordinator's own instruction can change its time.
-    fn keep_to(&mut self, standing: Deadline) -> Result<(), Problem> {
-        match &mut self.task {
-            Task::Coordinate(_, Term::Once(until), _) if *until == standing.at => {}
-            Task::Coordinate(_, Term::Once(until), _) if self.has_default_expiry => {
-                (*until, self.expires_at, self.has_adopted_expiry) =
-                    (standing.at, standing.at, true);
-            }
-            Task::Coordinate(_, Term::Once(_), _) => {
-                return Err(Problem::other_deadline(&self.key, standing));
-            }
-            _ => return Err(given_an_expiry(&self.key, standing.at)),
-        }
-        Ok(())
-    }
-
-    /// Whether it could take the place of a coordination that has no settle-by time.
-    fn rivals_a_coordination(&self) -> bool {
-        self.is_of_the_coordinator() && !matches!(self.task, Task::Instruct(_, Term::Once(_), _))
-    }
-
     fn new(key: &TradeKey, expires_at: Offset, task: Task) -> Self {
         Self {
             key: key.clone(),
             expires_at,
             has_default_expiry: false,
-            has_adopted_expiry: false,
-            held_here: None,
-            logged: None,
             task,
             sent_until: None,
-            was_lost: false,
             rider: None,
             has_carried: false,
             closes_if_refused: false,
@@ -347,11 +300,7 @@ impl LedgerSnapshot<'_> {
             Task::Submit { terms, .. } => {
                 this.standing_of_request(&trade_command.key, *terms, Authority::Mandates)?
             }
-            Task::Coordinate(it, Term::Once(_), _) => this.standing_of_request(
-                &it.key,
-                seal::coordination_terms(it),
-                Authority::Instructions,
-            )?,
+            Task::Coordinate(it, Term::Once(_), _) => this.standing_of_brief_coordination(it)?,
             Task::Coordinate(it, Term::SettleBy(_), netting) => {
                 this.standing_of_coordination(it, *netting)?
             }
@@ -367,13 +316,13 @@ impl LedgerSnapshot<'_> {
         };
         let progress = |state, send, is_sequenced| {
             let status = TradeStatus { offset: self.offset, state, in_flight: None };
-            Ok(Progress { status, send, awaited: Vec::new(), is_sequenced, awaits_twin: false })
+            Ok(Progress { status, send, awaited: Vec::new(), is_sequenced })
         };
         let is_on_its_way = trade_command.is_on_its_way(self.offset);
         match standing {
             DedupStatus::Sequenced(state) => {
                 if !state.is_final()
-                    && trade_command.sends_notice()
+                    && trade_command.is_of_instructions()
                     && !trade_command.has_default_expiry
                 {
                     self.check_deadline(&trade_command.role(), trade_command.expires_at)?;
@@ -387,23 +336,6 @@ impl LedgerSnapshot<'_> {
         if OfferLink::is_reserved(&trade_command.key.id) {
             let what = "An id with `offer-` and 24 hexadecimal digits is kept for offers, so choose another";
             return Err(Problem::new(Code::InvalidRequest, what).into());
-        }
-        let mut held = None;
-        if trade_command.rivals_a_coordination() {
-            held = self.held_coordination(&trade_command.key)?;
-            let logged = match held {
-                Some(it) if self.is_outlasted(it, trade_command)? => None,
-                held => held,
-            };
-            let here = trade_command.held_here.as_deref().filter(|it| self.offset < it.at);
-            if let Some(standing) = logged.or(here.copied()).filter(|_| !is_on_its_way) {
-                trade_command.keep_to(standing)?;
-            }
-            if !trade_command.sends_notice()
-                && held.is_some_and(|it| it.at == trade_command.expires_at)
-            {
-                trade_command.logged = Some(LoggedExpiry::Seen.into());
-            }
         }
         if self.offset >= trade_command.expires_at {
             if trade_command.is_of_the_coordinator()
@@ -427,69 +359,63 @@ impl LedgerSnapshot<'_> {
             trade_command.task =
                 self.submit_with(trade, trade_command.expires_at, *is_net, rng)?.task;
         }
-        trade_command.was_lost |= trade_command.was_sent();
-        let mut send = match &trade_command.task {
+        let mut awaited = Vec::new();
+        let (mut submission, work) = match &trade_command.task {
             Task::Submit { may_be_renumbered: true, .. } => return Err(stale().into()),
             Task::Submit { request, edition, key_ids, .. } => {
-                if !(trade_command.was_lost && self.retired_keys_still_count(request, *edition)) {
-                    self.check_keys_are_current(request, *edition, key_ids)?;
-                }
-                Some(request.clone())
+                self.check_keys_are_current(request, *edition, key_ids)?;
+                (request.clone(), Work::New)
             }
             Task::Instruct(it, term, controls) => {
-                let rider = trade_command.rider.as_deref().cloned().filter(|_| {
-                    self.context.protocol().allows(Feature::CoordinatedInstructions)
-                        && self.check_backlog(term.end(), rng).is_ok()
-                });
+                let rider = trade_command.rider.as_deref().cloned();
+                let rider = rider.filter(|_| self.check_backlog(term.end(), rng).is_ok());
                 trade_command.has_carried = rider.is_some();
-                Some(self.instruction_notice(it, *term, *controls, rider, rng)?)
+                let notice = self.instruction_notice(it, *term, *controls, rider, rng)?;
+                (notice, admission::work_of_notice(&it.key, *term))
             }
-            &Task::Coordinate(ref it, Term::SettleBy(settle_by), netting) => {
-                self.check_backlog(settle_by, rng)?;
-                let notice = match netting {
-                    true => Notice::NettingCoordination { coordination: it.clone(), settle_by },
-                    false => Notice::Coordination { coordination: it.clone(), settle_by },
-                };
-                Some(self.note_to_self(notice, &("coordination", &it.key), settle_by)?)
-            }
-            Task::Coordinate(it, term, _) => {
-                let awaited = self.awaited_hosts(it)?;
-                let until = term.end();
-                // A call with the earlier expiry must not be refused while this one can commit.
-                let word = if self.logs_held_coordinations()
-                    && held.map_or(!awaited.is_empty(), |it| it.at < until)
-                {
-                    let notice = Notice::CoordinationHeld { key: it.key.clone(), until };
-                    Some(self.note_to_self(
-                        notice,
-                        &("held", &it.key, until, self.offset),
-                        until,
-                    )?)
-                } else if let Some(held) = held.filter(|it| it.at == until && !awaited.is_empty()) {
-                    self.mark(&it.key, held, false)?
-                } else {
-                    None
-                };
-                if let Some(send) = word {
-                    return progress(TradeState::Pending, Some(send), false)
-                        .map(|progress| Progress { awaited, awaits_twin: true, ..progress });
+            &Task::Coordinate(ref it, term, netting) => match self.only_attempt(it, term, rng)? {
+                Some(request) => (request, Work::Prepared),
+                None => {
+                    self.check_backlog(term.end(), rng)?;
+                    if !term.retries() {
+                        awaited = self.awaited_hosts(it)?;
+                    }
+                    let notice = self.coordination_notice(it, term, netting)?;
+                    (notice, admission::work_of_notice(&it.key, term))
                 }
-                if !awaited.is_empty() {
-                    let lost =
-                        may_be_dropped(self.db, self.context, &it.key, &it.sides, self.offset)?;
-                    let recall = (!lost.is_empty())
-                        .then(|| self.tell_sides(&it.key, &lost, CoordinatorSignal::Recall));
-                    return progress(TradeState::Pending, recall.transpose()?, false)
-                        .map(|progress| Progress { awaited, ..progress });
-                }
-                self.assemble(it, *term, None, rng)?
-            }
+            },
         };
-        if let Some(submission) = &mut send {
-            submission.expires_at = self.send_by(submission.expires_at);
-            trade_command.sent_until = Some(submission.expires_at);
+        submission.expires_at = self.send_by(submission.expires_at);
+        trade_command.sent_until = Some(submission.expires_at);
+        progress(TradeState::Pending, Some((submission, work)), false)
+            .map(|progress| Progress { awaited, ..progress })
+    }
+
+    /// The request of a coordination that is to fail at once, unless it must wait for a side or correct another.
+    fn only_attempt(
+        &self,
+        it: &Coordination,
+        term: Term,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<Option<Submission>> {
+        let own = || INSTRUCTION_RECORDS.get(self.db, &(it.key.submitter.clone(), it.key.clone()));
+        if term.retries() || own()?.is_some_and(|life| life.coordinates.is_some()) {
+            return Ok(None);
         }
-        progress(TradeState::Pending, send, false)
+        self.assemble(it, term, None, rng)
+    }
+
+    /// Rivals have other tags, since the core takes the first unless a later one corrects it.
+    fn coordination_notice(&self, it: &Coordination, term: Term, netting: bool) -> Answer<Submission> {
+        let coordination = it.clone();
+        let notice = match term {
+            Term::Once(expires_at) => Notice::BriefCoordination { coordination, expires_at },
+            Term::SettleBy(settle_by) if netting => {
+                Notice::NettingCoordination { coordination, settle_by }
+            }
+            Term::SettleBy(settle_by) => Notice::Coordination { coordination, settle_by },
+        };
+        Ok(self.note_to_self(notice, &("coordination", it), term.end())?)
     }
 
     /// A new coordination would join the queue of attempts, and must have time to spare at the end of that.
@@ -511,11 +437,6 @@ impl LedgerSnapshot<'_> {
         trade_command: &TradeCommand,
         is_overloaded: bool,
     ) -> Answer<Submission> {
-        if !self.context.protocol().allows(Feature::RecordedRefusals) {
-            let what =
-                "Until the ledger is upgraded, only a call that gives an expiry can be refused";
-            return Err(Problem::new(Code::Unavailable, what).into());
-        }
         let ((party, key), role) = trade_command.role();
         let once = Some(match role {
             Role::Side => self.instruction_tag(&party, &key),

@@ -90,7 +90,7 @@ pub struct InstructionRecord {
     /// The earlier, if the party is both.
     pub term: Term,
     pub side: Option<Side>,
-    /// The sides, if the party coordinates with a settle-by time.
+    /// The sides, if the party coordinates. One whose only attempt went straight to the log has none.
     pub coordinates: Option<FlatSet<Party>>,
     /// As the party was last told. `InFlight` and the final states are facts, and the others follow
     /// from the rest of the [match state](crate::matching).
@@ -205,6 +205,25 @@ impl InstructionRecord {
         self.attempts.iter().rev().take_while(is_postponed)
     }
 
+    pub fn has_role(&self, role: Role) -> bool {
+        match role {
+            Role::Side => self.side.is_some(),
+            Role::Submitter => self.coordinates.is_some(),
+        }
+    }
+
+    /// Whether the nodes take its trade to an outcome by themselves, for all that this party knows.
+    pub fn is_seen_through(&self) -> bool {
+        self.term.retries() || self.coordinates.is_some()
+    }
+
+    /// Whether the `party` coordinates sides that make no whole trade, and is to fail at once. It may then name others.
+    pub fn awaits_correction(&self, party: &Party, at: Offset) -> bool {
+        !self.term.retries()
+            && self.is_waiting(at)
+            && self.waiting_for.contains(&Obstacle::InstructedOtherwise(party.clone()))
+    }
+
     pub fn has_both_roles(&self) -> bool {
         self.side.is_some() && self.coordinates.is_some()
     }
@@ -225,7 +244,7 @@ pub struct TimeLimit {
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NettingConsent {
-    /// The sides that have told the coordinator. A side knows only of itself.
+    /// In format 6, the sides that had told the coordinator.
     pub opted_in: BTreeSet<Party>,
     /// The coordinator has said that all have.
     pub is_unanimous: bool,
@@ -239,27 +258,88 @@ pub struct Kept {
     pub charge: u32,
 }
 
+/// What a party has heard of another's side.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Alleged {
     /// When it arrived, or was withdrawn.
     pub at: Offset,
-    /// In order.
+    /// In order, in a row from before format 7. A later one has their [hash](Recorded::legs).
     pub legs: Vec<Leg>,
     pub term: Term,
     pub names_sides: bool,
-    /// Its sender had not heard from the party to which it is addressed.
+    /// Until format 7: its sender had not heard from the party to which it is addressed.
     pub asks: bool,
     pub is_withdrawn: bool,
     /// A withdrawal of what a party was never told is no news to it.
     pub is_shown: bool,
     /// Whose allowance it uses, and how many bytes of that.
     pub charge: (MemberId, u32),
-    /// This must stay the last field.
+    /// A row that lacks this has nothing after it.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "trailing")]
     pub timing: Option<Timing>,
+    /// Every row of format 7 has it. This must stay the last field.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "trailing")]
+    pub recorded: Option<Recorded>,
+}
+
+/// What else a row keeps of a [side's record](crate::SideRecord).
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Recorded {
+    /// The [hash](Side::legs) of the legs between the two.
+    pub legs: [u8; 32],
+    pub shown_legs: ShownLegs,
+    pub allows_netting: bool,
+    pub released_until: Offset,
+    /// It counts as withdrawn only because its deadline has passed, so a later revision still takes its place.
+    pub has_run_out: bool,
+}
+
+/// What [`ALLEGED_LEGS`](super::ALLEGED_LEGS) has for a row.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShownLegs {
+    #[default]
+    None,
+    Kept,
+    /// There was no room.
+    Omitted,
 }
 
 impl Alleged {
+    /// The highest wins. A withdrawal is above any open side.
+    pub(crate) fn revision(&self) -> (bool, Offset) {
+        let as_of = self.timing.map_or(Offset::ZERO, |it| it.as_of);
+        (self.is_cancelled() || self.is_passed_on(), as_of)
+    }
+
+    /// Whether its sender has cancelled, which nothing undoes.
+    pub(crate) fn is_cancelled(&self) -> bool {
+        self.is_withdrawn && !self.is_passed_on() && !self.recorded.is_some_and(|it| it.has_run_out)
+    }
+
+    /// For legs that are in order.
+    pub(crate) fn has_legs(&self, legs: &[Leg]) -> bool {
+        self.recorded.map_or_else(|| self.legs == legs, |it| it.legs == Side::of(legs, None).legs)
+    }
+
+    pub(crate) fn shown_legs(&self) -> ShownLegs {
+        self.recorded.map(|it| it.shown_legs).unwrap_or_default()
+    }
+
+    pub(crate) fn released_until(&self) -> Offset {
+        self.recorded.map_or(Offset::ZERO, |it| it.released_until)
+    }
+
+    /// Whether a party that was shown this row would learn nothing from the other.
+    pub(crate) fn shows_as(&self, other: &Self) -> bool {
+        let shown = |it: &Self| {
+            let Timing { settle_from, is_held, .. } = it.timing.unwrap_or_default();
+            let legs = it.recorded.map_or_else(|| Side::of(&it.legs, None).legs, |it| it.legs);
+            let flags = [is_held, it.names_sides, it.is_withdrawn, it.is_shown];
+            (it.term, settle_from, flags, legs, it.shown_legs() == ShownLegs::Omitted)
+        };
+        shown(self) == shown(other)
+    }
+
     /// Whether it stands for a side's cancellation that a coordinator has passed on. No other withdrawal `names_sides`.
     pub(crate) fn is_passed_on(&self) -> bool {
         self.is_withdrawn && self.names_sides

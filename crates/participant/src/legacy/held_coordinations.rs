@@ -1,15 +1,13 @@
-//! How long a replica may hold a coordination that has no settle-by time, for its twin to see.
+//! The expiry that a replica logged for its twin, while it held a coordination without a settle-by time in its memory.
 //!
-//! Such a coordination waits for its sides in one replica's memory. A twin that took a repeat with an earlier
-//! expiry would refuse it at that time, although the first call could still commit. So a member that has
-//! twins logs the expiry of each call that has to wait. The first stands, or until format 6 the latest. No vote
-//! depends on it.
+//! The first stands, or until format 6 the latest. No vote depends on it, and its timer removes it.
 
 use base::version::Feature;
 use ledger::{Deadline, Offset, TradeKey};
 use store::StoreError;
 
-use crate::core::{Step, Topic};
+use crate::Topic;
+use crate::core::Step;
 use crate::state::schema::{HELD_COORDINATIONS, InstructionKey, Timer};
 
 impl Step<'_> {
