@@ -8,6 +8,7 @@
 //!
 //! Nothing here can name a party, an instrument or an amount.
 
+mod absentees;
 mod batch;
 mod blinded;
 pub mod codec;
@@ -19,6 +20,7 @@ mod roster;
 mod verdict;
 mod vote;
 
+pub use absentees::Absentees;
 pub use batch::{BlindBatch, MAX_BATCH_TRADES};
 pub use blinded::Blinded;
 pub use keyring::{Keyring, MissingKey};
@@ -47,4 +49,6 @@ pub enum Message {
     Notice,
     /// From a participant to itself. Its part proves that a replica has the member's new keys.
     KeyClaim,
+    /// From the mediator to the netting agent, whose part has the [`Absentees`] of a batch.
+    Absentees,
 }

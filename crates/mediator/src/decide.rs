@@ -217,10 +217,11 @@ impl Mediator {
     fn abort_batches_cut_off_by(&mut self, time: Timestamp) {
         let passed = ..=(time, Timestamp::MAX);
         for (_, requested_at) in self.cutoffs.extract_if(passed, |_| true) {
-            if let Some(Undecided { request, .. }) = self.undecided.remove(&requested_at) {
+            if let Some(Undecided { request, tally, .. }) = self.undecided.remove(&requested_at) {
                 self.counts.aborts += 1;
                 self.outbox
                     .push(request.verdict(Decision::Abort(Reason::Postponed), &self.keyring));
+                self.outbox.extend(request.absentees(&tally, &self.keyring));
             }
         }
     }

@@ -1,9 +1,10 @@
 //! The cryptography of one request: opening it and its votes, and sealing its verdict. None of it
 //! depends on any other request, so it can be done on any thread.
 
+use base::version::Feature;
 use commit::codec::decode;
 use commit::{
-    Blinded, Decision, Keyring, LeafSet, Message, Reason, Root, TradeSecret, Verdict, Vote, Vouched,
+    Absentees, Blinded, Decision, Keyring, LeafSet, Message, Reason, Root, TradeSecret, Verdict, Vote, Vouched,
 };
 use stream::{Delivery, MemberId, Submission, Timestamp};
 
@@ -72,6 +73,13 @@ impl Request {
         let verdict = Verdict { requested_at: self.requested_at, root, decision };
         let sealed = verdict.seal(secret.as_ref(), keyring.secret());
         sealed.tagged_submission(decision, &self.recipients, self.deadline, keyring)
+    }
+
+    /// For a batch that is cut off.
+    pub fn absentees(&self, tally: &Tally, keyring: &Keyring) -> Option<Submission> {
+        let (absentees, batch) = (Absentees(tally.awaited().collect()), (tally.sender(), self.requested_at));
+        let is_told = keyring.protocol().allows(Feature::LiveRules);
+        absentees.submission(batch, self.deadline, keyring).ok().filter(|_| is_told)
     }
 }
 

@@ -23,6 +23,10 @@ impl Tally {
         self.awaited.iter().map(|(member, _)| *member)
     }
 
+    pub fn sender(&self) -> MemberId {
+        self.sender
+    }
+
     /// Only a confirmer's first ballot counts, and nobody else's.
     pub fn count(&mut self, voter: MemberId, ballot: Ballot) -> Option<Decision> {
         let place = self.awaited.binary_search_by_key(&voter, |(member, _)| *member).ok()?;

@@ -17,6 +17,7 @@ mod agent;
 mod book;
 mod candidates;
 mod credits;
+mod defaulters;
 mod host;
 mod links;
 mod saving;
@@ -24,6 +25,7 @@ mod saving;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use commit::Absentees;
 use ledger::Offset;
 use rand::CryptoRng;
 use store::{Read, StoreError};
@@ -31,6 +33,7 @@ use stream::{AdmissionError, Congestion, Delivery, MemberId, Submission, Work};
 
 use self::agent::Agent;
 pub use self::book::{Book, Placing};
+use self::defaulters::Defaulters;
 use self::host::Host;
 use crate::netting_notice::NettingNotice;
 use crate::state::schema::Resource;
@@ -51,6 +54,7 @@ const MAX_SLOWDOWN: u32 = 3;
 pub struct Netting {
     pub book: Book,
     agent: Agent,
+    defaulters: Defaulters,
     unread: BTreeMap<MemberId, VecDeque<(Offset, MemberId, NettingNotice)>>,
     /// The last message was of this offset. It is in the questions' tag, since one may be asked again.
     heard_at: Offset,
@@ -83,6 +87,14 @@ impl Netting {
         let unread = self.unread.entry(sender).or_default();
         unread.push_back((at, sender, notice.clone()));
         unread.drain(..unread.len().saturating_sub(MAX_UNREAD));
+    }
+
+    /// A slow ledger makes honest members late, and the search then slows down instead.
+    pub fn on_absentees(&mut self, delivery: &Delivery, context: &Context) {
+        let Ok(Absentees(members)) = Absentees::open(delivery, &context.keyring) else { return };
+        for member in members.into_iter().filter(|it| self.slowdown == 0 && *it != context.me()) {
+            self.defaulters.note(member, delivery.timestamp);
+        }
     }
 
     pub fn is_due(&self, now: Offset) -> bool {
@@ -160,7 +172,7 @@ impl Netting {
         }
         if self.agent.has_questions() && self.ask_at <= now {
             self.ask_at = now.plus(QUESTION_INTERVAL);
-            let questions = self.agent.take_questions(now.plus(PATIENCE));
+            let questions = self.agent.take_questions(now.plus(PATIENCE), &self.defaulters.at(now));
             let mut by_host = Vec::from_iter(
                 questions.into_iter().map(|(to, it)| (to, NettingNotice::questions(it))),
             );

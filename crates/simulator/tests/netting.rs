@@ -648,16 +648,56 @@ fn the_agent_hears_of_no_trade_for_which_some_party_has_not_opted_in() {
 
 /// Bug 3736. The registrar is not silent, so the hosts go on choosing the sales as links.
 #[test]
-fn a_ring_settles_beside_links_whose_issuer_never_votes() {
-    let mut stage = market("mint");
-    stage.fund("a", "8 BOND");
-    stage.pause("registrar");
-    for number in 0..8 {
-        agree(&mut stage, &[(&format!("a/sale-{number}"), "b pays a 900 EUR, a pays b 1 BOND")]);
+fn a_member_that_never_votes_holds_up_no_trade_of_others() {
+    for waited in [0, 3, 10, 40, 60] {
+        let mut stage = market("mint");
+        stage.fund("a", "8 BOND");
+        stage.pause("registrar");
+        for number in 0..8 {
+            agree(&mut stage, &[(&format!("a/sale-{number}"), "b pays a 900 EUR, a pays b 1 BOND")]);
+        }
+        agree(&mut stage, &[("a/there", "a pays b 900 EUR")]);
+        pass(&mut stage, waited * SECOND);
+        agree(&mut stage, &[("b/back", "b pays a 900 EUR")]);
+        let took = (1..=120).find(|_| {
+            pass(&mut stage, SECOND);
+            state(&stage, "a/there") == Settled
+        });
+        assert!(took.is_some_and(|it| it <= 5), "{took:?} s, after {waited} s");
     }
-    agree(&mut stage, &[("a/there", "a pays b 900 EUR")]);
-    pass(&mut stage, 40 * SECOND);
-    agree(&mut stage, &[("b/back", "b pays a 900 EUR")]);
-    pass(&mut stage, 120 * SECOND);
-    assert_eq!(state(&stage, "a/there"), Settled);
+}
+
+#[test]
+fn a_member_that_has_missed_a_vote_is_netted_again() {
+    let mut stage = market("mint");
+    stage.fund("a", "1 BOND");
+    stage.pause("registrar");
+    agree(&mut stage, &[("a/sale", "b pays a 900 EUR, a pays b 1 BOND"), ("a/there", "a pays b 900 EUR")]);
+    pass(&mut stage, 3 * SECOND);
+    stage.wake("registrar");
+    pass(&mut stage, 10 * SECOND);
+    assert_eq!(state(&stage, "a/sale"), Settled);
+}
+
+/// `a` is funded, and so waits only for its turn, when `b` is restored. It spends the funds before its date.
+#[test]
+fn a_ring_nets_after_a_suspension_that_ended_while_a_side_stood_in_line() {
+    let mut stage = market("mint");
+    let dated = Controls { settle_from: Some(stage.now().plus(20 * SECOND)), ..netting() };
+    for trade in [("c/there", "a pays b 200 EUR"), ("c/back", "b pays a 200 EUR")] {
+        agree_with(&mut stage, trade, |_| dated);
+    }
+    for is_suspended in [true, false] {
+        pass(&mut stage, 2 * SECOND);
+        if !is_suspended {
+            stage.fund("a", "101 EUR");
+        }
+        let subject = seal::Subject::Party(party("b"));
+        stage.govern(&Change::Suspend { subject, is_suspended }).unwrap();
+    }
+    pass(&mut stage, 2 * SECOND);
+    assert!(stage.changes("a").pop().unwrap().waiting_for.iter().all(|it| !it.is_suspension()));
+    agree_with(&mut stage, ("c/spent", "a pays c 200 EUR"), |_| Controls::default());
+    pass(&mut stage, 20 * SECOND);
+    assert_eq!(["c/spent", "c/there"].map(|it| state(&stage, it)), [Settled; 2]);
 }

@@ -133,6 +133,9 @@ impl Step<'_> {
                 self.on_amendment(delivery, governance)?;
                 self.carry_over(before, delivery.timestamp)?;
             }
+            Ok(Message::Absentees) => {
+                self.instructions.scheduler.netting.on_absentees(delivery, self.context)
+            }
             Ok(Message::Vote | Message::KeyClaim) | Err(_) => {}
         }
         Ok(())

@@ -5,6 +5,7 @@
 //!
 //! A ring closes only if every host picks its link. So a few proposals *backtrack*: the trades of a host that
 //! declines are struck, and the hosts that had counted on them choose again, while the others' choices stand.
+//! So are the trades that need a [defaulter](super::defaulters), unless all of the proposal's do.
 
 #[cfg(test)]
 mod tests;
@@ -41,8 +42,21 @@ pub struct Agent {
     deadlines: BTreeSet<(Offset, ProposalId)>,
     /// Proposals may overlap while they grow, but only one collects the releases of a trade.
     claimed: BTreeSet<TradeKey>,
-    /// By sponsor.
-    backtracking: BTreeMap<MemberId, ProposalId>,
+    backtracking: Backtracking,
+}
+
+/// The proposals that may backtrack, by sponsor.
+#[derive(Default)]
+struct Backtracking(BTreeMap<MemberId, ProposalId>);
+
+impl Backtracking {
+    /// Returns `None` if there is no room for it.
+    fn admit(&mut self, sponsor: MemberId, id: ProposalId) -> Option<()> {
+        if self.0.len() < MAX_BACKTRACKING {
+            self.0.entry(sponsor).or_insert(id);
+        }
+        (self.0.get(&sponsor) == Some(&id)).then_some(())
+    }
 }
 
 struct Proposal {
@@ -69,6 +83,12 @@ struct ProposedTrade {
     confirmers: Confirmers,
     releases: Vec<BatchRelease>,
     warrant: Warrant,
+}
+
+impl ProposedTrade {
+    fn needs(&self, member: &MemberId) -> bool {
+        self.confirmers.contains(member) || self.parties.values().any(|(host, _)| host == member)
+    }
 }
 
 impl Agent {
@@ -125,11 +145,8 @@ impl Agent {
             Answer::Declined
                 if !proposal.wants_releases && !proposal.choosing_again.contains(&host) =>
             {
-                if self.backtracking.len() < MAX_BACKTRACKING {
-                    self.backtracking.entry(proposal.sponsor).or_insert(id);
-                }
                 proposal.declined.insert(host);
-                (self.backtracking.get(&proposal.sponsor) == Some(&id)).then_some(())
+                self.backtracking.admit(proposal.sponsor, id)
             }
             Answer::Released(releases, warrants) if proposal.wants_releases => {
                 proposal.keep(host, releases, warrants)
@@ -151,10 +168,19 @@ impl Agent {
     }
 
     /// Returns what each host is to be asked. The answers must come by the `deadline`.
-    pub fn take_questions(&mut self, deadline: Offset) -> BTreeMap<MemberId, Vec<Question>> {
+    pub fn take_questions(&mut self, deadline: Offset, defaulters: &[MemberId]) -> BTreeMap<MemberId, Vec<Question>> {
         let mut questions = BTreeMap::<_, Vec<_>>::new();
         while let Some(id) = self.answered.pop_first() {
             let proposal = self.proposals.get_mut(&id).expect("it stays until it is asked about");
+            let risks = proposal.risks(defaulters);
+            if !risks.is_empty()
+                && (self.backtracking.admit(proposal.sponsor, id))
+                    .and_then(|()| proposal.strike(|it| risks.iter().any(|member| it.needs(member))))
+                    .is_none()
+            {
+                self.remove(id);
+                continue;
+            }
             let undecided = BTreeSet::from_iter(proposal.undecided_hosts());
             let wants_releases = undecided.is_empty();
             if wants_releases {
@@ -197,7 +223,7 @@ impl Agent {
         let proposal = self.proposals.remove(&id)?;
         self.counts.entry(proposal.sponsor).and_modify(|count| *count -= 1);
         self.deadlines.remove(&(proposal.deadline, id));
-        self.backtracking.retain(|_, it| *it != id);
+        self.backtracking.0.retain(|_, it| *it != id);
         if proposal.wants_releases {
             proposal.trades.keys().for_each(|key| _ = self.claimed.remove(key));
         }
@@ -224,11 +250,22 @@ impl Proposal {
         if !self.awaited.is_empty() || self.declined.is_empty() {
             return Some(());
         }
-        let (declined, mut losers) = (std::mem::take(&mut self.declined), BTreeSet::new());
-        let is_declined = |_: &_, it: &mut ProposedTrade| {
+        let declined = std::mem::take(&mut self.declined);
+        self.strike(|it| {
             it.parties.values().any(|(host, has_accepted)| !has_accepted && declined.contains(host))
-        };
-        for (key, trade) in self.trades.extract_if(.., is_declined) {
+        })
+    }
+
+    /// Those of the `defaulters` that some of its trades need, and others do not.
+    fn risks(&self, defaulters: &[MemberId]) -> Vec<MemberId> {
+        let needing = |member| self.trades.values().filter(|it| it.needs(member)).count();
+        defaulters.iter().filter(|it| (1..self.trades.len()).contains(&needing(it))).copied().collect()
+    }
+
+    /// The hosts that had counted on those trades are to choose again. It returns `None` if the proposal cannot stand.
+    fn strike(&mut self, is_struck: impl Fn(&ProposedTrade) -> bool) -> Option<()> {
+        let mut losers = BTreeSet::new();
+        for (key, trade) in self.trades.extract_if(.., |_, it| is_struck(it)) {
             losers.extend(trade.parties.into_values().filter(|it| it.1).map(|(host, _)| host));
             self.struck.insert(key);
         }

@@ -63,8 +63,10 @@ impl Ballots {
     }
 
     pub fn verdict(&mut self, submission: &Submission, read: Position, log: &TrueLog) -> Checked {
-        let Ok(Message::Verdict(verdict)) = decode(&submission.common) else {
-            return Err(Breach("the mediator sent something other than a verdict".into()));
+        let verdict = match decode(&submission.common) {
+            Ok(Message::Verdict(verdict)) => verdict,
+            Ok(Message::Absentees) if submission.parts.len() == 1 => return Ok(()),
+            _ => return Err(Breach("the mediator sent something other than a verdict".into())),
         };
         // Recipients with good tags never look at the signature, and the others must agree with them.
         let untagged = Delivery {

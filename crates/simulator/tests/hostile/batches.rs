@@ -629,22 +629,16 @@ impl Stall {
 }
 
 #[test]
-#[should_panic(expected = "known issue 3736")]
-fn a_member_that_never_votes_holds_up_no_trade_of_others_in_its_batch() {
-    let all = [
-        RING[0],
-        RING[1],
-        RING[2],
-        ("a/there", "a pays b 900 EUR"),
-        ("b/back", "b pays a 900 EUR"),
-    ];
-    let mut control = Scene::with_agent(&all);
-    control.batch(&all);
-    assert_eq!(control.life("a", "a/there"), InstructionState::Settled);
-    let mut scene = Scene::with_agent(&all);
-    Stall::MemberNeverVotes.send(&mut scene, &all);
-    scene.wait(scene.stage.registry.roster.decision_timeout);
-    assert_eq!(scene.life("a", "a/there"), InstructionState::Settled, "known issue 3736");
+fn only_the_agent_is_told_whose_vote_a_batch_lacked() {
+    let mut scene = Scene::with_agent(&RING);
+    Stall::MemberNeverVotes.send(&mut scene, &RING);
+    scene.wait(scene.stage.registry.roster.decision_timeout / 2);
+    let is_word = |it: &&_| matches!(commit::codec::decode(it), Ok(commit::Message::Absentees));
+    let word = scene.stage.log.iter().find(|it| is_word(&&it.submission.common[..])).unwrap();
+    assert_eq!(Vec::from_iter(word.submission.parts.iter().map(|it| it.0)), [member("mallory")]);
+    let told = word.submission.delivery_to(member("mallory"), word.sender, word.timestamp).unwrap();
+    let absentees = commit::Absentees::open(&told, &scene.stage.keyring(member("mallory")));
+    assert_eq!(absentees.unwrap().0, [member("registrar")]);
 }
 
 /// Each batch reserves all that `a` has. A trade gives up once it has waited for half of the decision timeout.

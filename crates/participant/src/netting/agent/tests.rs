@@ -36,7 +36,7 @@ fn accept(agent: &mut Agent, host: char, words: &str) {
 /// Returns the party of each case that is asked about, in capitals if it is asked for a release.
 fn asked(agent: &mut Agent) -> String {
     let mut parties = String::new();
-    for (host, questions) in agent.take_questions(DEADLINE) {
+    for (host, questions) in agent.take_questions(DEADLINE, &[]) {
         for Question { cases, wants_releases, .. } in questions {
             for (party, _) in cases {
                 assert_eq!(host_of(&party), Some(host));
