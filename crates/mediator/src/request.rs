@@ -4,7 +4,8 @@
 use base::version::Feature;
 use commit::codec::decode;
 use commit::{
-    Absentees, Blinded, Decision, Keyring, LeafSet, Message, Reason, Root, TradeSecret, Verdict, Vote, Vouched,
+    Absentees, Blinded, Decision, Keyring, LeafSet, Message, Reason, Root, TradeSecret, Verdict,
+    Vote, Vouched,
 };
 use stream::{Delivery, MemberId, Submission, Timestamp};
 
@@ -77,7 +78,8 @@ impl Request {
 
     /// For a batch that is cut off.
     pub fn absentees(&self, tally: &Tally, keyring: &Keyring) -> Option<Submission> {
-        let (absentees, batch) = (Absentees(tally.awaited().collect()), (tally.sender(), self.requested_at));
+        let (absentees, batch) =
+            (Absentees(tally.awaited().collect()), (tally.sender(), self.requested_at));
         let is_told = keyring.protocol().allows(Feature::LiveRules);
         absentees.submission(batch, self.deadline, keyring).ok().filter(|_| is_told)
     }

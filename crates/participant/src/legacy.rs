@@ -7,8 +7,8 @@
 mod allegements;
 mod census;
 mod changes;
-mod repetitions;
 mod held_coordinations;
+mod repetitions;
 pub(crate) mod restatements;
 
 use base::version::{Feature, Protocol};

@@ -39,7 +39,10 @@ pub use inspect::Inspection;
 pub use netting_notice::{
     Answer as NettingAnswer, NettingNotice, ProposalId, Prospect, Question as NettingQuestion,
 };
-pub use notice::{CommitOffsets, CoordinatorSignal, Notice, OpenSide, Rider, SharedLegs, SideRecord, SideState, SurveyId};
+pub use notice::{
+    CommitOffsets, CoordinatorSignal, Notice, OpenSide, Rider, SharedLegs, SideRecord, SideState,
+    SurveyId,
+};
 pub use offer_notice::OfferNotice;
 pub use reconcile::{
     Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,

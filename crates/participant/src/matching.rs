@@ -226,7 +226,8 @@ impl MatchState {
 
     /// The sides that a coordinator has named in its own instruction alone, while it has yet to coordinate.
     pub fn further_sides(&self) -> impl Iterator<Item = &Party> {
-        let is_to_coordinate = self.case.0 == self.case.1.submitter && self.life.coordinates.is_none();
+        let is_to_coordinate =
+            self.case.0 == self.case.1.submitter && self.life.coordinates.is_none();
         let (sides, named) = (self.side.iter().flat_map(|it| &it.sides), self.named());
         sides.flat_map(|it| &it.parties).filter(move |it| is_to_coordinate && !named.contains(it))
     }

@@ -24,60 +24,132 @@ use crate::state::schema::{MadeChange, Role, TimeLimit, Timing};
 pub enum Notice {
     /// From the grantor's host to an issuer's, and only [with copies](Submission::with_copies_for).
     /// Revocations apply first. `tag` lets the host recognise its own change when it comes back.
-    Mandates { grantor: Party, revoke: Vec<Revocation>, grant: Vec<Mandate>, tag: DedupKey },
+    Mandates {
+        grantor: Party,
+        revoke: Vec<Revocation>,
+        grant: Vec<Mandate>,
+        tag: DedupKey,
+    },
     /// From a party's host to itself. It has a release unless it waits and cannot be paid for yet.
-    Instruction { instruction: Instruction, term: Term, release: Option<Release> },
+    Instruction {
+        instruction: Instruction,
+        term: Term,
+        release: Option<Release>,
+    },
     /// From a party's host to itself, when an instruction that waits has had its turn. Without a
     /// release, it only has the node look at the party's funds again.
-    Turn { party: Party, key: TradeKey, release: Option<Release> },
+    Turn {
+        party: Party,
+        key: TradeKey,
+        release: Option<Release>,
+    },
     /// From a party's host to the coordinator's, with an instruction or with its release.
     Contribution(Contribution),
     /// From the coordinator's host to itself.
-    Coordination { coordination: Coordination, settle_by: Offset },
+    Coordination {
+        coordination: Coordination,
+        settle_by: Offset,
+    },
     /// From the coordinator's host to itself, and to the hosts of these sides.
-    ToSides { key: TradeKey, to: BTreeSet<Party>, word: CoordinatorSignal },
+    ToSides {
+        key: TradeKey,
+        to: BTreeSet<Party>,
+        word: CoordinatorSignal,
+    },
     /// From a node to itself, each second while it meets overload. It may wait long for a leader, so it says when that was.
-    Overload { reports: crate::overload::Reports, seen_at: Offset },
+    Overload {
+        reports: crate::overload::Reports,
+        seen_at: Offset,
+    },
     /// Until format 7, which has [`Self::Side`].
-    Allegement { from: Party, key: TradeKey, term: Term, to: BTreeMap<Party, SharedLegs> },
+    Allegement {
+        from: Party,
+        key: TradeKey,
+        term: Term,
+        to: BTreeMap<Party, SharedLegs>,
+    },
     /// The same.
-    Cancellation { from: Party, key: TradeKey, term: Term, to: BTreeSet<Party> },
+    Cancellation {
+        from: Party,
+        key: TradeKey,
+        term: Term,
+        to: BTreeSet<Party>,
+    },
     /// From an owner's host to an issuer's, or the other way round.
     Statement(Statement),
     /// From a node to itself, perhaps for a call about a trade. A replica that has read it has read all that
     /// was sequenced before the call sent it.
-    Barrier { nonce: u64, key: Option<TradeKey> },
+    Barrier {
+        nonce: u64,
+        key: Option<TradeKey>,
+    },
     /// From a node that was not sent all of its legs of a commit, to every other participant.
     LegsWanted(CommitOffsets),
     /// The answer of a node that has some of them.
     Legs(Box<Excerpt>),
     /// From a party's host to itself, in place of a cancellation for which some other node had no room.
     /// `to` has the parties on every node.
-    CancelledAlone { from: Party, key: TradeKey, term: Term, to: BTreeSet<Party> },
+    CancelledAlone {
+        from: Party,
+        key: TradeKey,
+        term: Term,
+        to: BTreeSet<Party>,
+    },
     /// The same for a change of mandates that only revokes.
-    RevokedAlone { grantor: Party, revoke: Vec<Revocation>, tag: DedupKey },
+    RevokedAlone {
+        grantor: Party,
+        revoke: Vec<Revocation>,
+        tag: DedupKey,
+    },
     /// From a party's host to itself, with the cancellation that it owed to `member`.
-    Told { member: MemberId, from: Party, key: TradeKey },
+    Told {
+        member: MemberId,
+        from: Party,
+        key: TradeKey,
+    },
     /// From a node whose missing legs governance has waived, to every participant and to itself: of which
     /// of these commits do they have legs for it?
     LegsSurvey(Vec<CommitOffsets>),
     /// Every node's answer, with a bit for each commit of that survey. A bit is
     /// clear only if the node is sure to have none.
-    HasLegs { survey: SurveyId, bits: Vec<u8> },
+    HasLegs {
+        survey: SurveyId,
+        bits: Vec<u8>,
+    },
     /// From that node to itself: it waits no longer for waived legs of the commits up to `through`.
     /// `defaulters` are suspended, and have not answered or not given their legs in time.
-    LegsGivenUp { through: Offset, defaulters: BTreeSet<MemberId> },
+    LegsGivenUp {
+        through: Offset,
+        defaulters: BTreeSet<MemberId>,
+    },
     /// From a node to itself, about the abandoned histories with these ends: the log again has all that this
     /// `replica` saw taken back there. Without one, every mandate and instruction has been withdrawn.
-    Account { ends: Vec<Offset>, replica: Option<u8>, has_withdrawn: bool },
+    Account {
+        ends: Vec<Offset>,
+        replica: Option<u8>,
+        has_withdrawn: bool,
+    },
     /// From a party's host to itself: no replica is to send anything in this role under the id any more.
     /// It has the tag of what it rules out, so the sequencer takes only one of the two.
     /// `named` has the other parties that the refused call named.
-    Refusal { party: Party, key: TradeKey, role: Role, is_overloaded: bool, named: BTreeSet<Party> },
+    Refusal {
+        party: Party,
+        key: TradeKey,
+        role: Role,
+        is_overloaded: bool,
+        named: BTreeSet<Party>,
+    },
     /// Until format 7, which has [`Self::Side`].
-    Expiry { from: Party, key: TradeKey, to: Party },
+    Expiry {
+        from: Party,
+        key: TradeKey,
+        to: Party,
+    },
     /// Until format 7: a replica holds a coordination without a settle-by time in its memory.
-    CoordinationHeld { key: TradeKey, until: Offset },
+    CoordinationHeld {
+        key: TradeKey,
+        until: Offset,
+    },
     /// In place of an instruction that has controls.
     ControlledInstruction {
         instruction: Instruction,
@@ -86,7 +158,12 @@ pub enum Notice {
         release: Option<Release>,
     },
     /// From a party's host to itself. `barrier` is its nonce.
-    Amendment { party: Party, key: TradeKey, amendment: Amendment, barrier: Option<u64> },
+    Amendment {
+        party: Party,
+        key: TradeKey,
+        amendment: Amendment,
+        barrier: Option<u64>,
+    },
     /// Until format 7, in place of an allegement, if the instruction is dated, held or amended.
     RevisedAllegement {
         from: Party,
@@ -98,7 +175,10 @@ pub enum Notice {
     /// Each kind says who sends it to whom.
     Offer(Box<crate::OfferNotice>),
     /// In place of a coordination that allows netting.
-    NettingCoordination { coordination: Coordination, settle_by: Offset },
+    NettingCoordination {
+        coordination: Coordination,
+        settle_by: Offset,
+    },
     /// Between a participant and the netting agent. It changes nothing that is stored.
     Netting(crate::NettingNotice),
     /// This takes the place of [`Self::Legs`] if the commit was a netting batch.
@@ -112,9 +192,15 @@ pub enum Notice {
         rider: Rider,
     },
     /// In format 6, this takes back a [`Self::CoordinationHeld`].
-    CoordinationDropped { key: TradeKey, held: Deadline },
+    CoordinationDropped {
+        key: TradeKey,
+        held: Deadline,
+    },
     /// In format 6, it follows the allegement of a side that allows netting.
-    OptIn { from: Party, key: TradeKey },
+    OptIn {
+        from: Party,
+        key: TradeKey,
+    },
     /// In format 6, in place of a revised allegement, if an earlier close has cut the deadline that was `given`.
     CutAllegement {
         from: Party,
@@ -125,29 +211,65 @@ pub enum Notice {
         to: BTreeMap<Party, SharedLegs>,
     },
     /// From format 6, from a party's host to itself: an abandoned history had this change.
-    LostChange { party: Party, subject: Changeable, change: MadeChange },
+    LostChange {
+        party: Party,
+        subject: Changeable,
+        change: MadeChange,
+    },
     /// In format 6, in place of [`Self::Expiry`]. It names the earliest deadline that the party knew of.
-    DatedExpiry { from: Party, key: TradeKey, to: Party, deadline: Offset },
+    DatedExpiry {
+        from: Party,
+        key: TradeKey,
+        to: Party,
+        deadline: Offset,
+    },
     /// From format 6, from a node to itself: a history that was given up had this cancellation, `at` that offset.
-    CancelledEarlier { subject: Changeable, at: Offset },
+    CancelledEarlier {
+        subject: Changeable,
+        at: Offset,
+    },
     /// From format 6, from a party's host to itself.
     Announcement(Party, Box<crate::Announcement>),
     /// From format 6, from a node to itself: the change with this nonce has succeeded without taking a revision.
-    MetChange { subject: Changeable, nonce: u64 },
+    MetChange {
+        subject: Changeable,
+        nonce: u64,
+    },
     /// In format 6, in place of the cancellation of a coordinator that only passes a side's on.
-    SideCancelled { key: TradeKey, term: Term, to: BTreeSet<Party> },
+    SideCancelled {
+        key: TradeKey,
+        term: Term,
+        to: BTreeSet<Party>,
+    },
     /// From format 6, from a party's host to itself: an abandoned history cancelled this before it expired.
-    CancelledInTime { party: Party, key: TradeKey, at: Offset },
+    CancelledInTime {
+        party: Party,
+        key: TradeKey,
+        at: Offset,
+    },
     /// The same for an offer.
-    OfferCancelledInTime { party: Party, reference: Reference, at: Offset },
+    OfferCancelledInTime {
+        party: Party,
+        reference: Reference,
+        at: Offset,
+    },
     /// From a party's host to itself, in place of the instruction that it has cancelled.
-    Closure { party: Party, key: TradeKey },
+    Closure {
+        party: Party,
+        key: TradeKey,
+    },
     /// From the coordinator's host to itself: one that is to fail at once must wait for a side.
-    BriefCoordination { coordination: Coordination, expires_at: Offset },
+    BriefCoordination {
+        coordination: Coordination,
+        expires_at: Offset,
+    },
     Side(Box<SideRecord>),
     /// From a party's host to itself: a suspension has begun or ended since the core last looked at the instruction.
     /// It is no turn, so the instruction keeps its place in any waitlist.
-    Recheck { party: Party, key: TradeKey },
+    Recheck {
+        party: Party,
+        key: TradeKey,
+    },
 }
 
 /// What a coordination adds to its coordinator's own instruction, which has the same id and settle-by time.

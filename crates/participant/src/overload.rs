@@ -290,7 +290,8 @@ pub fn may_have_stopped(
             || matches!(it, Obstacle::Hold(_))
             || matches!(it, Obstacle::Side(_)) && !has_timed_out
     };
-    if life.state.is_final() || !life.is_seen_through() || life.waiting_for.iter().any(is_the_cause) {
+    if life.state.is_final() || !life.is_seen_through() || life.waiting_for.iter().any(is_the_cause)
+    {
         return Ok(false);
     }
     let (end, needed) = (life.term.end().min(now), life.needed_members.iter().copied());

@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use harbourline_simulator::stage::{Stage, key, legs, member, offer, party, trade};
 use ledger::InstructionState::{self, Alleged, Expired, InFlight, Pending, Settled, Unmatched};
-use ledger::{Amendment, Amount, Code, Controls, Coordination, Instruction, Offer, Offset, Sides, Term};
-use participant::state::schema::CHARGES;
+use ledger::{
+    Amendment, Amount, Code, Controls, Coordination, Instruction, Offer, Offset, Sides, Term,
+};
 use participant::Notice;
+use participant::state::schema::CHARGES;
 use seal::Change;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -180,11 +182,14 @@ fn a_ring_nets_however_much_its_members_have_stored_at_a_late_coordinator() {
     let mut stage = Stage::default();
     stage.govern(&Change::SetNettingAgent { name: "mint".into() }).unwrap();
     charge(&mut stage, "c", 4);
-    let (ring, term) = ([("c/there", PAYMENT), ("c/back", "b pays a 10 EUR")], Term::SettleBy(Offset::MAX));
+    let (ring, term) =
+        ([("c/there", PAYMENT), ("c/back", "b pays a 10 EUR")], Term::SettleBy(Offset::MAX));
     for (name, text) in ring {
         for party in ["a", "b"].map(party) {
             let side = Instruction { party, key: key(name), legs: legs(text), sides: None };
-            stage.instruct_with(side, term, Controls { netting: true, ..Controls::default() }).unwrap();
+            stage
+                .instruct_with(side, term, Controls { netting: true, ..Controls::default() })
+                .unwrap();
         }
     }
     pass(&mut stage, 3 * SECOND);
@@ -202,7 +207,10 @@ fn a_coordinator_that_has_asked_already_hears_of_a_held_side_that_expires_unalle
     stage.coordinate_within(Some(HOUR), "c/t", &["a", "b"]).unwrap();
     pass(&mut stage, 3 * SECOND);
     let side = Instruction { party: party("b"), key: key("c/t"), legs: legs(PAYMENT), sides: None };
-    let (term, held) = (Term::SettleBy(stage.now().plus(SECOND / 5)), Controls { is_held: true, ..Controls::default() });
+    let (term, held) = (
+        Term::SettleBy(stage.now().plus(SECOND / 5)),
+        Controls { is_held: true, ..Controls::default() },
+    );
     stage.instruct_with(side, term, held).unwrap();
     pass(&mut stage, SECOND);
     assert_eq!(state(&stage, "c", "c/t"), Ok(Expired));

@@ -220,9 +220,13 @@ fn a_sealed_trade_that_a_rotation_keeps_from_the_log_is_never_called_pending() {
         let (key, channels) = (seal::SealingKey::random(rng), Default::default());
         let sealed = seal::seal(&payment, Offset::MAX, &stage.registry, &key, &channels, rng);
         let call = stage.ask(&party("a"), |it| it.submit_sealed(&party("a"), sealed.unwrap()));
-        let mut call = PendingCommand::new(SubmitCommand::new(call.unwrap(), false), Duration::ZERO);
+        let mut call =
+            PendingCommand::new(SubmitCommand::new(call.unwrap(), false), Duration::ZERO);
         stage.have_no_room_for(&["b"]);
-        assert!(matches!(stage.poll_at(member("a"), &mut call, Duration::ZERO), Ok(Poll::Pending(_))));
+        assert!(matches!(
+            stage.poll_at(member("a"), &mut call, Duration::ZERO),
+            Ok(Poll::Pending(_))
+        ));
         stage.pass_to(stage.now().plus(SECOND));
         stage.have_no_room_for(&[]);
         stage.rotate_keys(rotated);

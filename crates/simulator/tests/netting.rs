@@ -654,7 +654,10 @@ fn a_member_that_never_votes_holds_up_no_trade_of_others() {
         stage.fund("a", "8 BOND");
         stage.pause("registrar");
         for number in 0..8 {
-            agree(&mut stage, &[(&format!("a/sale-{number}"), "b pays a 900 EUR, a pays b 1 BOND")]);
+            agree(
+                &mut stage,
+                &[(&format!("a/sale-{number}"), "b pays a 900 EUR, a pays b 1 BOND")],
+            );
         }
         agree(&mut stage, &[("a/there", "a pays b 900 EUR")]);
         pass(&mut stage, waited * SECOND);
@@ -672,7 +675,10 @@ fn a_member_that_has_missed_a_vote_is_netted_again() {
     let mut stage = market("mint");
     stage.fund("a", "1 BOND");
     stage.pause("registrar");
-    agree(&mut stage, &[("a/sale", "b pays a 900 EUR, a pays b 1 BOND"), ("a/there", "a pays b 900 EUR")]);
+    agree(
+        &mut stage,
+        &[("a/sale", "b pays a 900 EUR, a pays b 1 BOND"), ("a/there", "a pays b 900 EUR")],
+    );
     pass(&mut stage, 3 * SECOND);
     stage.wake("registrar");
     pass(&mut stage, 10 * SECOND);

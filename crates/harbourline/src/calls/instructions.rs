@@ -80,7 +80,18 @@ pub fn change_text(
 }
 
 pub fn allegement_text(
-    Allegement { key, from, legs, omits_legs, term, settle_from, is_held, names_sides, is_withdrawn, .. }: &Allegement,
+    Allegement {
+        key,
+        from,
+        legs,
+        omits_legs,
+        term,
+        settle_from,
+        is_held,
+        names_sides,
+        is_withdrawn,
+        ..
+    }: &Allegement,
     quantities: &Quantities,
 ) -> String {
     let what = format!("{} of {}", key.id, key.submitter);

@@ -78,7 +78,8 @@ async fn take_every_place(greedy: &Raw) -> tonic::Streaming<v1::ExchangeResponse
         });
         v1::ExchangeRequest { number, call: Some(call), brief: true, ..Default::default() }
     });
-    let mut answers = greedy.stub().exchange(greedy.request(coordinations)).await.unwrap().into_inner();
+    let mut answers =
+        greedy.stub().exchange(greedy.request(coordinations)).await.unwrap().into_inner();
     loop {
         let answer = in_time(answers.message()).await.unwrap().unwrap().answer;
         if matches!(answer, Some(Answer::Problem(it)) if it.message.contains("in progress")) {

@@ -4,7 +4,9 @@
 use std::sync::Arc;
 
 use api::v1;
-use ledger::{Code, Controls, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey};
+use ledger::{
+    Code, Controls, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey,
+};
 use participant::snapshot::submissions::admission;
 use participant::state::schema::Role;
 use participant::{Context, PendingCommand, SubmitCommand, Topic, TradeCommand};
@@ -25,13 +27,8 @@ pub async fn submit(shared: &Arc<Shared>, mut caller: Caller, body: v1::SubmitRe
     let expires_at = expiry(given, shared)?;
     let trade_command = shared
         .ask(|snapshot| snapshot.submit_with(&trade, expires_at, net_funding, &mut rand::rng()))?;
-    run(
-        shared,
-        caller,
-        command(shared, trade_command, waits, given == 0)?.closing_if(closes),
-        None,
-    )
-    .await
+    run(shared, caller, command(shared, trade_command, waits, given == 0)?.closing_if(closes), None)
+        .await
 }
 
 pub async fn submit_sealed(
@@ -118,7 +115,9 @@ async fn admit(
 ) -> Result<Option<Arc<Deferred>>, Problem> {
     let subject = || Some((party.clone(), Topic::Trade(key.clone())));
     match shared.glance(caller.terms(), subject, outline).await {
-        Err(problem) if problem.retryable() && shared.ask(|it| it.has_logged(party, key, role))? => {
+        Err(problem)
+            if problem.retryable() && shared.ask(|it| it.has_logged(party, key, role))? =>
+        {
             Ok(None)
         }
         glanced => glanced,

@@ -150,7 +150,8 @@ impl SubmitCommand {
         };
         if let Some(closing) = closing {
             let offset = progress.status.offset;
-            let owed = if trade_command.has_default_expiry { DEFAULT_EXPIRY } else { Duration::ZERO };
+            let owed =
+                if trade_command.has_default_expiry { DEFAULT_EXPIRY } else { Duration::ZERO };
             if age + MAX_LAG < owed {
                 let what = "The node lagged, so the expiry that it chose has passed already";
                 return Err(Problem::new(Code::Unavailable, what));
@@ -162,12 +163,13 @@ impl SubmitCommand {
             }
             return Ok(Step::WaitingAt(offset));
         }
-        let admitted = progress.send.as_ref().map_or(Ok(()), |(submission, work)| {
-            match (!progress.awaited.is_empty()).then(|| node.hears(&progress.awaited)) {
-                Some(silent @ Err(AdmissionError::Silent(_))) => silent,
-                _ => node.admit(submission, *work),
-            }
-        });
+        let admitted =
+            progress.send.as_ref().map_or(Ok(()), |(submission, work)| {
+                match (!progress.awaited.is_empty()).then(|| node.hears(&progress.awaited)) {
+                    Some(silent @ Err(AdmissionError::Silent(_))) => silent,
+                    _ => node.admit(submission, *work),
+                }
+            });
         if let Err(shut) = admitted {
             let wait = shut.hold_for(age, rng);
             if trade_command.was_sent() && wait.is_some_and(|it| age + it < KEEP_HELD_FOR) {

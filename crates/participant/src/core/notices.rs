@@ -68,7 +68,9 @@ fn feature_of(notice: &Notice) -> Option<Feature> {
         Notice::OptIn { .. } | Notice::ToSides { word: CoordinatorSignal::AllOptedIn, .. } => {
             Feature::NettingConsent
         }
-        Notice::BriefCoordination { .. } | Notice::Side(_) | Notice::Recheck { .. } => Feature::LiveRules,
+        Notice::BriefCoordination { .. } | Notice::Side(_) | Notice::Recheck { .. } => {
+            Feature::LiveRules
+        }
         _ => return None,
     })
 }

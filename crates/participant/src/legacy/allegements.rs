@@ -21,8 +21,8 @@ use crate::notice::SharedLegs;
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::openings;
 use crate::state::schema::{
-    ALLEGEMENTS, ALLEGERS, ANSWERED_SIDES, Alleged, CHARGES, DROPPED_UNTIL, INSTRUCTION_RECORDS, InstructionKey,
-    TRADES, Timing, UPGRADED_AT, WITHDRAWAL_CHARGES,
+    ALLEGEMENTS, ALLEGERS, ANSWERED_SIDES, Alleged, CHARGES, DROPPED_UNTIL, INSTRUCTION_RECORDS,
+    InstructionKey, TRADES, Timing, UPGRADED_AT, WITHDRAWAL_CHARGES,
 };
 use crate::{CoordinatorSignal, Notice};
 
@@ -202,8 +202,18 @@ impl Step<'_> {
         let (at, mut legs) = (delivery.timestamp, legs.clone());
         legs.sort();
         let (names_sides, is_withdrawn, is_shown) = (*names_sides, false, true);
-        let alleged =
-            Alleged { at, legs, term, names_sides, asks, is_withdrawn, is_shown, charge, timing, recorded: None };
+        let alleged = Alleged {
+            at,
+            legs,
+            term,
+            names_sides,
+            asks,
+            is_withdrawn,
+            is_shown,
+            charge,
+            timing,
+            recorded: None,
+        };
         if !has_earlier {
             self.repeat_time_limit(case)?;
         }
@@ -279,12 +289,7 @@ impl Step<'_> {
     }
 
     /// The side's own node notes that it has said so. The coordinator's keeps that as long as the allegement.
-    fn on_opt_in(
-        &mut self,
-        from: &Party,
-        key: &TradeKey,
-        now: Offset,
-    ) -> Result<(), StoreError> {
+    fn on_opt_in(&mut self, from: &Party, key: &TradeKey, now: Offset) -> Result<(), StoreError> {
         for party in [from, &key.submitter] {
             let case = (party.clone(), key.clone());
             let is_kept = match party == from {
@@ -330,15 +335,24 @@ impl Step<'_> {
             let allegers = ALLEGERS.get(&self.db, case)?.unwrap_or_default();
             for other in allegers.iter().filter(|it| !heard.contains_key(it)) {
                 let alleged = ALLEGEMENTS.get(&self.db, &(case.clone(), other.clone()))?;
-                self.answer_unnamed_side(case, other, alleged.map_or(now, |it| it.term.end()), now)?;
+                self.answer_unnamed_side(
+                    case,
+                    other,
+                    alleged.map_or(now, |it| it.term.end()),
+                    now,
+                )?;
             }
         }
         Ok(())
     }
 
     /// Whether the release is of these formats, and there was no room for an allegement that may have extended it.
-    pub(crate) fn may_have_missed_extension(&self, given: &Contribution) -> Result<bool, StoreError> {
-        let (Ok(host), Some(release)) = (self.context.directory.host(&given.party), given.release) else {
+    pub(crate) fn may_have_missed_extension(
+        &self,
+        given: &Contribution,
+    ) -> Result<bool, StoreError> {
+        let (Ok(host), Some(release)) = (self.context.directory.host(&given.party), given.release)
+        else {
             return Ok(false);
         };
         Ok(self.has_agreeing_ends()

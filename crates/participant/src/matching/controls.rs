@@ -39,10 +39,15 @@ impl MatchState {
         {
             return window(self.latest_date(), self.legs(), context);
         }
-        let dated = self.heard.iter().filter(|(_, it)| it.timing.is_some_and(|it| it.settle_from.is_some()));
+        let dated = self
+            .heard
+            .iter()
+            .filter(|(_, it)| it.timing.is_some_and(|it| it.settle_from.is_some()));
         // A record's legs are those of the party itself, or else nothing settles.
         let legs = dated.flat_map(|(other, it)| {
-            it.legs.iter().chain(self.legs().filter(|leg| it.recorded.is_some() && leg.has_side(other)))
+            it.legs
+                .iter()
+                .chain(self.legs().filter(|leg| it.recorded.is_some() && leg.has_side(other)))
         });
         window(self.latest_date(), legs, context)
     }

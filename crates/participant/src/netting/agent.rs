@@ -168,14 +168,20 @@ impl Agent {
     }
 
     /// Returns what each host is to be asked. The answers must come by the `deadline`.
-    pub fn take_questions(&mut self, deadline: Offset, defaulters: &[MemberId]) -> BTreeMap<MemberId, Vec<Question>> {
+    pub fn take_questions(
+        &mut self,
+        deadline: Offset,
+        defaulters: &[MemberId],
+    ) -> BTreeMap<MemberId, Vec<Question>> {
         let mut questions = BTreeMap::<_, Vec<_>>::new();
         while let Some(id) = self.answered.pop_first() {
             let proposal = self.proposals.get_mut(&id).expect("it stays until it is asked about");
             let risks = proposal.risks(defaulters);
             if !risks.is_empty()
                 && (self.backtracking.admit(proposal.sponsor, id))
-                    .and_then(|()| proposal.strike(|it| risks.iter().any(|member| it.needs(member))))
+                    .and_then(|()| {
+                        proposal.strike(|it| risks.iter().any(|member| it.needs(member)))
+                    })
                     .is_none()
             {
                 self.remove(id);
@@ -259,7 +265,11 @@ impl Proposal {
     /// Those of the `defaulters` that some of its trades need, and others do not.
     fn risks(&self, defaulters: &[MemberId]) -> Vec<MemberId> {
         let needing = |member| self.trades.values().filter(|it| it.needs(member)).count();
-        defaulters.iter().filter(|it| (1..self.trades.len()).contains(&needing(it))).copied().collect()
+        defaulters
+            .iter()
+            .filter(|it| (1..self.trades.len()).contains(&needing(it)))
+            .copied()
+            .collect()
     }
 
     /// The hosts that had counted on those trades are to choose again. It returns `None` if the proposal cannot stand.

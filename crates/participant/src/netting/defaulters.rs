@@ -22,7 +22,9 @@ impl Defaulters {
     pub fn note(&mut self, member: MemberId, now: Offset) {
         let span = match self.0.get(&member).map(|(since, span)| (since.plus(*span), *span)) {
             Some((until, _)) if now < until => return,
-            Some((until, span)) if now < until.plus(LEFT_OUT_FOR.1) => LEFT_OUT_FOR.1.min(GROWTH * span),
+            Some((until, span)) if now < until.plus(LEFT_OUT_FOR.1) => {
+                LEFT_OUT_FOR.1.min(GROWTH * span)
+            }
             _ => LEFT_OUT_FOR.0,
         };
         self.0.insert(member, (now, span));

@@ -34,7 +34,9 @@ pub enum SideState {
     /// The party coordinates, and one of its sides has cancelled. It does not say which.
     SideCancelled,
     /// Its id is closed. `deadline` is the one that ended it, its own or another party's, unless none did.
-    Expired { deadline: Option<Offset> },
+    Expired {
+        deadline: Option<Offset>,
+    },
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -25,8 +25,8 @@ use base::version::Protocol;
 use bytes::Bytes;
 use commit::Roster;
 use ledger::{
-    Bic, Deadline, Instruction, InstructionChange, Instrument, InstrumentDetails, Isin, Leg, LotLabel,
-    LotName, MandateTerms, OfferStatus, Offset, Party, Reference, Term, TradeKey,
+    Bic, Deadline, Instruction, InstructionChange, Instrument, InstrumentDetails, Isin, Leg,
+    LotLabel, LotName, MandateTerms, OfferStatus, Offset, Party, Reference, Term, TradeKey,
 };
 use seal::legacy::v4::Directory;
 use seal::{Contribution, DirectoryKey, Era, Listing, Summary};
@@ -45,8 +45,8 @@ pub use self::directory::{
 };
 pub use self::drift::{Census, OfferDispute, OfferFate, OfferName};
 pub use self::instructions::{
-    Alleged, Expiry, InstructionKey, InstructionRecord, Kept, NettingConsent, Recorded, Role, Shortfall, ShownLegs,
-    Side, TimeLimit, Timer,
+    Alleged, Expiry, InstructionKey, InstructionRecord, Kept, NettingConsent, Recorded, Role,
+    Shortfall, ShownLegs, Side, TimeLimit, Timer,
 };
 pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::names::{Dictionary, Names, Number};

@@ -51,7 +51,11 @@ fn false_belief(
     match heard {
         Some(_) if other.state == State::Cancelled => Some("a cancellation"),
         // The deliverer of an offer is silent until it has matched.
-        None if own.state == State::Alleged && other.key.id.as_str().starts_with(OfferLink::ID_PREFIX) => None,
+        None if own.state == State::Alleged
+            && other.key.id.as_str().starts_with(OfferLink::ID_PREFIX) =>
+        {
+            None
+        }
         _ if other.state == State::Settled && own.state != State::Alleged => Some("a settlement"),
         _ if other.state.is_final() => None,
         None if sides.iter().any(|it| is_called_off(it, sides))

@@ -158,7 +158,11 @@ fn a_withdrawal_has_the_node_read_no_alleged_legs() {
     assert!(scene.stage.instruction("a", "mallory/junk-0").is_ok());
     withdraw(&mut scene, "mallory", "mallory/junk-0");
     assert!(scene.stage.instruction("a", "mallory/junk-0").is_err());
-    for (from, name) in [("mallory", "mallory/junk-0"), ("mallory", "mallory/junk-1"), ("neighbour", "mallory/asked")] {
+    for (from, name) in [
+        ("mallory", "mallory/junk-0"),
+        ("mallory", "mallory/junk-1"),
+        ("neighbour", "mallory/asked"),
+    ] {
         let store = Metered(Arc::new((scene.stage.disk("a"), 0.into())));
         withdraw(&mut scene, from, name);
         let (mut core, batch) = scene.replica_of_a(Arc::new(store.clone()));

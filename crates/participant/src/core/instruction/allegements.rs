@@ -40,9 +40,11 @@ impl Step<'_> {
         if alleged.is_passed_on() {
             self.discard(key, &alleged)?;
             return match INSTRUCTION_RECORDS.get(&self.db, &key.0)? {
-                Some(own) if !own.state.is_final() && now < own.term.end() => {
-                    self.keep(key, &Alleged { at: now, term: own.term, is_shown: false, ..alleged }, now)
-                }
+                Some(own) if !own.state.is_final() && now < own.term.end() => self.keep(
+                    key,
+                    &Alleged { at: now, term: own.term, is_shown: false, ..alleged },
+                    now,
+                ),
                 _ => Ok(()),
             };
         }
@@ -55,7 +57,12 @@ impl Step<'_> {
         self.outlast_release(key, alleged, now)
     }
 
-    pub(crate) fn is_addressed_here(&self, (to, key): &InstructionKey, term: Term, now: Offset) -> bool {
+    pub(crate) fn is_addressed_here(
+        &self,
+        (to, key): &InstructionKey,
+        term: Term,
+        now: Offset,
+    ) -> bool {
         self.context.hosts(to)
             && self.context.directory.host(&key.submitter).is_ok()
             && now <= term.end()

@@ -29,12 +29,12 @@ use crate::matching::{Assessment, MatchState, lacks, may_be_dropped};
 use crate::netting::Book;
 use crate::notice::{CoordinatorSignal, Rider};
 use crate::overload;
+use crate::state::cut_deadlines;
 use crate::state::schema::{
     DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, LocalTrade,
     OfferLink, REFUSALS, Role, Side, TIME_LIMITS, TRADES, Timer,
 };
 use crate::state::standing::Standing;
-use crate::state::cut_deadlines;
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
 
@@ -114,7 +114,9 @@ impl Step<'_> {
             return Ok(None);
         }
         let life = INSTRUCTION_RECORDS.get(&self.db, case)?;
-        let Some(life) = life.filter(|it| it.awaits_correction(&case.0, now)) else { return Ok(None) };
+        let Some(life) = life.filter(|it| it.awaits_correction(&case.0, now)) else {
+            return Ok(None);
+        };
         let mut end = term.end();
         if let Some(as_side) = DEADLINES.get(&self.db, &(case.clone(), Role::Side))? {
             let given = Deadline { at: end, given_at: now };
@@ -337,7 +339,11 @@ impl Step<'_> {
         })
     }
 
-    pub(super) fn note_cancellation(&mut self, case: &InstructionKey, now: Offset) -> Result<(), StoreError> {
+    pub(super) fn note_cancellation(
+        &mut self,
+        case: &InstructionKey,
+        now: Offset,
+    ) -> Result<(), StoreError> {
         self.amend(case, now, |life| life.is_cancelling |= now <= life.term.end())
     }
 

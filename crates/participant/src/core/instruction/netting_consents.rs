@@ -8,9 +8,7 @@
 use store::StoreError;
 
 use crate::core::Step;
-use crate::state::schema::{
-    INSTRUCTION_RECORDS, InstructionKey, NETTING_CONSENTS, NettingConsent,
-};
+use crate::state::schema::{INSTRUCTION_RECORDS, InstructionKey, NETTING_CONSENTS, NettingConsent};
 
 impl Step<'_> {
     pub(super) fn on_all_opted_in(&mut self, case: &InstructionKey) -> Result<(), StoreError> {

@@ -18,8 +18,8 @@ use store::StoreError;
 use crate::core::Step;
 use crate::matching::MatchState;
 use crate::state::schema::{
-    ALLEGEMENTS, DEADLINES, INSTRUCTION_RECORDS, InstructionKey,
-    InstructionRecord, Role, UNANSWERED, UNTOLD_EXPIRIES,
+    ALLEGEMENTS, DEADLINES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Role,
+    UNANSWERED, UNTOLD_EXPIRIES,
 };
 
 /// A party that will see the end within this long anyway is not told.
@@ -162,7 +162,11 @@ impl Step<'_> {
             UNANSWERED.put(&mut self.db, case, &unanswered);
             self.owe_expiry(case, other, until, now);
         }
-        if self.context.is_live() { Ok(()) } else { self.answer_unnamed_side(case, other, until, now) }
+        if self.context.is_live() {
+            Ok(())
+        } else {
+            self.answer_unnamed_side(case, other, until, now)
+        }
     }
 
     /// Returns whether `other` has yet to be told, which is now of use `until` then.
@@ -221,7 +225,13 @@ impl Step<'_> {
         UNANSWERED.get(&self.db, case)
     }
 
-    pub(crate) fn owe_expiry(&mut self, case: &InstructionKey, to: &Party, until: Offset, now: Offset) {
+    pub(crate) fn owe_expiry(
+        &mut self,
+        case: &InstructionKey,
+        to: &Party,
+        until: Offset,
+        now: Offset,
+    ) {
         if self.shares_expiry()
             && *to != case.0
             && now.plus(SOON) < until

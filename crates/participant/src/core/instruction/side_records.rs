@@ -42,20 +42,24 @@ impl Step<'_> {
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
         let sent @ (_, now) = (delivery.sender, delivery.timestamp);
-        let (sender, case_of) = ((from.clone(), key.clone()), |to: &Party| (to.clone(), key.clone()));
+        let (sender, case_of) =
+            ((from.clone(), key.clone()), |to: &Party| (to.clone(), key.clone()));
         match record.state {
             SideState::Open(open) => self.on_open_side(record, open, sent),
             SideState::Cancelled => {
                 self.note_cancellation(&sender, now)?;
                 let end = (*term, record.released_until);
-                to.keys().try_for_each(|to| self.withdraw_side(&(case_of(to), from.clone()), end, sent, false))
+                to.keys().try_for_each(|to| {
+                    self.withdraw_side(&(case_of(to), from.clone()), end, sent, false)
+                })
             }
             SideState::SideCancelled if *from == key.submitter => {
                 self.on_side_cancelled(key, *term, &to.keys().cloned().collect(), sent)
             }
             SideState::SideCancelled => Ok(()),
             SideState::Expired { deadline } => to.keys().try_for_each(|to| {
-                deadline.map_or(Ok(()), |it| self.note_told_deadline(&case_of(to), from, it, now))?;
+                deadline
+                    .map_or(Ok(()), |it| self.note_told_deadline(&case_of(to), from, it, now))?;
                 self.on_expiry_notice(from, key, to, now)
             }),
         }
@@ -74,7 +78,8 @@ impl Step<'_> {
         // It may have crossed another calendar.
         if let Some(given) = open.given {
             let calendar = self.context.calendar();
-            term = Term::SettleBy(openings::present_deadline(&self.db, calendar, term.end(), given)?);
+            term =
+                Term::SettleBy(openings::present_deadline(&self.db, calendar, term.end(), given)?);
         }
         self.correct_allegement(&sender, term.end(), now)?;
         for (party, legs) in to {
@@ -96,7 +101,9 @@ impl Step<'_> {
         let Some((mut new, mut recorded)) = self.blank_row(row, end, sent) else { return Ok(()) };
         (new.timing, new.names_sides) = (Some(timing), names_sides);
         let earlier = ALLEGEMENTS.get(&self.db, row)?;
-        if !self.are_between(legs, from, to) || earlier.as_ref().is_some_and(|it| new.revision() < it.revision()) {
+        if !self.are_between(legs, from, to)
+            || earlier.as_ref().is_some_and(|it| new.revision() < it.revision())
+        {
             return Ok(());
         }
         earlier.iter().try_for_each(|it| self.discard(row, it))?;

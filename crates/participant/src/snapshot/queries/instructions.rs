@@ -13,8 +13,8 @@ use crate::matching::MatchState;
 use crate::overload;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
-    ALLEGED_LEGS, ALLEGEMENTS, ALLEGERS, Alleged, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey,
-    InstructionRecord, ShownLegs, TRADES, Timing, TradeRecord,
+    ALLEGED_LEGS, ALLEGEMENTS, ALLEGERS, Alleged, INSTRUCTION_RECORDS, INSTRUCTIONS,
+    InstructionKey, InstructionRecord, ShownLegs, TRADES, Timing, TradeRecord,
 };
 
 /// A page ends after this many keys of any table, however few of them it shows.
@@ -199,7 +199,8 @@ impl LedgerSnapshot<'_> {
         }
         if alleged.shown_legs() == ShownLegs::Kept {
             let legs = ALLEGED_LEGS.get(self.db, &(case.clone(), from.clone()))?;
-            alleged.legs = legs.ok_or(StoreError::Damaged("an allegement's legs are gone".into()))?;
+            alleged.legs =
+                legs.ok_or(StoreError::Damaged("an allegement's legs are gone".into()))?;
         }
         Ok(Some(allegement(case.1, from, alleged)))
     }
@@ -252,7 +253,18 @@ fn allegement(key: TradeKey, from: Party, alleged: Alleged) -> Allegement {
     let omits_legs = alleged.shown_legs() == ShownLegs::Omitted;
     let Alleged { at: offset, legs, term, names_sides, is_withdrawn, timing, .. } = alleged;
     let Timing { settle_from, is_held, .. } = timing.unwrap_or_default();
-    Allegement { offset, key, from, legs, omits_legs, term, settle_from, is_held, names_sides, is_withdrawn }
+    Allegement {
+        offset,
+        key,
+        from,
+        legs,
+        omits_legs,
+        term,
+        settle_from,
+        is_held,
+        names_sides,
+        is_withdrawn,
+    }
 }
 
 pub(crate) fn rough_bytes(legs: &[Leg]) -> usize {

@@ -121,7 +121,8 @@ impl LedgerSnapshot<'_> {
         let terms = seal::coordination_terms(it);
         let of_request = self.standing_of_request(&it.key, terms, Authority::Instructions)?;
         let case = (it.key.submitter.clone(), it.key.clone());
-        let (DedupStatus::Absent, Some(life)) = (&of_request, INSTRUCTION_RECORDS.get(self.db, &case)?)
+        let (DedupStatus::Absent, Some(life)) =
+            (&of_request, INSTRUCTION_RECORDS.get(self.db, &case)?)
         else {
             return Ok(of_request);
         };
@@ -135,11 +136,14 @@ impl LedgerSnapshot<'_> {
 
     /// Why the sides that it names make no whole trade.
     fn mismatch(&self, it: &Coordination, term: Term) -> Answer<Problem> {
-        let given = it.sides.iter().map(|side| contribution(self.db, &it.key, side, term, self.offset));
+        let given =
+            it.sides.iter().map(|side| contribution(self.db, &it.key, side, term, self.offset));
         let given = given.collect::<Result<Option<Vec<_>>, _>>()?;
         let of_sides = given.and_then(|all| seal::check_contributions(&all).err());
         Ok(of_sides.unwrap_or_else(|| {
-            seal::mismatch("The coordinator has instructed legs of its own, and is not among the sides")
+            seal::mismatch(
+                "The coordinator has instructed legs of its own, and is not among the sides",
+            )
         }))
     }
 

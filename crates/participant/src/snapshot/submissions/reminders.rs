@@ -52,9 +52,10 @@ impl LedgerSnapshot<'_> {
                 // Once the instruction's time is over, nobody needs to hear of it.
                 if self.offset < term.end() {
                     let is_passed_on = INSTRUCTION_RECORDS.get(self.db, &case)?.is_some_and(|it| {
-                            !it.is_cancelling && it.coordinates.is_some_and(|it| it.len() > 2)
-                        });
-                    let state = if is_passed_on { SideState::SideCancelled } else { SideState::Cancelled };
+                        !it.is_cancelling && it.coordinates.is_some_and(|it| it.len() > 2)
+                    });
+                    let state =
+                        if is_passed_on { SideState::SideCancelled } else { SideState::Cancelled };
                     notices.push((member, SideRecord::ended(case.clone(), term, state, to).into()));
                 }
                 let subject = ("reminder", member, case);
@@ -80,8 +81,10 @@ impl LedgerSnapshot<'_> {
         let term = INSTRUCTION_RECORDS.get(self.db, case)?.map(|it| it.term);
         let deadlines = term.map(Term::end).into_iter().chain(EARLY_DEADLINES.get(self.db, case)?);
         let deadlines = deadlines.chain(LATE_DEADLINES.get(self.db, case)?);
-        let state = SideState::Expired { deadline: deadlines.min().filter(|it| *it <= self.offset) };
-        Ok(SideRecord::ended(case.clone(), term.unwrap_or(Term::Once(self.offset)), state, [to]).into())
+        let state =
+            SideState::Expired { deadline: deadlines.min().filter(|it| *it <= self.offset) };
+        Ok(SideRecord::ended(case.clone(), term.unwrap_or(Term::Once(self.offset)), state, [to])
+            .into())
     }
 
     fn owed_to_twins(&self) -> Answer<Vec<OfferNotice>> {

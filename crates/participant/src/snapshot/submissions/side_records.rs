@@ -67,7 +67,11 @@ impl LedgerSnapshot<'_> {
     }
 
     /// The latest deadline that the party has cut short, counting its change to this `term`. It is zero if none.
-    fn released_until(&self, MatchState { case, life, .. }: &MatchState, term: Term) -> Answer<Offset> {
+    fn released_until(
+        &self,
+        MatchState { case, life, .. }: &MatchState,
+        term: Term,
+    ) -> Answer<Offset> {
         let present = Some(life.term.end()).filter(|end| term.end() < *end);
         Ok(FORMER_DEADLINES.get(self.db, case)?.max(present).unwrap_or_default())
     }

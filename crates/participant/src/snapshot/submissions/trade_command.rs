@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use envelope::Seed;
 use ledger::{
-    Code, Controls, Coordination, Instruction, Offset, Party, Problem, Term, Trade,
-    TradeKey, TradeState, TradeStatus,
+    Code, Controls, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey,
+    TradeState, TradeStatus,
 };
 use rand::CryptoRng;
 use seal::{Authority, CommandHash, Draft, Opened, Sealed};
@@ -406,7 +406,12 @@ impl LedgerSnapshot<'_> {
     }
 
     /// Rivals have other tags, since the core takes the first unless a later one corrects it.
-    fn coordination_notice(&self, it: &Coordination, term: Term, netting: bool) -> Answer<Submission> {
+    fn coordination_notice(
+        &self,
+        it: &Coordination,
+        term: Term,
+        netting: bool,
+    ) -> Answer<Submission> {
         let coordination = it.clone();
         let notice = match term {
             Term::Once(expires_at) => Notice::BriefCoordination { coordination, expires_at },
