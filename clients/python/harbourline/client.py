@@ -108,29 +108,34 @@ class Client:
         participant: str | None = None,
         tls_name: str | None = None,
         patience: timedelta = timedelta(minutes=2),
+        ticket: str | None = None,
     ) -> None:
         """`urls` are the replicas of one node. A `token` function is called for each request.
 
         The token goes only to a node that proves to be `participant`. That may be left out if the
         party's host has the party's own name. After a rotation of its keys, give the profile's
         `server_name` as `tls_name`, with the `authority` that goes with it.
+
+        Once the log has been resumed, a change fails with `LOG_RESUMED` unless the client has the
+        operator's `ticket`. Send through such a client only what you have decided since the loss.
         """
         self.party = party
         self.patience = patience
         urls = [urls] if isinstance(urls, str) else urls
         name = tls_name or server_name(party, participant)
-        self._transport = Transport(urls, authority, name, token if callable(token) else lambda: token)
+        self._transport = Transport(urls, authority, name, token if callable(token) else lambda: token, ticket)
         self._seen = 0
 
     @classmethod
-    def from_profile(cls, file: str | PathLike[str]) -> Self:
-        """From a party's profile, as `harbourline init` writes it."""
+    def from_profile(cls, file: str | PathLike[str], *, ticket: str | None = None) -> Self:
+        """From a party's profile, as `harbourline init` writes it. A `ticket` replaces the profile's."""
         profile = tomllib.loads(read_text(file))
         urls = [f"https://{endpoint}" for endpoint in profile["endpoints"]]
         authority = Path(file).parent / profile["authority"]
         party, token = profile["party"], profile["token"]
         participant, name = profile.get("participant"), profile.get("server_name")
-        return cls(party, urls, authority, token, participant=participant, tls_name=name)
+        ticket = ticket or profile.get("ticket")
+        return cls(party, urls, authority, token, participant=participant, tls_name=name, ticket=ticket)
 
     def close(self) -> None:
         """Closes the connections that are kept between calls. A later call dials again."""

@@ -74,6 +74,7 @@ class Mandate:
     total_limit: int
     used: MandateUsage | None
     expires_at: int
+    frozen: bool = False
 
 
 @dataclass(frozen=True, order=True)
@@ -212,6 +213,7 @@ class Obstacle:
         "hold",
         "cancel_requested",
         "side_cancelled",
+        "frozen",
     ]
     party: str
     instrument: str

@@ -86,6 +86,7 @@ class Transport:
         authority: str | PathLike[str],
         name: str,
         token: Callable[[], str],
+        ticket: str | None = None,
     ) -> None:
         self._hosts = [urlsplit(url).netloc for url in urls]
         # Only comments can be other than ASCII. Given no text, `ssl` would trust the system's roots.
@@ -93,6 +94,7 @@ class Transport:
         self._tls = ssl.create_default_context(cadata=certificates)
         self._name = name
         self._token = token
+        self._ticket = ticket
         # The replicas whose certificates have failed since any was last accepted.
         self._distrusted: set[int] = set()
         # Probes use the last request's, so that `token` is never called from another thread.
@@ -194,6 +196,8 @@ class Transport:
 
     def _headers_for(self, request: Json) -> dict[str, str]:
         headers = {"authorization": f"Bearer {self._token()}", "content-type": "application/json"}
+        if self._ticket:
+            headers["harbourline-ticket"] = self._ticket
         if isinstance(request, InColumns):
             headers["accept"] = "application/vnd.harbourline.columns+json"
         self._headers = headers

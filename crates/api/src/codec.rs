@@ -204,6 +204,7 @@ mod tests {
             rights: vec![1, 2, 3, 4],
             total_limit: 1,
             used: Some(Default::default()),
+            frozen: true,
         };
         let change = |grant, revoke| SetMandatesRequest { grant, revoke, ..Default::default() };
         let largest = change(vec![of(1); MAX_MANDATE_CHANGES], Vec::new());

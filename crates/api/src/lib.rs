@@ -9,6 +9,7 @@ mod fields;
 mod known_fields;
 pub mod server_name;
 mod status;
+mod ticket;
 pub mod token;
 pub mod v1;
 
@@ -20,6 +21,7 @@ pub use convert::{
 pub use status::{
     PROBLEM_TRAILER, explain_refusal, explain_status, request_too_large, to_problem, to_status,
 };
+pub use ticket::{TICKET_HEADER, parse_ticket};
 
 /// The largest request that a node accepts.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;

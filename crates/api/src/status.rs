@@ -88,7 +88,6 @@ impl From<Problem> for v1::Problem {
             message: problem.message,
             retry_after_ms: delay_ms.try_into().unwrap_or(u32::MAX),
             earliest_offset: problem.earliest_offset.unwrap_or_default().0,
-            withheld_at: problem.withheld_at.unwrap_or_default().0,
             standing_deadline: problem
                 .standing_deadline
                 .map(|it| v1::Deadline { at: it.at.0, given_at: it.given_at.0 }),
@@ -111,8 +110,7 @@ impl From<v1::Problem> for Problem {
             Err(_) if retryable => (Code::Internal, format!("{code}: {message}")),
             Err(_) => (Code::InvalidRequest, format!("{code}: {message}")),
         };
-        let withheld_at = Some(Offset(problem.withheld_at)).filter(|it| *it != Offset::ZERO);
-        Self { code, message, retry_after, earliest_offset, standing_deadline, withheld_at }
+        Self { code, message, retry_after, earliest_offset, standing_deadline }
     }
 }
 

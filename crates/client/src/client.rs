@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use api::v1;
 use api::v1::exchange_request::Call;
 use api::v1::ledger_client::LedgerClient;
-use ledger::{Code, Offset, Problem};
+use ledger::{Code, Offset, Problem, Ticket};
 use prost::Message;
 use seal::{Channels, Registry, SealingKey};
 use tokio::sync::watch;
@@ -54,6 +54,7 @@ pub struct Client {
     timeout: Duration,
     brief: bool,
     closes_ids: bool,
+    ticket: Option<Ticket>,
     pub(crate) is_before_change: bool,
 }
 
@@ -128,7 +129,7 @@ impl Client {
         if let replica_count @ 2.. = shared.replicas.len() {
             tokio::spawn(selection::keep_selecting(Arc::downgrade(&shared), replica_count));
         }
-        Ok(Self::from_shared(shared))
+        Ok(Self::from_shared(shared).with_ticket(profile.ticket))
     }
 
     pub(crate) fn from_shared(shared: Arc<Shared>) -> Self {
@@ -137,6 +138,7 @@ impl Client {
             timeout: DEFAULT_TIMEOUT,
             brief: false,
             closes_ids: false,
+            ticket: None,
             is_before_change: false,
         }
     }
@@ -156,6 +158,13 @@ impl Client {
     /// cancellation. Its reads count with those against the quotas, so other work cannot keep them out.
     pub fn before_change(&self) -> Self {
         Self { is_before_change: true, ..self.clone() }
+    }
+
+    /// A handle on the same connections, whose changes name this ticket. Once the log has been resumed, any that
+    /// does not name its ticket fails with [`Code::LogResumed`]. Take it from the operator, and use it only for
+    /// what has been decided since the loss was known. The library never fills it in.
+    pub fn with_ticket(&self, ticket: Option<Ticket>) -> Self {
+        Self { ticket, ..self.clone() }
     }
 
     pub(crate) fn closing_ids(&self) -> Self {
@@ -193,7 +202,12 @@ impl Client {
     {
         let need = Need::of(&message);
         self.within_bounds(message.encoded_len(), need, doubt, move |connection| {
-            let answer = method(connection.stub(), self.authorized(message.clone()));
+            let mut request = self.authorized(message.clone());
+            if let Some(ticket) = self.ticket {
+                let value = ticket.to_string().parse().expect("it is hexadecimal");
+                request.metadata_mut().insert(api::TICKET_HEADER, value);
+            }
+            let answer = method(connection.stub(), request);
             async { Ok(answer.await?.into_inner()) }
         })
         .await
@@ -219,6 +233,7 @@ impl Client {
             brief: self.brief,
             sent_us: 0,
             patient: self.timeout >= PATIENT_FROM,
+            ticket: self.ticket.map(String::from).unwrap_or_default(),
         };
         let (bytes, floor) =
             (request.encoded_len() + NUMBER_BYTES, self.floor().unwrap_or_default());

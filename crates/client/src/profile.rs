@@ -3,7 +3,7 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 
-use ledger::{Party, Problem};
+use ledger::{Party, Problem, Ticket};
 use seal::SealingKey;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,9 @@ pub struct Profile {
     /// The party that the command line speaks for, unless told otherwise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub party: Option<Party>,
+    /// See [`Client::with_ticket`](crate::Client::with_ticket).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ticket: Option<Ticket>,
 }
 
 impl Profile {
@@ -94,6 +97,7 @@ mod tests {
             token: "secret".into(),
             sealing_key: Some(SealingKey::random(&mut rand::rng())),
             party: None,
+            ticket: None,
         };
         let text = profile.to_toml().unwrap();
         fs::write(&path, &text).unwrap();

@@ -49,6 +49,12 @@ impl Root {
         })
     }
 
+    /// What a host vouches for. So a request that was made before a resumption of the log counts for nobody after it.
+    fn under_ticket(&self, keyring: &Keyring) -> Hash {
+        let Some(ticket) = keyring.roster().ticket() else { return self.0 };
+        Hash(base::Fingerprint::of("harbourline root under a ticket", &(self.0, ticket)).0)
+    }
+
     /// Makes `recipient`'s part of a request. The submitter's host does this once it has matched the
     /// header to its client. Fails only if the recipient is no member.
     pub fn vouch(
@@ -57,7 +63,7 @@ impl Root {
         recipient: MemberId,
         host: &Keyring,
     ) -> Result<Bytes, Malformed> {
-        Ok([sealed, &host.tag_for(recipient, VOUCH, &self.0)?].concat().into())
+        Ok([sealed, &host.tag_for(recipient, VOUCH, &self.under_ticket(host))?].concat().into())
     }
 }
 
@@ -79,7 +85,7 @@ impl<'a> Vouched<'a> {
 
     /// Whether the sender vouched to this reader for the root that the reader has rebuilt.
     pub fn check(&self, root: Root, reader: &Keyring) -> Result<(), Malformed> {
-        reader.check_tag(self.sealed.sender, VOUCH, &root.0, self.tag)
+        reader.check_tag(self.sealed.sender, VOUCH, &root.under_ticket(reader), self.tag)
     }
 }
 

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use envelope::PublicKeys;
 use serde::{Deserialize, Serialize};
 use stream::{
-    Amendment, Charter, Council, Delivery, MemberId, MemberPolicy, Pins, Policy, RotationHashes,
+    Amendment, Charter, Council, Delivery, LastResumption, MemberId, Ticket, MemberPolicy, Pins, Policy, RotationHashes,
     Timestamp,
 };
 
@@ -72,6 +72,9 @@ pub struct Roster {
     /// The one participant that may submit batches. A participant stores it in a row of its own.
     #[serde(skip)]
     pub netting_agent: Option<MemberId>,
+    /// A participant stores this in a row of its own too.
+    #[serde(skip)]
+    pub last_resumption: Option<LastResumption>,
 }
 
 /// What one edition changed.
@@ -146,6 +149,7 @@ impl Default for Roster {
             certificates,
             charter,
             netting_agent: None,
+            last_resumption: None,
         }
     }
 }
@@ -158,6 +162,11 @@ impl Roster {
 
     pub fn protocol(&self) -> Protocol {
         self.charter.protocol
+    }
+
+    /// What every change must name, once the log has been resumed.
+    pub fn ticket(&self) -> Option<Ticket> {
+        self.last_resumption.map(|it| it.ticket)
     }
 
     pub fn keys(&self, member: MemberId) -> Option<&PublicKeys> {
@@ -249,6 +258,9 @@ impl Roster {
         delivery: &Delivery,
         founder: &PublicKeys,
     ) -> Result<Option<Amended>, Mismatch> {
+        if let Some(roster) = self.resumed_by(delivery) {
+            return Ok(Some(Amended { roster, directory: None }));
+        }
         let counts = |change: &Amendment| match self.charter.council {
             Some(_) => self.charter.admits(change, delivery.timestamp),
             None => Council::of_founder(founder.signing).approves(
@@ -260,6 +272,14 @@ impl Roster {
         let common = (delivery.sender == MemberId::GOVERNANCE).then_some(&delivery.common);
         let change = common.and_then(|common| Amendment::decode(common)).filter(counts);
         change.map(|change| self.after(&change, delivery.timestamp)).transpose()
+    }
+
+    /// This roster after the record of a resumption, which nobody signs. It can only stop trades, as the sequencer can anyway.
+    pub fn resumed_by(&self, delivery: &Delivery) -> Option<Self> {
+        let last_resumption = Some(LastResumption::of(delivery)?);
+        let mut next = Self { last_resumption, ..self.clone() };
+        next.charter.follow_resumption();
+        Some(next)
     }
 
     /// For a change that is known to count. A body that makes no sense changes only the charter, as

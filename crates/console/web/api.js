@@ -4,6 +4,14 @@ import { withListings } from "./directory.js";
 
 const PATIENCE_MS = 8000;
 const BETWEEN_BATCHES_MS = 250;
+/** It is read once for a page, so no send that was made before the clerk entered it is repeated with it. */
+const TICKET = { "harbourline-ticket": sessionStorage.getItem("ticket") ?? "" };
+
+/** @param {string} ticket That of the log's last resumption. */
+export function enterTicket(ticket) {
+  sessionStorage.setItem("ticket", ticket);
+  location.reload();
+}
 
 /** Why a call failed: a stable code, a sentence on what to do, and whether a retry can help. */
 export class Problem extends Error {
@@ -33,7 +41,7 @@ async function* lines(url, token, body, signal) {
   try {
     const response = await fetch(url, {
       method: body ? "POST" : "GET",
-      headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
+      headers: { authorization: `Bearer ${token}`, "content-type": "application/json", ...TICKET },
       body: JSON.stringify(body),
       signal: AbortSignal.any([watchdog.signal, signal ?? watchdog.signal]),
     });

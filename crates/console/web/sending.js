@@ -1,6 +1,6 @@
 // Changes that are safe to repeat. A lost answer is no failure, so they are sent until one comes.
 
-import { leavesItOpen, sleep } from "./api.js";
+import { enterTicket, leavesItOpen, sleep } from "./api.js";
 import { Failed, html } from "./parts.js";
 import { noteRetraction } from "./retractions.js";
 import { useEffect, useMemo, useState } from "./vendor/hooks.js";
@@ -62,5 +62,24 @@ export function useSend(api, path, conclusiveCodes) {
 export function SendProblem({ sending: { isSending, isInDoubt, problem }, refused }) {
   const next = isSending ? "This page keeps asking." : "Check before you go on.";
   const title = isInDoubt || isSending ? `Not confirmed. It may have taken effect. ${next}` : refused;
+  if (problem?.code === "LOG_RESUMED")
+    return html`<${Failed} title="The log has been resumed" problem=${problem} /><${TicketEntry} />`;
   return problem && html`<${Failed} title=${title} problem=${problem} />`;
+}
+
+/** It is no form of its own, since it may stand inside another. */
+function TicketEntry() {
+  const [ticket, setTicket] = useState("");
+  return html`
+    <label>
+      Ticket
+      <input name="ticket" autocomplete="off" onInput=${(event) => setTicket(event.target.value.trim())} />
+    </label>
+    <p class="quiet">
+      Check what stands, since recent changes may be lost. To thaw what is frozen, enter it again under its id.
+    </p>
+    <button type="button" disabled=${!/^[0-9a-f]{16}$/i.test(ticket)} onClick=${() => enterTicket(ticket)}>
+      Use this ticket in this tab
+    </button>
+  `;
 }

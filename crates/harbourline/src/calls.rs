@@ -32,6 +32,9 @@ pub struct Caller {
     /// A client profile: the node's addresses, a token and a sealing key
     #[arg(long, env = "HARBOURLINE_PROFILE", value_name = "FILE")]
     profile: Option<PathBuf>,
+    /// The ticket that `govern resume-log` has printed, in place of the profile's. Every change on a resumed log needs it
+    #[arg(long, env = "HARBOURLINE_TICKET")]
+    ticket: Option<ledger::Ticket>,
     /// How long to wait for an answer, such as 500ms or 2m
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration, value_name = "SPAN")]
     timeout: Duration,
@@ -71,7 +74,8 @@ impl Caller {
     }
 
     pub fn load_profile(&self) -> Result<Profile, Failure> {
-        Ok(Profile::load(self.profile_file()?)?)
+        let profile = Profile::load(self.profile_file()?)?;
+        Ok(Profile { ticket: self.ticket.or(profile.ticket), ..profile })
     }
 
     pub fn profile_file(&self) -> Result<PathBuf, Failure> {

@@ -8,7 +8,6 @@
 //! `statements` follow the ledger. `write` makes the messages, and `outbox` publishes them.
 
 mod branch;
-mod consent;
 mod directory;
 mod folder;
 mod https;

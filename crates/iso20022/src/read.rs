@@ -9,7 +9,7 @@ mod instruction;
 mod tests;
 mod tree;
 
-use ledger::{Amendment, OfferDirection, Reference};
+use ledger::{Amendment, OfferDirection, Reference, Ticket};
 
 pub use self::fields::{PartyId, Quantity, QuantityForm, SecurityId, When};
 use self::fields::{need, owner, priority, quantity, reference};
@@ -25,6 +25,8 @@ pub(crate) const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
 pub struct Message {
     /// The header's `BizMsgIdr`.
     pub id: Option<String>,
+    /// From the header's `BizSvc`. It is all that tells a message which was decided after a loss from an earlier one.
+    pub ticket: Option<Ticket>,
     /// Only a sese.030 has more than one.
     pub requests: Vec<Request>,
 }
@@ -97,14 +99,16 @@ pub(crate) fn read_text(text: &str) -> Result<Message, Unreadable> {
     unwrap(&root, "", &mut headers, &mut documents);
     let id = headers.first().and_then(|it| it.text("BizMsgIdr"));
     let id = id.filter(|it| !it.is_empty()).map(str::to_owned);
+    let ticket = headers.first().and_then(|it| it.token("BizSvc")?.strip_prefix("ticket."));
+    let ticket = ticket.map(str::parse).transpose().map_err(|why| format!("AppHdr/BizSvc: {why}"));
     let requests = match documents[..] {
         [(document, namespace)] if headers.len() <= 1 => {
             requests(document, namespace, headers.pop())
         }
         _ => Err("A message has exactly one Document, and at most one AppHdr".into()),
     };
-    match requests {
-        Ok(requests) => Ok(Message { id, requests }),
+    match requests.and_then(|requests| Ok((ticket?, requests))) {
+        Ok((ticket, requests)) => Ok(Message { id, ticket, requests }),
         Err(why) => Err(Unreadable { id, why }),
     }
 }

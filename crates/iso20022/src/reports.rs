@@ -172,7 +172,6 @@ impl Tables<'_> {
             self.report(&about, (Report::Cancellation, place), document)?;
             note.decided.push((request, offer.offset));
         }
-        note.consent.note_streamed(offer);
         (note.changed_at, note.is_void) = (offer.offset, false);
         self.notes.put(key, &note)
     }

@@ -53,6 +53,7 @@ struct Case {
     number: u64,
     task: Task,
     message_id: Option<String>,
+    ticket: Option<ledger::Ticket>,
     request: Request,
 }
 
@@ -95,7 +96,7 @@ impl Case {
         let message = read_text(&task.xml).map_err(|it| broken(it.why))?;
         let request = message.requests.into_iter().nth(task.index);
         let request = request.ok_or_else(|| broken("a task names no request"))?;
-        Ok(Self { number, task, message_id: message.id, request })
+        Ok(Self { number, task, message_id: message.id, ticket: message.ticket, request })
     }
 
     fn withholds(&self) -> bool {
@@ -124,6 +125,11 @@ impl Case {
 }
 
 impl Session {
+    /// A change names the ticket of its own message, and never the profile's.
+    fn client_for(&self, case: &Case) -> client::Client {
+        self.client.with_ticket(case.ticket)
+    }
+
     pub async fn keep_working(&self) -> Result<Infallible, GatewayError> {
         let batches = futures::stream::unfold(0, async |mut next| {
             let tasks = self.state.tasks(&mut next, TASKS_PER_READ).await;

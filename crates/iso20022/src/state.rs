@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::GatewayError;
-use crate::consent::Consent;
 use crate::read::{Particulars, PartyId};
 use crate::write::Outgoing;
 
@@ -107,11 +106,6 @@ pub struct Note {
     /// The ledger has given up its last change, and perhaps the whole offer.
     #[serde(default)]
     pub is_void: bool,
-    /// The offset of the last change that the stream had shown of it in a history that was given up.
-    #[serde(default)]
-    pub read_through: Offset,
-    #[serde(default)]
-    pub consent: Consent,
     /// By their tasks.
     #[serde(default)]
     pub passers: BTreeMap<u64, Passer>,

@@ -52,7 +52,10 @@ pub async fn forward<S>(
 where
     S: Service<Request, Error = Infallible, Response: IntoResponse>,
 {
-    let call = Request::post(route.grpc_path()).header(CONTENT_TYPE, "application/grpc");
+    let mut call = Request::post(route.grpc_path()).header(CONTENT_TYPE, "application/grpc");
+    if let Some(ticket) = request.headers().get(api::TICKET_HEADER) {
+        call = call.header(api::TICKET_HEADER, ticket);
+    }
     let wants_columns = request.headers().get(ACCEPT).is_some_and(|it| it == JSON_COLUMNS);
     let (lists, content_type) =
         if wants_columns { (Lists::Columns, JSON_COLUMNS) } else { (Lists::Rows, JSON) };

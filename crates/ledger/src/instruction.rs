@@ -243,6 +243,8 @@ pub enum Obstacle {
     CancelRequested(Party),
     /// The coordinator says that some side has cancelled.
     SideCancelled,
+    /// The log has been resumed since the party last gave it.
+    Frozen,
 }
 
 impl Obstacle {
@@ -267,6 +269,7 @@ impl fmt::Display for Obstacle {
             Self::InstructedOtherwise(party) => write!(f, "{party}, which instructed otherwise"),
             Self::CancelledBy(party) => write!(f, "{party}, which has cancelled"),
             Self::SideCancelled => write!(f, "another side, which has cancelled"),
+            Self::Frozen => write!(f, "its party to give it again, as the resumed log has frozen it"),
             Self::Funds(instrument) => write!(f, "its own {instrument}"),
             Self::Node(Some(party)) => write!(f, "the node of {party}"),
             Self::Node(None) => write!(f, "the mediator"),

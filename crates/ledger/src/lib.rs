@@ -43,7 +43,7 @@ pub use outcome::{Confirmer, InFlight, Outcome, TradeState, TradeStatus, Update}
 pub use problem::{Code, Problem};
 pub use reference::{Bic, Decimals, InstrumentDetails, Isin};
 /// To a client, a sequencer timestamp is an offset into the ledger.
-pub use stream::Timestamp as Offset;
+pub use stream::{Ticket, Timestamp as Offset};
 pub use timeline::Timeline;
 pub use trade::{
     Leg, LegKind, MAX_CONTRACTS_ISSUED, MAX_LEGS, MAX_MEMO_BYTES, Memo, Trade, TradeKey,

@@ -168,6 +168,8 @@ pub struct MandateStatus {
     pub mandate: Mandate,
     /// Of each of its instruments. Only a mandate with a total limit is counted, by its grantor's node.
     pub used: Option<MandateUsage>,
+    /// The log has been resumed since it was granted, so it allows nothing until it is granted again.
+    pub is_frozen: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

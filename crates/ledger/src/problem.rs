@@ -53,6 +53,7 @@ codes! {
     IdConflict "ID_CONFLICT" false "To retry, send the same terms with the same sealing key. The first trade may have settled, or may yet. Ask for its outcome before you take a new id.",
     HistoryPruned "HISTORY_PRUNED" false "Ask from the earliest offset given or a later one. To start afresh, list the contracts, and follow the updates after that listing's offset.",
     OffsetAbandoned "OFFSET_ABANDONED" false "The sequencers lost what followed the offset given, and the ledger has gone on without it. Undo all that you were told of later offsets, and ask from that one.",
+    LogResumed "LOG_RESUMED" false "Commits may have been lost, and all that was open is frozen. Decide afresh what you still intend, and send that with the ticket. Never add the ticket to a mere retry.",
     NotCommitted "NOT_COMMITTED" false "Only a committed trade has a receipt. Check the submitter and the id. Or ask what became of it, and give its offset as the minimum.",
     InvalidReceipt "INVALID_RECEIPT" false "Do not rely on it. If it is newer than your public keys, fetch those again.",
     UnknownInstruction "UNKNOWN_INSTRUCTION" false "Check the coordinator and the id. An instruction is known once `Instruct` has answered.",
@@ -126,8 +127,6 @@ pub struct Problem {
     pub earliest_offset: Option<Offset>,
     /// With [`Code::IdConflict`], the time that stands, if the call differs from an earlier one only in its time.
     pub standing_deadline: Option<Deadline>,
-    /// With [`Code::UnknownOffer`], when the offer was last held or cancelled in a history that was given up.
-    pub withheld_at: Option<Offset>,
 }
 
 impl Problem {
@@ -186,7 +185,6 @@ impl From<Code> for Problem {
             retry_after: None,
             earliest_offset: None,
             standing_deadline: None,
-            withheld_at: None,
         }
     }
 }

@@ -228,6 +228,11 @@ impl Mediator {
 
     fn amend(&mut self, delivery: &Delivery) -> Result<(), NodeError> {
         if let Some(amended) = self.roster().amended(delivery, &self.governance)? {
+            // Every participant aborts them there.
+            if amended.roster.ticket() != self.roster().ticket() {
+                self.undecided.clear();
+                self.outbox.clear();
+            }
             self.keyring = self.keyring.with_roster(amended.roster)?;
             self.lookahead = None;
         }

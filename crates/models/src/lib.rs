@@ -10,6 +10,7 @@ pub mod changes;
 mod check;
 pub mod cold_start;
 pub mod commit;
+pub mod freeze;
 pub mod leases;
 pub mod prefix;
 pub mod preview;

@@ -5,17 +5,19 @@ use std::sync::Arc;
 use access::Account;
 use api::ReadAt;
 use futures::future::{BoxFuture, OptionFuture};
-use ledger::{Code, Offset, Problem};
+use ledger::{Code, Offset, Problem, Ticket};
 use participant::{CallError, Command, LedgerSnapshot, Node, PendingCommand, Poll, ReadBarrier};
 use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Work};
 
 use crate::metrics::count_stop;
+use crate::service::Caller;
 use crate::shared::{Shared, not_ready};
 
 /// The node as one caller's command sees it. What the command sends counts against that caller's quota.
 struct Metered<'a> {
     shared: &'a Shared,
-    account: &'a Account,
+    /// The node's own barriers have none.
+    caller: Option<&'a Caller>,
     /// The class of the shared barrier that the command has asked for.
     wanted_barrier: Option<Class>,
     has_passed_barrier: bool,
@@ -26,7 +28,10 @@ impl Node for Metered<'_> {
         &mut self,
         question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
     ) -> Result<T, Problem> {
-        self.shared.ask(question)
+        self.shared.ask(|snapshot| {
+            self.caller.map_or(Ok(()), |it| snapshot.context().check_ticket(it.ticket))?;
+            question(snapshot)
+        })
     }
 
     fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), AdmissionError> {
@@ -48,27 +53,35 @@ impl Node for Metered<'_> {
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {
         let bytes = submission.quota_bytes();
-        self.shared.send(submission).inspect(|()| self.account.count_sent(bytes))
+        self.shared.send(submission).inspect(|()| self.caller.iter().for_each(|it| it.account.count_sent(bytes)))
     }
 }
 
 impl Shared {
     pub async fn run<C: Command>(
         self: &Arc<Self>,
-        account: &Account,
+        caller: &Caller,
         command: C,
     ) -> Result<C::Answer, Problem> {
-        self.drive(account, &mut PendingCommand::new(command, self.uptime())).await
+        self.drive(caller, &mut PendingCommand::new(command, self.uptime())).await
     }
 
     /// Polls a command until it has its answer.
     pub async fn drive<C: Command>(
         self: &Arc<Self>,
-        account: &Account,
+        caller: &Caller,
+        command: &mut PendingCommand<C>,
+    ) -> Result<C::Answer, Problem> {
+        self.drive_for(Some(caller), command).await
+    }
+
+    async fn drive_for<C: Command>(
+        self: &Arc<Self>,
+        caller: Option<&Caller>,
         command: &mut PendingCommand<C>,
     ) -> Result<C::Answer, Problem> {
         let mut node =
-            Metered { shared: self, account, wanted_barrier: None, has_passed_barrier: false };
+            Metered { shared: self, caller, wanted_barrier: None, has_passed_barrier: false };
         let mut barrier = None;
         let listener = self.signals.listen(vec![command.topic()]);
         loop {
@@ -111,7 +124,8 @@ impl Shared {
                 // The store may be a batch ahead of the offset that the node has reported.
                 let passed = async {
                     let barrier = ReadBarrier::default().of_class(class);
-                    shared.reach(shared.run(&Account::default(), barrier).await?).await
+                    let mut barrier = PendingCommand::new(barrier, shared.uptime());
+                    shared.reach(shared.drive_for(None, &mut barrier).await?).await
                 };
                 *last = (began, passed.await);
                 last.1.clone()
@@ -120,15 +134,26 @@ impl Shared {
         })
     }
 
-    /// For the problem of a call that began with a directory of this size. A replica that lags may not
-    /// have read of a name yet, so it catches up before it says that there is none.
-    pub async fn confirm(self: &Arc<Self>, problem: Problem, directory_size: usize) -> Problem {
-        if !matches!(problem.code, Code::UnknownParty | Code::UnknownInstrument) {
+    /// For the problem of a call that began with a directory of this size. A replica that lags may not have
+    /// read of a name or of the caller's ticket yet, so it catches up before it says that there is none.
+    pub async fn confirm(
+        self: &Arc<Self>,
+        problem: Problem,
+        directory_size: usize,
+        ticket: Option<Ticket>,
+    ) -> Problem {
+        let has_changed = || match problem.code {
+            Code::LogResumed => self.ask(|it| Ok(it.context().ticket() == ticket)).unwrap_or(true),
+            _ => self.directory_size() != directory_size,
+        };
+        let may_lag = matches!(problem.code, Code::UnknownParty | Code::UnknownInstrument)
+            || problem.code == Code::LogResumed && ticket.is_some();
+        if !may_lag {
             return problem;
         }
         match self.catch_up().await {
-            Ok(()) if self.directory_size() == directory_size => problem,
-            Ok(()) => not_ready("a change to the registry"),
+            Ok(()) if has_changed() => not_ready("a change to the registry"),
+            Ok(()) => problem,
             Err(problem) => problem,
         }
     }

@@ -138,9 +138,13 @@ impl Calls {
             Some(Call::CancelInstruction(_) | Call::CancelOffer(_)) => Purpose::Retraction,
             _ => Purpose::Ordinary,
         };
-        let mut caller = match service
+        let caller = service
             .give_place(claims, account, unsent.clone(), purpose, || request.encoded_len())
-        {
+            .and_then(|mut it| {
+                it.ticket = api::parse_ticket(&request.ticket)?.or(opener.ticket);
+                Ok(it)
+            });
+        let mut caller = match caller {
             Ok(caller) => caller,
             Err(problem) => return Ok(Some(answer(service, number, Err(problem)))),
         };

@@ -25,7 +25,7 @@ use access::{Account, Unsent};
 use api::token::Claims;
 use api::v1::ledger_server::Ledger;
 use api::{to_status, v1};
-use ledger::{Code, Offset, Party, Problem, TradeStatus};
+use ledger::{Code, Offset, Party, Problem, Ticket, TradeStatus};
 use prost::Message;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
@@ -57,6 +57,8 @@ pub struct Caller {
     pub is_patient: bool,
     /// The client wants an outcome without its legs and contracts.
     pub is_brief: bool,
+    /// What the client has named. A change is made only while that is the log's own.
+    pub ticket: Option<Ticket>,
     /// Whatever outlives the call keeps the caller, and with it the call's place.
     _place: Arc<OwnedSemaphorePermit>,
 }
@@ -170,6 +172,7 @@ impl Service {
             unsent,
             is_patient: false,
             is_brief: false,
+            ticket: None,
             _place: Arc::new(place),
         })
     }
@@ -180,6 +183,9 @@ impl Service {
         let ((claims, account), unsent) = identified.expect("the server has verified the token");
         let purpose = extensions.remove().unwrap_or(Purpose::Ordinary);
         let caller = self.give_place(claims, account, unsent, purpose, || bytes(request.get_ref()));
+        let named = request.metadata().get(api::TICKET_HEADER).map(|it| it.to_str().unwrap_or("?"));
+        let ticket = api::parse_ticket(named.unwrap_or_default());
+        let caller = caller.and_then(|it| Ok(Caller { ticket: ticket?, ..it }));
         caller.map_err(|problem| to_status(refused(problem)))
     }
 
@@ -244,7 +250,7 @@ impl Service {
             Ok(answer) => return Ok(Response::new(answer)),
             Err(problem) => problem,
         };
-        Err(to_status(refused(self.shared.confirm(problem, directory_size).await)))
+        Err(to_status(refused(self.shared.confirm(problem, directory_size, caller.ticket).await)))
     }
 }
 

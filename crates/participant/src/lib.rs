@@ -15,6 +15,7 @@
 pub mod clock;
 mod commands;
 mod core;
+mod freeze;
 mod inspect;
 mod legacy;
 mod matching;

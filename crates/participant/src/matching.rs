@@ -251,6 +251,10 @@ impl MatchState {
         let named = self.named();
         let suspensions = self.suspensions(&named, context);
         let mut restraints = self.restraints(context, now);
+        if crate::freeze::has_instruction(db, context, &self.case, &self.life)? {
+            restraints.obstacles.insert(0, Obstacle::Frozen);
+            restraints.is_held = true;
+        }
         let may_release = self.may_release(&obstacles, context)
             && !restraints.is_held
             && (suspensions.is_empty()

@@ -17,6 +17,7 @@ use stream::{DedupKey, MemberId};
 
 pub use self::side_record::{OpenSide, SideRecord, SideState};
 use crate::Statement;
+use crate::core::recovery::resumption::Thawed;
 use crate::state::change_log::Changeable;
 use crate::state::schema::{MadeChange, Role, TimeLimit, Timing};
 
@@ -270,6 +271,10 @@ pub enum Notice {
         party: Party,
         key: TradeKey,
     },
+    /// From a party's host to itself: the party gives again what a resumed log has frozen, perhaps with a hold.
+    Thaw { party: Party, thawed: Thawed, holds: bool },
+    /// From a node to itself, until the core has looked at all that a resumed log has frozen.
+    ShowFreeze,
 }
 
 /// What a coordination adds to its coordinator's own instruction, which has the same id and settle-by time.

@@ -123,6 +123,9 @@ impl Governor {
     /// so count on no true ledger.
     pub fn on_batch(&mut self, batch: &Batch) -> Result<(), Unreadable> {
         for delivery in batch.deliveries.iter().filter(|it| it.sender == MemberId::GOVERNANCE) {
+            if let Some(resumed) = self.roster.resumed_by(delivery) {
+                self.roster = resumed;
+            }
             let (charter, at) = (&self.roster.charter, delivery.timestamp);
             if let Some(change) = Amendment::decode(&delivery.common)
                 && charter.admits(&change, at)

@@ -157,6 +157,13 @@ pub struct Origin {
     pub number: u64,
 }
 
+impl Origin {
+    /// For a change to the registry that the sequencer puts into the log itself.
+    pub fn of_own_change(at: Timestamp) -> Self {
+        Self { sender: MemberId::GOVERNANCE, outbox: 0, number: at.0 }
+    }
+}
+
 /// One sequenced submission, read in place.
 #[derive(Deserialize)]
 pub struct Record<'a> {

@@ -17,7 +17,7 @@ pub struct Epoch {
     pub(crate) id: [u8; 8],
     /// The offset of the last entry before it.
     pub(crate) after: Timestamp,
-    /// The offset of its first entry, which holds no more than a mark of overload.
+    /// The offset of its first entry, which holds no more than a mark of overload, or the record of a resumption.
     first: Timestamp,
     /// Whether an operator has given up a history that went on from `after` in another way.
     follows_loss: bool,

@@ -4,7 +4,7 @@
 //! stops there, so it never acknowledges or serves an entry that it might misread.
 
 use base::version::{Mismatch, Protocol};
-use stream::{Amendment, Class};
+use stream::{Amendment, Class, LastResumption, Ticket};
 
 use crate::entry::{Base, Entry};
 
@@ -21,7 +21,10 @@ pub fn newest<'a>(
     entries: impl IntoIterator<Item = &'a Entry>,
     mut known_changes: u64,
 ) -> Protocol {
-    let of_change = |common: &[u8]| Amendment::decode(common)?.protocol();
+    let of_change = |common: &[u8]| match Ticket::in_record(common) {
+        Some(_) => Some(LastResumption::protocol()),
+        None => Amendment::decode(common)?.protocol(),
+    };
     let mut newest = Protocol::OLDEST;
     if let Some(base) = base.filter(|it| it.checkpoint.id.index > 0) {
         let protocols = base.registry.iter().filter_map(|it| of_change(&it.submission.common));

@@ -299,6 +299,11 @@ impl Clients {
             .or_else(|| self.desks.unanswered())
     }
 
+    /// The operator has told them of the ticket, if there is a new one.
+    pub fn hear_the_operator(&mut self, env: &mut Environment) {
+        self.mandates.thaw(env);
+    }
+
     /// They give up all that they have handed in so far.
     pub fn write_off(&mut self) {
         self.is_written_off = true;

@@ -388,6 +388,16 @@ impl Stage {
         self.run();
     }
 
+    /// The log goes on at `at`, without whatever a [fork](Self::fork) has had since.
+    pub fn resume_log(&mut self, at: Timestamp) {
+        let record = stream::Ticket(at.0).record();
+        let delivery = record.delivery_to(MemberId::MEDIATOR, MemberId::GOVERNANCE, at);
+        let roster = delivery.and_then(|it| self.registry.roster.resumed_by(&it));
+        (self.now, self.registry.roster) = (at, roster.expect("it is such a record"));
+        self.log.push(Sequenced { timestamp: at, sender: MemberId::GOVERNANCE, submission: record });
+        self.run();
+    }
+
     /// Orders a lost change to the registry again, as a resumed log does first.
     pub fn replay(&mut self, change: Submission) {
         self.now.0 += 1;

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use signing::{Signature, Verifier};
 
-use crate::{Class, MemberId, Submission, Timestamp};
+use crate::{Class, LastResumption, MemberId, Submission, Timestamp};
 
 /// No message between members begins with it.
 const HEADING: u8 = b'G';
@@ -277,6 +277,11 @@ impl Charter {
                     // No leader orders an upgrade at which it would have to stop.
                     && change.protocol().is_none_or(|it| it.version() <= Version::newest())
             })
+    }
+
+    /// The chain of changes goes on as it is, so that those which were lost can follow it again.
+    pub fn follow_resumption(&mut self) {
+        self.protocol = self.protocol.max(LastResumption::protocol());
     }
 
     pub fn follow(&mut self, change: &Amendment) {

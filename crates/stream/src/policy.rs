@@ -6,7 +6,7 @@ use base::Fingerprint;
 use base::version::Feature;
 use serde::{Deserialize, Serialize};
 
-use crate::{Amendment, Charter, MemberId, Quota, RotationHashes, Submission, Timestamp};
+use crate::{Amendment, Charter, MemberId, Quota, RotationHashes, Submission, Ticket, Timestamp};
 
 /// For each member, the pins of its replicas' certificates.
 pub type Pins = BTreeMap<MemberId, Vec<Fingerprint>>;
@@ -60,6 +60,9 @@ impl Policy {
         self.terms.extend(delta.terms);
         self.passes.extend(delta.passes);
         self.certificates.extend(delta.certificates);
+        if Ticket::in_record(&change.common).is_some() {
+            self.charter.follow_resumption();
+        }
         if let Some(change) = Amendment::decode(&change.common) {
             self.charter.follow(&change);
             let voids_all = change.split_body().0.is_some_and(|it| it.voids_all);

@@ -43,6 +43,7 @@ impl From<Mandate> for v1::Mandate {
             rights: terms.rights.iter().map(right_number).collect(),
             total_limit: terms.total_limit.map_or(0, Amount::get),
             used: None,
+            frozen: false,
         }
     }
 }
@@ -66,9 +67,9 @@ impl TryFrom<v1::Mandate> for Mandate {
 }
 
 impl From<MandateStatus> for v1::Mandate {
-    fn from(MandateStatus { mandate, used }: MandateStatus) -> Self {
+    fn from(MandateStatus { mandate, used, is_frozen }: MandateStatus) -> Self {
         let used = used.map(|MandateUsage { sent, received }| v1::MandateUsage { sent, received });
-        Self { used, ..mandate.into() }
+        Self { used, frozen: is_frozen, ..mandate.into() }
     }
 }
 
@@ -77,7 +78,7 @@ impl TryFrom<v1::Mandate> for MandateStatus {
 
     fn try_from(mandate: v1::Mandate) -> Result<Self, Problem> {
         let used = mandate.used.map(|it| MandateUsage { sent: it.sent, received: it.received });
-        Ok(Self { mandate: mandate.try_into()?, used })
+        Ok(Self { is_frozen: mandate.frozen, mandate: mandate.try_into()?, used })
     }
 }
 

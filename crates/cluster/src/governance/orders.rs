@@ -11,7 +11,7 @@ use link::ask_once;
 use shell::tls::Tls;
 use shell::{Addresses, TlsFiles};
 use stream::wire::{MAX_REPLAY_WEIGHT, Reply, Request, Resumption};
-use stream::{Approval, Charter, MAX_SUBMISSION_BYTES, Order, Submission};
+use stream::{Approval, Charter, MAX_SUBMISSION_BYTES, Order, Submission, Ticket};
 
 use super::proposal::{not_approved, wall_clock};
 use super::{Credentials, Governance, PATIENCE, changes, sequencer_addresses};
@@ -135,16 +135,18 @@ pub(super) async fn give(
             let first = &lost[..count_within(MAX_REPLAY_WEIGHT, &lost)];
             let replicas = replicas.with_lost(first, &credentials.tls).await?;
             let mut resumed = resume_log(&replicas, Some(lost_after), approval).await?;
-            if let Resumed::At { offset, changes, are_restored, .. } = &mut resumed
-                && !lost.is_empty()
-            {
-                // The log has been resumed, whatever becomes of the note.
-                let through = offset.unwrap_or_else(wall_clock).plus(REPLAYED_WITHIN);
-                let _ = changes::note_resumed(folder, lost_after, through);
+            if let Resumed::At { offset, changes, are_restored, ticket, .. } = &mut resumed {
+                if !lost.is_empty() {
+                    // The log has been resumed, whatever becomes of the note.
+                    let through = offset.unwrap_or_else(wall_clock).plus(REPLAYED_WITHIN);
+                    let _ = changes::note_resumed(folder, lost_after, through);
+                }
+                (*changes, *are_restored) = (lost.len(), lost.is_empty());
                 // One of them may have removed this very governor, which then cannot tell.
-                let restoring =
-                    async { Governance::open(cluster.clone(), folder).await?.restore(&lost).await };
-                (*changes, *are_restored) = (lost.len(), restoring.await.unwrap_or(false));
+                if let Ok(mut governance) = Governance::open(cluster.clone(), folder).await {
+                    *ticket = governance.governor.roster().ticket();
+                    *are_restored = governance.restore(&lost).await.unwrap_or(false);
+                }
             }
             Ok(Obeyed::Resumption(resumed))
         }
@@ -260,6 +262,8 @@ pub enum Resumed {
         changes: usize,
         /// Whether the registry was then seen to have them all.
         are_restored: bool,
+        /// `None` if this governor could not read the resumed log.
+        ticket: Option<Ticket>,
     },
 }
 
@@ -290,6 +294,7 @@ async fn resume_log(
                     lost_after: lost_after.unwrap_or_default(),
                     changes: 0,
                     are_restored: true,
+                    ticket: None,
                 });
             }
             Some(Reply::NotApproved { threshold: Some(threshold), .. }) => {

@@ -121,6 +121,7 @@ fn write_profiles(
     let write = |path: PathBuf, authority: &str, party: Option<Party>| {
         let parties = party.clone().map_or(Parties::All, |party| Parties::from_iter([party]));
         let profile = Profile {
+            ticket: None,
             endpoints: plan.replicas.iter().map(|it| it.api.advertised.to_string()).collect(),
             authority: authority.into(),
             participant: Some(plan.name.clone()),

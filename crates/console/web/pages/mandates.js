@@ -72,7 +72,7 @@ function Granted({ api, party, mayAct, result, onChanged }) {
   const columns = [
     { title: "Grantee", cell: (row) => html`<strong>${row.grantee}</strong>` },
     { title: "Instruments", cell: instruments },
-    { title: "Rights", cell: (row) => row.rights.map(format.words).join(", ") },
+    { title: "Rights", cell: (row) => (row.frozen ? "Frozen: grant it again" : row.rights.map(format.words).join(", ")) },
     { title: "Each trade", kind: "number", cell: (row) => quantityOfEach(row.limit, row.instruments) },
     { title: "Sent", kind: "number", cell: used("sent") },
     { title: "Received", kind: "number", cell: used("received") },

@@ -201,6 +201,7 @@ fn obstacle_json(obstacle: &Obstacle) -> Value {
     let (kind, party, instrument) = match obstacle {
         Obstacle::NotInstructed(party) => ("not_instructed", Some(party), None),
         Obstacle::InstructedOtherwise(party) => ("instructed_otherwise", Some(party), None),
+        Obstacle::Frozen => ("frozen", None, None),
         Obstacle::SideCancelled => ("side_cancelled", None, None),
         Obstacle::CancelledBy(party) => ("cancelled", Some(party), None),
         Obstacle::Funds(instrument) => ("funds", None, Some(instrument)),

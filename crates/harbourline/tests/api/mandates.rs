@@ -67,7 +67,7 @@ async fn many_trades_at_once_take_exactly_a_mandates_total() {
     pass(&grantor, grantee.offset().await.unwrap()).await;
     let listed = grantor.mandates(&party("bank-a"), Some(&party("bank-c"))).await.unwrap().value;
     let used = Some(ledger::MandateUsage { sent: 70, received: 0 });
-    assert_eq!(listed, [MandateStatus { mandate: capped, used }]);
+    assert_eq!(listed, [MandateStatus { mandate: capped, used, is_frozen: false }]);
 }
 
 #[tokio::test]
@@ -101,7 +101,7 @@ async fn a_mandate_ends_when_it_is_revoked_or_expires() {
 
     for (id, instruments) in [("named", vec!["EUR".parse().unwrap()]), ("all", Vec::new())] {
         grant(&grantor, mandate(100, Offset::MAX)).await;
-        let listed = MandateStatus { mandate: mandate(100, Offset::MAX), used: None };
+        let listed = MandateStatus { mandate: mandate(100, Offset::MAX), used: None, is_frozen: false };
         assert_eq!(on_file().await, [listed]);
         assert_eq!(collect(&grantee, &format!("before-{id}"), &[1]).await, Outcome::Committed);
         let revocation = Revocation { grantee: party("bank-c"), instruments };

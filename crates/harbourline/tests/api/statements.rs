@@ -236,7 +236,7 @@ fn csv(monday: &Monday, date: &str) -> String {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cancellation_in_lost_history_keeps_its_side_of_the_close() {
+async fn a_close_in_lost_history_lists_its_fails_by_the_resumed_log_alone() {
     let monday = Monday::begin().await;
     for quantity in [7, 8] {
         monday.sell(quantity, PAST);
@@ -259,7 +259,9 @@ async fn a_cancellation_in_lost_history_keeps_its_side_of_the_close() {
     resume_from_the_last_replica(&monday.0).await;
 
     has_the_resumed_log(&monday.0, "bank-b").await;
-    assert_eq!(monday.fails("2031-03-03"), json!([[-8, "UNSETTLED"]]));
+    let fails = monday.fails("2031-03-03");
+    assert_eq!(fails.as_array().unwrap().len(), 2, "{fails}");
+    assert!([-7, -8].iter().all(|it| fails.as_array().unwrap().contains(&json!([it, "UNSETTLED"]))));
 }
 
 #[tokio::test(flavor = "multi_thread")]

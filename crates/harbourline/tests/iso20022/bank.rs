@@ -97,6 +97,12 @@ pub fn modification(id: &str, reference: &str, change: &str) -> String {
     )
 }
 
+/// The message as a bank sends it once it has been told of the last resumption.
+pub fn ticketed(test: &TestCluster, xml: &str) -> String {
+    let ticket = test.profile("bank-a").ticket.expect("the log has been resumed");
+    xml.replacen("</MsgDefIdr>", &format!("</MsgDefIdr><BizSvc>ticket.{ticket}</BizSvc>"), 1)
+}
+
 pub const HOLD: &str = "<HldInd><Ind>true</Ind></HldInd>";
 pub const RELEASE: &str = "<HldInd><Ind>false</Ind></HldInd>";
 pub const TRADE: &str = "<SctiesTxTp><Cd>TRAD</Cd></SctiesTxTp>";

@@ -170,7 +170,7 @@ async fn a_confirmation_that_the_ledger_gives_up_is_declared_void_and_its_instru
     for (bank, xml) in [(&mut buyer, BUY), (&mut seller, SELL)] {
         bank.expect("admi.007", &["VOID"]).await;
         bank.expect("sese.024", &[field(xml, "TxId"), "VOID"]).await;
-        bank.send(xml);
+        bank.send(&crate::bank::ticketed(&test, xml));
     }
     eventually("a new confirmation", async || {
         buyer.collect();

@@ -7,7 +7,7 @@ use ledger::{BusinessDay, Code, Offset};
 
 use crate::bank::{
     BUY, Bank, HOLD, RELEASE, SELL, cancellation, field, market, market_with_history, modification,
-    run, with,
+    run, ticketed, with,
 };
 use crate::support::disaster::{has_the_resumed_log, resume_from_the_last_replica};
 use crate::support::trading::{fund, party};
@@ -49,28 +49,57 @@ async fn close_in(test: &TestCluster, span: Duration) -> Offset {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn void_requests_are_carried_out_when_they_come_again_and_nothing_settles_before() {
+async fn no_message_from_before_a_loss_is_carried_out_after_it_though_the_state_is_lost_too() {
     let test = market().await;
     let mut seller = Bank::start(&test, "bank-b", "--accept-gaps");
-    begin_to_lose(&test).await;
-    let (cancel, release) =
-        (cancellation("cancel", "1", "DELI"), modification("release", "2", RELEASE));
-    let urge = modification("urge", "2", "<Prty><Nmrc>0001</Nmrc></Prty>");
-    let messages = [named(SELL, "1"), cancel, named(SELL, "2"), release, urge];
-    messages.iter().for_each(|it| seller.send(it));
-    seller.send(&modification("hold", "2", HOLD));
-    seller.expect("sese.027", &["<Canc>"]).await;
-    seller.expect("sese.031", &[">urge<"]).await;
+    seller.send(&named(SELL, "1"));
+    seller.send(&modification("hold", "1", HOLD));
     seller.expect("sese.031", &[">hold<"]).await;
+    begin_to_lose(&test).await;
+    let void = [modification("release", "1", RELEASE), named(SELL, "2")];
+    void.iter().for_each(|it| seller.send(it));
+    seller.expect("sese.031", &[">release<", "<Cmpltd>"]).await;
+    seller.expect("sese.024", &["<AcctOwnrTxId>2<"]).await;
+    seller.lose_state();
+    resume_from_the_last_replica(&test).await;
+    has_the_resumed_log(&test, "bank-b").await;
+
+    // Its profile now has the ticket, which it must lend to no message.
+    seller.restart();
+    void.iter().for_each(|it| seller.send(it));
+    seller.send(&modification("renamed", "1", RELEASE));
+    for id in [">release<", ">renamed<"] {
+        seller.expect("sese.031", &[id, "<Rjctd>", "LOG_RESUMED"]).await;
+    }
+    seller.expect("sese.024", &["<AcctOwnrTxId>2<", "<Rjctd>", "LOG_RESUMED"]).await;
+    assert_eq!(run(&test, "offers show 1 --as bank-b")["hold"], true);
+    seller.send(&ticketed(&test, &modification("meant", "1", RELEASE)));
+    seller.expect("sese.031", &[">meant<", "<Cmpltd>"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frozen_instruction_is_reported_and_settles_once_both_banks_have_sent_theirs_again() {
+    let test = market().await;
+    let [mut buyer, mut seller] =
+        ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, "--accept-gaps"));
+    buyer.send(BUY);
+    seller.send(SELL);
+    seller.expect("sese.024", &["<Mtchd>"]).await;
+    buyer.expect("sese.024", &["<Mtchd>"]).await;
+    begin_to_lose(&test).await;
     resume_from_the_last_replica(&test).await;
 
-    seller.expect("admi.007", &["VOID"]).await;
-    messages.iter().for_each(|it| seller.send(it));
-    seller.expect("sese.027", &["<Canc>"]).await;
-    seller.expect("sese.031", &[">urge<", "<Cmpltd>"]).await;
-    let [first, second] = [1, 2].map(|it| run(&test, &format!("offers show {it} --as bank-b")));
-    assert!(first["state"].as_str().unwrap().ends_with("CANCELLED"), "{first}");
-    assert_eq!((&second["hold"], &second["priority"]), (&true.into(), &"PRIORITY_HIGH".into()));
+    for bank in [&mut buyer, &mut seller] {
+        bank.expect("sese.024", &["PRSY", "Frozen"]).await;
+    }
+    fund(test.cluster(), "bank-a", "EUR", 10_000_000).await;
+    fund(test.cluster(), "bank-b", "XS0001", 100_000).await;
+    buyer.send(&ticketed(&test, BUY));
+    seller.send(&ticketed(&test, &SELL.replace("<SttlmParams>", &format!("<SttlmParams>{HOLD}"))));
+    seller.expect("sese.024", &["PREA"]).await;
+    assert_eq!(run(&test, "offers show S/204 --as bank-b")["settled_quantity"], 0);
+    seller.send(&ticketed(&test, &modification("release", "S/204", RELEASE)));
+    seller.expect("sese.025", &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -88,8 +117,10 @@ async fn a_cancellation_that_was_pending_in_lost_history_gets_its_final_answer()
     resume_from_the_last_replica(&test).await;
 
     seller.expect("admi.007", &["VOID"]).await;
-    buyer.send(&cancellation("agrees", "P-77", "RECE"));
-    assert!(seller.expect("sese.027", &[">asks<"]).await.contains("<Canc>"));
+    seller.expect("sese.027", &[">asks<", "<Dnd>", "given up"]).await;
+    seller.send(&ticketed(&test, &cancellation("asks", "S/204", "DELI")));
+    buyer.send(&ticketed(&test, &cancellation("agrees", "P-77", "RECE")));
+    seller.expect("sese.027", &[">asks<", "<Canc>"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -101,7 +132,7 @@ async fn a_new_state_repeats_under_the_same_ids_although_the_ledger_once_lost_hi
     bank.expect("sese.024", &[]).await;
     resume_from_the_last_replica(&test).await;
     bank.expect("admi.007", &["VOID"]).await;
-    bank.send(BUY);
+    bank.send(&ticketed(&test, BUY));
     let status = bank.expect("sese.024", &["P-77"]).await;
     fund(test.cluster(), "bank-a", "EUR", 7).await;
     let credit = bank.expect("camt.054", &[]).await;
@@ -189,6 +220,7 @@ async fn a_party_gets_what_it_has_missed_while_the_token_lacked_it() {
     bank.expect("camt.054", &["bank-b", ">3.00<"]).await;
     use_profile(wide);
     bank.restart();
+    crate::support::trading::trust(test.cluster(), "bank-a", "central-bank", &["EUR"]).await;
     run(&test, "issue 400 EUR --to pension-fund --as central-bank");
     bank.expect("camt.054", &["pension-fund", ">4.00<"]).await;
     bank.collect();
@@ -246,71 +278,6 @@ async fn a_fail_is_reported_although_the_node_was_away_before_the_cut_off() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_void_release_does_not_lift_a_later_hold_from_the_api() {
-    let test = market().await;
-    let mut seller = Bank::start(&test, "bank-b", "--accept-gaps");
-    seller.send(&named(SELL, "1"));
-    seller.send(&modification("hold", "1", HOLD));
-    seller.expect("sese.024", &["PREA"]).await;
-    begin_to_lose(&test).await;
-    let release = modification("release", "1", RELEASE);
-    seller.send(&release);
-    seller.expect("sese.031", &[">release<"]).await;
-    run(&test, "offers amend 1 --hold --as bank-b");
-    seller.expect("sese.024", &["PREA"]).await;
-    resume_from_the_last_replica(&test).await;
-
-    seller.expect("admi.007", &["VOID"]).await;
-    seller.send(&release);
-    seller.expect("sese.031", &[">release<"]).await;
-    assert_eq!(run(&test, "offers show 1 --as bank-b")["hold"], true);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_void_release_keeps_its_place_among_holds_and_cancellations_under_any_id() {
-    let test = market().await;
-    let [mut buyer, mut seller] =
-        ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, "--accept-gaps"));
-    for name in ["1", "2", "3"] {
-        buyer.send(&named(BUY, name));
-        seller.send(&named(SELL, name));
-        seller.expect("sese.024", &["<Mtchd>", &format!("<AcctOwnrTxId>{name}<")]).await;
-    }
-    begin_to_lose(&test).await;
-    let messages = |id: &str| {
-        [
-            modification(id, "1", RELEASE),
-            modification(&format!("after-{id}"), "1", HOLD),
-            cancellation("cancel", "2", "DELI"),
-            modification("withdraw", "2", RELEASE),
-            modification("hold", "2", HOLD),
-            modification("release", "3", RELEASE),
-        ]
-    };
-    messages("old").iter().for_each(|it| seller.send(it));
-    for id in ["old", "after-old", "withdraw", "hold", "release"] {
-        seller.expect("sese.031", &[&format!(">{id}<"), "<Cmpltd>"]).await;
-    }
-    seller.expect("sese.024", &["PREA"]).await;
-    resume_from_the_last_replica(&test).await;
-
-    seller.expect("admi.007", &["VOID"]).await;
-    run(&test, "offers amend 3 --hold --as bank-b");
-    messages("new").iter().for_each(|it| seller.send(it));
-    for (id, is_done) in [("new", false), ("withdraw", true), ("hold", true), ("release", false)] {
-        let answer = seller.expect("sese.031", &[&format!(">{id}<")]).await;
-        assert_eq!(answer.contains("<Cmpltd>"), is_done, "{answer}");
-    }
-    for name in 1..=3 {
-        let offer = run(&test, &format!("offers show {name} --as bank-b"));
-        assert!(offer["hold"] == true && offer["cancel_requested"] == false, "{offer}");
-    }
-    seller.send(&modification("meant", "1", RELEASE));
-    seller.expect("sese.031", &[">meant<", "<Cmpltd>"]).await;
-    assert_eq!(run(&test, "offers show 1 --as bank-b")["hold"], false);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn an_offer_without_a_date_that_was_reported_before_this_state_began_can_be_matched() {
     let test = market_with_history(1).await;
     let mut buyer = Bank::start(&test, "bank-a", "--accept-gaps");
@@ -347,7 +314,7 @@ async fn a_void_instruction_matches_an_offer_without_a_date_again() {
     resume_from_the_last_replica(&test).await;
 
     buyer.expect("sese.024", &["VOID"]).await;
-    buyer.send(&instruction);
+    buyer.send(&ticketed(&test, &instruction));
     fund(test.cluster(), "bank-b", "XS0001", 100_000).await;
     buyer.expect("sese.025", &[]).await;
 }
@@ -380,41 +347,6 @@ async fn a_new_state_takes_no_other_type_for_a_repeat() {
     buyer.restart();
     buyer.send(BUY);
     buyer.expect("sese.024", &["<Rjctd>", "REFE", "SctiesTxTp"]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_lost_instruction_begins_on_hold_if_only_the_node_knows_of_its_hold() {
-    let test = market().await;
-    let mut seller = Bank::start(&test, "bank-b", "--accept-gaps");
-    begin_to_lose(&test).await;
-    for id in ["1", "2", "3", "4"] {
-        seller.send(&named(SELL, id));
-        seller.expect("sese.024", &[]).await;
-    }
-    let release = modification("release", "1", RELEASE);
-    seller.send(&release);
-    seller.expect("sese.031", &[]).await;
-    seller.kill();
-    for change in ["amend 1 --hold", "cancel 2", "amend 4 --hold"] {
-        run(&test, &format!("offers {change} --as bank-b"));
-    }
-    resume_from_the_last_replica(&test).await;
-
-    seller.restart();
-    seller.expect("admi.007", &["VOID"]).await;
-    for (id, is_held) in [("1", true), ("2", true), ("3", false), ("4", true)] {
-        if id == "4" {
-            seller.lose_state();
-            seller.restart();
-        }
-        seller.send(&named(SELL, id));
-        if id == "1" {
-            seller.send(&release);
-        }
-        seller.send(&modification(&format!("urge-{id}"), id, "<Prty><Nmrc>0001</Nmrc></Prty>"));
-        seller.expect("sese.031", &[&format!(">urge-{id}<")]).await;
-        assert_eq!(run(&test, &format!("offers show {id} --as bank-b"))["hold"], is_held, "{id}");
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -457,61 +389,4 @@ async fn a_party_that_a_token_adds_gets_the_statements_that_it_has_missed() {
     std::fs::copy(profiles.join("custodian.toml"), profiles.join("gateway.toml")).unwrap();
     bank.restart();
     bank.expect("camt.053", &["pension-fund", "2090-01-02", ">1.00<"]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_lost_instruction_that_a_restart_takes_up_begins_on_hold_if_it_was_held() {
-    let test = market().await;
-    let mut seller = Bank::start(&test, "bank-b", "--accept-gaps");
-    let (client, owner) = (test.client("bank-b").await, party("bank-b"));
-    let reference: ledger::Reference = "1".parse().unwrap();
-    begin_to_lose(&test).await;
-    seller.kill();
-    (1..=200).for_each(|id| seller.send(&named(SELL, &id.to_string())));
-    seller.start_again();
-    // Without a pause, so that the kill comes before the answer.
-    let is_made = async { while client.offer(&owner, &reference).await.is_err() {} };
-    tokio::time::timeout(Duration::from_secs(60), is_made).await.unwrap();
-    seller.kill();
-    run(&test, "offers amend 1 --hold --as bank-b");
-    resume_from_the_last_replica(&test).await;
-    has_the_resumed_log(&test, "bank-b").await;
-
-    seller.restart();
-    seller.send(&named(SELL, "1"));
-    seller.send(&modification("urge", "1", "<Prty><Nmrc>0001</Nmrc></Prty>"));
-    seller.expect("sese.031", &[">urge<"]).await;
-    assert_eq!(run(&test, "offers show 1 --as bank-b")["hold"], true);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_void_release_is_denied_although_the_state_is_lost_too() {
-    let test = market().await;
-    let mut seller = Bank::start(&test, "bank-b", "--accept-gaps");
-    seller.send(&named(SELL, "1"));
-    seller.expect("sese.024", &[]).await;
-    begin_to_lose(&test).await;
-    let change = async |seller: &mut Bank, name: &str, id: &str, to| {
-        seller.send(&modification(&format!("{name}-{id}"), id, to));
-        seller.expect("sese.031", &[&format!(">{name}-{id}<")]).await
-    };
-    for id in ["1", "2"] {
-        seller.send(&named(SELL, id));
-        change(&mut seller, "hold", id, HOLD).await;
-        change(&mut seller, "void", id, RELEASE).await;
-        run(&test, &format!("offers amend {id} --hold --as bank-b"));
-    }
-    seller.lose_state();
-    resume_from_the_last_replica(&test).await;
-    has_the_resumed_log(&test, "bank-b").await;
-
-    seller.restart();
-    for id in ["1", "2"] {
-        seller.send(&named(SELL, id));
-        for (name, status, is_held) in [("void", "<Dnd>", true), ("meant", "<Cmpltd>", false)] {
-            let answer = change(&mut seller, name, id, RELEASE).await;
-            assert!(answer.contains(status), "{answer}");
-            assert_eq!(run(&test, &format!("offers show {id} --as bank-b"))["hold"], is_held);
-        }
-    }
 }

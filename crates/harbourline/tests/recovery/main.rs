@@ -6,6 +6,7 @@ mod business;
 mod catching_up;
 mod disks;
 mod history;
+mod freeze;
 mod instructions;
 mod lost_changes;
 mod lost_majority;

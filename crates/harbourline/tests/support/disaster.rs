@@ -19,7 +19,19 @@ pub async fn resume_from_the_last_replica(test: &TestCluster) {
         serde_json::from_slice::<serde_json::Value>(&printed).ok()
     };
     let proposed = eventually("the sequencers halt", async || resume("1")).await;
-    assert_eq!(resume(&proposed["lost_after"].to_string()).unwrap()["resumed"], true);
+    let done = resume(&proposed["lost_after"].to_string()).unwrap();
+    assert_eq!(done["resumed"], true);
+    tell_the_ticket(test, &done);
+}
+
+/// Puts it into every profile, so that the clients which are made from now on name it. `resumed` is what the command has printed.
+pub fn tell_the_ticket(test: &TestCluster, resumed: &serde_json::Value) {
+    let ticket = Some(resumed["ticket"].as_str().unwrap().parse().unwrap());
+    for file in fs::read_dir(test.dir().join("clients")).unwrap().map(|it| it.unwrap().path()) {
+        if let Ok(profile) = client::Profile::load(&file) {
+            fs::write(file, client::Profile { ticket, ..profile }.to_toml().unwrap()).unwrap();
+        }
+    }
 }
 
 pub async fn has_the_resumed_log(test: &TestCluster, party: &str) {

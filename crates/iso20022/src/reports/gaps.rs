@@ -26,13 +26,11 @@ pub(super) enum Gap {
 }
 
 impl Note {
-    /// Takes back what followed `shared`. By `now`, the node has made the offer's cancellation again.
-    fn wind_back(&mut self, shared: Offset, now: Offset) {
-        self.consent.wind_back(shared);
-        self.read_through = self.read_through.max(self.changed_at);
+    /// Takes back what followed `shared`. The next change of the offer shows which requests to cancel still stand.
+    fn wind_back(&mut self, shared: Offset) {
         self.confirmed.retain(|it| it.0 <= shared);
         self.cancellations.extend(self.decided.extract_if(.., |it| shared < it.1));
-        self.cancellations.iter_mut().filter(|it| shared < it.1).for_each(|it| it.1 = now);
+        self.cancellations.iter_mut().for_each(|it| it.1 = it.1.min(shared));
         (self.changed_at, self.streamed, self.sent, self.is_void) = (shared, 0, 0, true);
     }
 }
@@ -42,10 +40,9 @@ impl Tables<'_> {
         &mut self,
         shared: Offset,
         void_at: Offset,
-        now: Offset,
     ) -> Result<(), GatewayError> {
         for (party, reference, mut note) in self.notes_changed_after(shared)? {
-            note.wind_back(shared, now);
+            note.wind_back(shared);
             self.notes.put((party.as_str(), reference.as_str()), &note)?;
             let id = MessageId::new(void_at, format_args!("void {party} {reference}"), 0);
             let mut message =
@@ -182,10 +179,9 @@ impl Session {
         let void_at = Branch::at(&keys, self.state.place().offset).void_at();
         let notices =
             self.notices(&Vec::from_iter(told.into_keys()), void_at, "VOID", &what).await?;
-        let now = self.now().await?;
         let retract = self.state.change(move |tables| {
             notices.iter().try_for_each(|it| tables.send(it))?;
-            tables.retract_after(shared, void_at, now)
+            tables.retract_after(shared, void_at)
         });
         retract.await
     }

@@ -1,13 +1,12 @@
 //! Cancels and modifies offers.
 
 use client::Client;
-use ledger::{Amendment, Code, Controls, InstructionState, OfferStatus, Party, Problem, Reference};
+use ledger::{Amendment, Code, Controls, InstructionState, Obstacle, OfferStatus, Party, Problem, Reference};
 
 use super::{Case, Stop};
 use crate::GatewayError;
-use crate::consent::{Consent, Wish};
 use crate::directory::{Directory, Holder};
-use crate::read::{Action, Cancellation, Reason, Request};
+use crate::read::{Cancellation, Reason, Request};
 use crate::session::{RETRY_AFTER, Session};
 use crate::state::{Note, Passer, Tables, Task};
 use crate::write::Outgoing;
@@ -22,6 +21,10 @@ pub fn cancellation_verdict(offer: &OfferStatus) -> Verdict {
         InstructionState::Cancelled => Verdict::Done,
         state if state.is_final() => too_late(state),
         _ if offer.is_cancel_requested => Verdict::Pending,
+        _ if offer.waiting_for.contains(&Obstacle::Frozen) => {
+            let why = "The ledger has given up the request. Send it again with the ticket";
+            Verdict::Denied(Reason::new("OTHR", why))
+        }
         _ => Verdict::Denied(Reason::new("OTHR", "A release has withdrawn the request")),
     }
 }
@@ -63,7 +66,7 @@ impl Session {
             return Ok(());
         }
         let (party, reference, name) = (&owner.party, &request.reference, case.name());
-        let client = self.client.before_change();
+        let client = self.client_for(case).before_change();
         let standing = self.latest_through(&client, request, owner).await;
         if standing.is_err() {
             self.check_served(owner).await?;
@@ -97,9 +100,6 @@ impl Session {
                     note.cancellations.push((name, as_of));
                     tables.notes.put(offer, &note)?;
                 }
-                tables.change_consent(&party, &reference, |it| {
-                    it.note(Some(Wish::Cancel), key, &offer, as_of)
-                })?;
                 key.map_or(Ok(()), |key| tables.answers.put(key, &answer))?;
                 tables.send(&answer).and(tables.tasks.remove(number)).map(|()| true)
             });
@@ -122,10 +122,7 @@ impl Session {
         if self.answer_again(case, key).await? {
             return Ok(());
         }
-        let (verdict, offer) = match self.overrule(case, owner, amendment, key).await? {
-            Some(done) => done,
-            None => self.amend(case, owner, amendment, key).await?,
-        };
+        let (verdict, offer) = self.amend(case, owner, amendment, key).await?;
         let document = modification_status(case.name(), reference.as_str(), amendment, &verdict);
         let now = self.now().await?;
         let answer = case.answer(now, Some(owner), document);
@@ -137,8 +134,6 @@ impl Session {
                     passer.has_taken_effect = passer.revision < offer.controls.revision;
                 }
             })?;
-            let wish = amendment.hold.map(|it| if it { Wish::Hold } else { Wish::Release });
-            tables.change_consent(&party, &reference, |it| it.note(wish, key, &offer, now))?;
             key.map_or(Ok(()), |key| tables.answers.put(key, &answer))?;
             tables.send(&answer)
         });
@@ -203,7 +198,8 @@ impl Session {
             return Ok((if is_over { too_late(offer.state) } else { Verdict::Done }, offer));
         }
         let id = change_id(case, key);
-        let send = || self.client.amend_offer_as(&id, &owner.party, reference, tied);
+        let client = self.client_for(case);
+        let send = || client.amend_offer_as(&id, &owner.party, reference, tied);
         match self.persist(send).await {
             Err(Problem { code: Code::TooLate, .. }) => {
                 let offer = self.latest(&case.request, owner).await?;
@@ -218,7 +214,6 @@ impl Session {
                 let case = Case::of((case.number, self.state.task(case.number)?))?;
                 Box::pin(self.amend(&case, owner, amendment, key)).await
             }
-            // The node knows a void release by its id, even if this state does not.
             Err(Problem { code: Code::IdConflict, .. }) if amendment.hold == Some(false) => {
                 let why = "Another change has followed this release, and stands. To lift a hold, send another release";
                 Ok((
@@ -230,67 +225,17 @@ impl Session {
         }
     }
 
-    /// For a void release that a hold has followed, this does all that it asks but lift the hold.
-    async fn overrule(
-        &self,
-        case: &Case,
-        owner: &Holder,
-        amendment: Amendment,
-        key: Option<[u8; 32]>,
-    ) -> Result<Option<(Verdict, OfferStatus)>, Stop> {
-        let (party, reference) = (&owner.party, &case.request.reference);
-        let consent = self.state.note(party, reference)?.unwrap_or_default().consent;
-        if amendment.hold != Some(false) || !consent.knows_release(key) {
-            return Ok(None);
-        }
-        self.present().await?;
-        let mut offer = self.latest(&case.request, owner).await?;
-        let (seen, name) = (offer.clone(), reference.clone());
-        let overruled = self.state.change(move |tables| {
-            tables.change_consent(&seen.terms.party, &name, |it| {
-                it.note_others(&seen, 0);
-                it.overruling(key)
-            })
-        });
-        let if_revision = Some(offer.controls.revision);
-        let is_held = offer.controls.is_held && !offer.state.is_final();
-        let Some(overruled) = overruled.await?.filter(|_| is_held) else {
-            return self
-                .amend(case, owner, Amendment { if_revision, ..amendment }, key)
-                .await
-                .map(Some);
-        };
-        let withdraws = offer.is_cancel_requested && !overruled.by_cancellation;
-        if withdraws || amendment.priority.is_some() {
-            let (id, client) = (change_id(case, key), &self.client);
-            let rest = Amendment { hold: None, if_revision, ..amendment };
-            let send = || client.amend_offer_withdrawing_if(withdraws, &id, party, reference, rest);
-            offer = self.persist(send).await?;
-        }
-        let why = "A hold has followed the release that is void, and stands. To lift it, send another release";
-        let denied = Verdict::Denied(Reason::new("OTHR", why));
-        Ok(Some((if overruled.is_known_to_sender { Verdict::Done } else { denied }, offer)))
-    }
-
     /// If the request has been carried out before, and that is not void, this ends the task with the same answer.
     async fn answer_again(&self, case: &Case, key: Option<[u8; 32]>) -> Result<bool, Stop> {
         let (Some(key), number) = (key, case.number) else { return Ok(false) };
-        let is_release =
-            matches!(case.request.action, Action::Modify(Ok(Amendment { hold: Some(false), .. })));
         let abandoned = self.keys.abandoned.clone();
         let is_repeat = self.state.change(move |tables| {
-            let Some(mut answer): Option<Outgoing> = tables.answers.get(key)? else {
-                return Ok(Ok(false));
-            };
-            // A gateway of format 5 kept its void answers, and did not note which releases a hold had followed.
-            if abandoned.iter().any(|it| it.contains(answer.dated())) {
-                let why = "The release under this BizMsgIdr is void. If it is still meant, give it a new one";
-                return Ok(if is_release { Err(Reason::new("OTHR", why)) } else { Ok(false) });
-            }
+            let stands = |it: &Outgoing| abandoned.iter().all(|lost| !lost.contains(it.dated()));
+            let Some(mut answer) = tables.answers.get(key)?.filter(stands) else { return Ok(false) };
             answer.is_possible_duplicate = true;
-            tables.send(&answer).and(tables.tasks.remove(number)).map(|()| Ok(true))
+            tables.send(&answer).and(tables.tasks.remove(number)).map(|()| true)
         });
-        Ok(is_repeat.await??)
+        Ok(is_repeat.await?)
     }
 
     /// A replica that lags may not know the offer yet.
@@ -345,15 +290,6 @@ impl Session {
 }
 
 impl Tables<'_> {
-    fn change_consent<T>(
-        &mut self,
-        party: &Party,
-        reference: &Reference,
-        change: impl FnOnce(&mut Consent) -> T,
-    ) -> Result<T, GatewayError> {
-        self.change_note(party, reference, |note| change(&mut note.consent))
-    }
-
     fn change_note<T>(
         &mut self,
         party: &Party,

@@ -3,13 +3,12 @@
 use api::v1::MakeOfferRequest;
 use client::{DEFAULT_LIFETIME, Wait};
 use ledger::{
-    Amount, Code, Controls, InstrumentKind, Offer, OfferStatus, OfferTerms, Offset, Problem,
+    Amount, Code, Controls, InstrumentKind, Obstacle, Offer, OfferStatus, OfferTerms, Offset, Problem,
 };
 use prost::Message;
 
 use super::{Case, Stop};
 use crate::GatewayError;
-use crate::consent::Consent;
 use crate::directory::{Asset, Holder};
 use crate::origin::Origin;
 use crate::read::{Action, Instruction, QuantityForm, Reason, Request, When};
@@ -52,20 +51,18 @@ fn stored_form(offer: &Offer) -> String {
     hex::encode(MakeOfferRequest::from(offer).encode_to_vec())
 }
 
-/// For an offer that the ledger has lost, and that the node last knew to be `withheld_at` that offset.
-fn consent_after_loss(lost: &Note, withheld_at: Option<Offset>) -> Consent {
-    let mut consent = lost.consent.clone().begun_again();
-    if Some(lost.read_through) < withheld_at {
-        consent.withhold();
-    }
-    consent
-}
-
 /// What has become of a task's instruction, once it has been compared with the note under its reference.
 enum Noted {
     ToMake(Box<Offer>),
     Repeat,
     Rejected(Reason),
+}
+
+/// What a resumed log has made of an offer.
+#[derive(Clone, Copy, PartialEq)]
+enum Loss {
+    Whole,
+    Frozen,
 }
 
 impl Session {
@@ -83,7 +80,7 @@ impl Session {
         };
         let (number, mut task, particulars) =
             (case.number, case.task.clone(), instruction.particulars.clone());
-        let (is_lost, withheld_at) = self.loss(request, owner).await?;
+        let loss = self.loss(request, owner).await?;
         let ids = request.owner.clone();
         let instruction = Some(digest_of(instruction));
         let (party, reference) = (owner.party.clone(), request.reference.clone());
@@ -91,11 +88,10 @@ impl Session {
         let noted = self.state.change(move |tables| {
             let key = (party.as_str(), reference.as_str());
             let mut note = tables.notes.get(key)?;
-            let lost = note.take_if(|_| is_lost).unwrap_or_default();
-            let consent = consent_after_loss(&lost, withheld_at);
+            note.take_if(|_| loss == Some(Loss::Whole));
             let stands = |it: &Note| it.instruction == instruction && it.changed_at != Offset::ZERO;
             let mut offer = match offer {
-                _ if note.as_ref().is_some_and(stands) => return Ok(Noted::Repeat),
+                _ if loss.is_none() && note.as_ref().is_some_and(stands) => return Ok(Noted::Repeat),
                 Ok(offer) => offer,
                 Err(reason) => return Ok(Noted::Rejected(reason)),
             };
@@ -106,10 +102,7 @@ impl Session {
                 Some(_) => {}
                 None => {
                     let (made_by, particulars) = (Some(number), Some(particulars));
-                    // It could otherwise settle before its hold or cancellation has come again.
-                    offer.controls.is_held |= consent.is_withheld;
-                    let note =
-                        Note { made_by, particulars, instruction, consent, ..Note::default() };
+                    let note = Note { made_by, particulars, instruction, ..Note::default() };
                     tables.notes.put(key, &note)?;
                     tables.owners.put((key.1, key.0), &ids)?;
                 }
@@ -128,25 +121,18 @@ impl Session {
         }
     }
 
-    /// Whether the ledger has given up the offer that was made under the request's reference, and when that was
-    /// last held or cancelled. Only the node knows of a hold that the gateway had not read.
-    async fn loss(
-        &self,
-        request: &Request,
-        owner: &Holder,
-    ) -> Result<(bool, Option<Offset>), Stop> {
+    /// For the offer that was made under the request's reference.
+    async fn loss(&self, request: &Request, owner: &Holder) -> Result<Option<Loss>, Stop> {
         let (party, reference) = (&owner.party, &request.reference);
         let is_void = self.state.note(party, reference)?.is_some_and(|it| it.is_void);
         let offer = match is_void {
             true => self.latest(request, owner).await,
-            false if self.keys.abandoned.is_empty() => return Ok((false, None)),
+            false if self.keys.abandoned.is_empty() => return Ok(None),
             false => self.persist(|| self.client.offer(party, reference)).await,
         };
         match offer {
-            Err(Problem { code: Code::UnknownOffer, withheld_at, .. }) => {
-                Ok((is_void || withheld_at.is_some(), withheld_at))
-            }
-            offer => Ok(offer.map(|_| (false, None))?),
+            Err(Problem { code: Code::UnknownOffer, .. }) => Ok(is_void.then_some(Loss::Whole)),
+            offer => Ok(offer?.waiting_for.contains(&Obstacle::Frozen).then_some(Loss::Frozen)),
         }
     }
 
@@ -197,26 +183,7 @@ impl Session {
     /// Goes on with an offer that an earlier session may have sent.
     pub(super) async fn resume(&self, case: &Case, stored: &str) -> Result<(), Stop> {
         let request = MakeOfferRequest::decode(&*hex::decode(stored).map_err(broken)?);
-        let mut offer: Offer = request.map_err(broken)?.try_into().map_err(broken)?;
-        let owner = self.holder(&offer.terms.party).await?;
-        let (is_lost, withheld_at) = match self.loss(&case.request, &owner).await {
-            // Only `make` can tell whether an earlier send has taken effect.
-            Err(Stop::Rejected(_)) => (false, None),
-            loss => loss?,
-        };
-        if is_lost {
-            let (number, mut task) = (case.number, case.task.clone());
-            let begun_again = self.state.change(move |tables| {
-                let key = (offer.terms.party.as_str(), offer.reference.as_str());
-                let mut note = tables.notes.get(key)?.unwrap_or_default();
-                note.consent = consent_after_loss(&note, withheld_at);
-                tables.notes.put(key, &note)?;
-                offer.controls.is_held |= note.consent.is_withheld;
-                task.offer = Some(stored_form(&offer));
-                tables.tasks.put(number, &task).map(|()| offer)
-            });
-            offer = begun_again.await?;
-        }
+        let offer = request.map_err(broken)?.try_into().map_err(broken)?;
         Ok(self.make_and_answer(case, offer, true).await?)
     }
 
@@ -230,7 +197,7 @@ impl Session {
         let (number, party, reference) =
             (case.number, offer.terms.party.clone(), offer.reference.clone());
         let owner = self.holder(&party).await?;
-        let made = self.make(offer.clone(), was_sent).await.map_err(Stop::from);
+        let made = self.make(case, offer.clone(), was_sent).await.map_err(Stop::from);
         let (is_made, answer) =
             match made.and_then(|it| check_particulars(&case.request.action, it)) {
                 Ok(status) => (true, self.status_answer(case, &owner, status).await?),
@@ -277,9 +244,10 @@ impl Session {
     }
 
     /// It fails only if no send of the offer has taken effect, or ever will.
-    async fn make(&self, mut offer: Offer, mut is_in_doubt: bool) -> Result<OfferStatus, Problem> {
+    async fn make(&self, case: &Case, mut offer: Offer, mut is_in_doubt: bool) -> Result<OfferStatus, Problem> {
+        let client = self.client_for(case);
         loop {
-            let send = async || match self.client.make_offer(&offer, Wait::No).await {
+            let send = async || match client.make_offer(&offer, Wait::No).await {
                 Err(Problem { code: Code::Unavailable | Code::Internal, .. }) if !is_in_doubt => {
                     Ok(None)
                 }

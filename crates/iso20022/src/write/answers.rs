@@ -35,8 +35,8 @@ pub fn rejection(reference: &str, reason: Reason) -> Document {
 /// The ledger has given up its history after that offset.
 pub fn retraction(reference: &str, after: Offset) -> Document {
     let why = format!(
-        "The ledger has given up its history after {}. Earlier messages about this instruction \
-         that are dated later are void. Send it again, which is safe, and then its changes.",
+        "The ledger has given up its history after {}. Later messages about this instruction \
+         are void. If you still intend it, send it as you do now, with the ticket.",
         time(after)
     );
     status_advice(reference, |x| {

@@ -14,6 +14,9 @@ use crate::branch::Branch;
 use crate::directory::{Asset, Holder};
 use crate::read::{Particulars, QuantityForm, Reason, When};
 
+const FROZEN: &str = "Frozen, as the ledger has given up history. If you still intend it, send it again with the \
+                      ticket from your operator, as ticket.TICKET in AppHdr/BizSvc";
+
 /// An offer with the reference data of all that it names.
 pub struct Described {
     pub offer: OfferStatus,
@@ -148,6 +151,8 @@ impl Described {
         };
         let mut codes =
             Vec::from_iter(offer.waiting_for.iter().filter(|_| is_matched).filter_map(code));
+        let is_frozen = offer.waiting_for.contains(&Obstacle::Frozen);
+        codes.extend(is_frozen.then_some("PRSY"));
         codes.extend(offer.controls.is_held.then_some("PREA"));
         codes.extend((offer.settled_quantity > 0).then_some("PART"));
         if offer.state.is_final() || codes.is_empty() && !is_matched && !is_failing {
@@ -155,7 +160,8 @@ impl Described {
         }
         codes.sort_unstable();
         codes.dedup();
-        let (mut x, reasons) = (Xml::default(), codes.into_iter().map(|it| Reason::new(it, "")));
+        let explained = |code| Reason::new(code, if is_frozen && code == "PRSY" { FROZEN } else { "" });
+        let (mut x, reasons) = (Xml::default(), codes.into_iter().map(explained));
         x.reasons(
             if is_failing { "SttlmSts/Flng" } else { "SttlmSts/Pdg" },
             &Vec::from_iter(reasons),

@@ -23,7 +23,7 @@ pub async fn announce_entry(
     }
     let submitter = (!submitter.is_empty()).then(|| submitter.parse()).transpose()?;
     let own = Announcement { author, submitter, id: id.parse()?, leg_hashes };
-    let all = shared.run(&caller.account, Announce::new(party, own)).await?;
+    let all = shared.run(&caller, Announce::new(party, own)).await?;
     let shown = |Announcement { author, submitter, id, leg_hashes }| v1::Announcement {
         author,
         submitter: submitter.map(|it| it.to_string()).unwrap_or_default(),

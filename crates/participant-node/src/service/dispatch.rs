@@ -15,7 +15,7 @@ impl Service {
         half: Option<Half>,
     ) -> Result<Answer, Problem> {
         let (shared, _keeps_its_place) = (&self.shared, caller.clone());
-        let directory_size = shared.directory_size();
+        let (directory_size, ticket) = (shared.directory_size(), caller.ticket);
         let trade = |status: TradeStatus| Answer::Status(status.into());
         let instruction = |status: InstructionStatus| Answer::Instruction(Box::new(status.into()));
         let offer = |status: OfferStatus| Answer::Offer(Box::new(status.into()));
@@ -54,7 +54,7 @@ impl Service {
             }
         };
         match answer {
-            Err(problem) => Err(Box::pin(shared.confirm(problem, directory_size)).await),
+            Err(problem) => Err(Box::pin(shared.confirm(problem, directory_size, ticket)).await),
             answer => answer,
         }
     }

@@ -76,7 +76,7 @@ pub async fn cancel_instruction(
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
     reach_for(Purpose::Retraction, shared, &caller, body.min_offset).await?;
     let_in(shared, &party, &key).await;
-    let call = shared.run(&caller.account, Cancellation::new(party.clone(), key.clone()));
+    let call = shared.run(&caller, Cancellation::new(party.clone(), key.clone()));
     call.await.map(|it| caller.shown_instruction(it))
 }
 
@@ -93,7 +93,7 @@ pub async fn amend_instruction(
     let tie = parse_tie(shared, &caller, &amendment, (body.change_id, body.as_of)).await?;
     let_in(shared, &party, &key).await;
     let command = || Amend::new(party.clone(), key.clone(), amendment).tied(tie.clone());
-    let status = shared.run(&caller.account, command()).await?;
+    let status = shared.run(&caller, command()).await?;
     let sole_change = shared.ask(|it| command().is_sole_change(it)).unwrap_or_default();
     Ok(v1::InstructionStatus { sole_change, ..caller.shown_instruction(status).into() })
 }

@@ -31,7 +31,7 @@ pub async fn set_mandates(
     let change = MandateChange { grantor, revoke, grant, id, expires_at };
     let command =
         ChangeMandates::new(change).as_of(parse_as_of(shared, &caller, body.as_of).await?);
-    let offset = shared.run(&caller.account, command).await?;
+    let offset = shared.run(&caller, command).await?;
     Ok(v1::SetMandatesResponse { offset: offset.0 })
 }
 

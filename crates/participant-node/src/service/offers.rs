@@ -27,7 +27,7 @@ pub async fn make_offer(
     let subject = || Some(subject(&offer.terms.party, &offer.reference));
     let outline = |context: &_| admission::of_offer(&offer, context);
     let _deferred = shared.glance(caller.terms(), subject, outline).await?;
-    let mut status = shared.run(&caller.account, MakeOffer::new(offer, waits)).await?;
+    let mut status = shared.run(&caller, MakeOffer::new(offer, waits)).await?;
     caller.withhold_progress(&mut status);
     Ok(status)
 }
@@ -99,7 +99,7 @@ pub async fn cancel_offer(
     let command = ChangeOffer::cancel(party.clone(), reference.clone());
     reach_for(Purpose::Retraction, shared, &caller, body.min_offset).await?;
     let command = command.tied(Tie { id: body.change_id, as_of: None });
-    let call = shared.run(&caller.account, command);
+    let call = shared.run(&caller, command);
     call.await.map(|it| caller.shown_offer(it))
 }
 
@@ -129,7 +129,7 @@ pub async fn amend_offer(
             .keeping_own_hold_if(body.withdraw_cancellation)
             .tied(tie.clone())
     };
-    let status = shared.run(&caller.account, command()).await?;
+    let status = shared.run(&caller, command()).await?;
     let sole_change = shared.ask(|it| command().is_sole_change(it)).unwrap_or_default();
     Ok(v1::Offer { sole_change, ..caller.shown_offer(status).into() })
 }

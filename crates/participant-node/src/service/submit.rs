@@ -98,7 +98,9 @@ pub async fn coordinate(
     let term = or_default(term, shared)?;
     let trade_command =
         shared.ask(|snapshot| snapshot.coordinate_with(coordination, term, netting))?;
-    let rider = half.as_ref().and_then(|_| trade_command.as_rider());
+    // An instruction that takes it along has only its own ticket checked.
+    let may_ride = || shared.ask(|it| Ok(it.context().check_ticket(caller.ticket)?)).is_ok();
+    let rider = half.as_ref().and_then(|_| trade_command.as_rider()).filter(|_| may_ride());
     let mut command = command(shared, trade_command, waits, given == (0, 0))?.closing_if(closes);
     if let (Some(Half::Coordination(carried)), Some(rider)) = (half, rider) {
         command = command.carried_if(carried.ride(rider, || caller.claims.check_live()).await?);
@@ -143,7 +145,7 @@ async fn run(
     release: Option<Release>,
 ) -> Taken {
     let mut command = PendingCommand::new(command.brief_if(caller.is_brief), shared.uptime());
-    let answer = shared.drive(&caller.account, &mut command).await;
+    let answer = shared.drive(&caller, &mut command).await;
     release.into_iter().for_each(|it| it.tell(command.has_sent_rider()));
     Ok(caller.shown_trade(answer?))
 }

@@ -96,10 +96,22 @@ impl Command for MakeOffer {
         }
         let (step, send) = node.ask(|snapshot| {
             let waiting = Step::WaitingAt(snapshot.offset());
+            let is_on_its_way = self.sent_until.is_some_and(|until| snapshot.offset() < until);
             if let Some((key, record)) =
                 snapshot.find_offer(&offer.terms.party, &offer.reference)?
             {
-                Self::check_repeats(snapshot.with_dates_of(&record, offer)?, &record)?;
+                let mut given = snapshot.with_dates_of(&record, offer)?;
+                if snapshot.awaits_thaw(&record)? {
+                    // It is given again with whatever hold its party now wants.
+                    let mut repeats_with = |is_held| {
+                        given.controls.is_held = is_held;
+                        Self::check_repeats(given.clone(), &record)
+                    };
+                    repeats_with(record.offer.controls.is_held)
+                        .or_else(|_| repeats_with(record.made_with.1.is_held))?;
+                    return Ok((waiting, (!is_on_its_way).then(|| snapshot.thaw_of_offer(offer)).transpose()?));
+                }
+                Self::check_repeats(given, &record)?;
                 return Ok(match self.waits && !record.state.is_final() {
                     true => (waiting, None),
                     false => (Step::Done(snapshot.describe_offer(&key, record, &|_| false)?), None),
@@ -116,7 +128,6 @@ impl Command for MakeOffer {
                                with a later one.";
                 return Err(Problem { message: message.into(), ..Code::Expired.into() }.into());
             }
-            let is_on_its_way = self.sent_until.is_some_and(|until| snapshot.offset() < until);
             if !is_on_its_way && !offer.terms.delivers() {
                 snapshot.check_backlog(offer.settle_by, rng)?;
             }

@@ -213,6 +213,12 @@ impl Step<'_> {
                 Notice::MetChange { subject, nonce } if delivery.sender == self.context.me() => {
                     subject.note_nonce(&mut self.db, *nonce);
                 }
+                Notice::Thaw { party, thawed, holds } if is_own(party) => {
+                    self.on_thaw(party, thawed, *holds, now)?;
+                }
+                Notice::ShowFreeze if delivery.sender == self.context.me() => {
+                    self.show_freeze(now)?;
+                }
                 Notice::Netting(notice) => {
                     self.instructions.scheduler.netting.on_notice(notice, delivery, self.context)
                 }

@@ -4,6 +4,7 @@ pub(crate) mod key_claims;
 pub(crate) mod lost_keys;
 pub(crate) mod missing_legs;
 pub(crate) mod mode;
+pub(crate) mod resumption;
 pub(crate) mod retransmit;
 pub(crate) mod theft;
 pub(crate) mod waivers;

@@ -9,6 +9,7 @@
 //! | a notice about an offer | `offer/life_cycle.rs`, and from there `advices.rs` and `parts.rs` |
 //! | the end of an instruction's time | `expiries.rs`, and `shared_expiry.rs` for the others that need it |
 //! | the leader's mark of an overload | `overload.rs`, beside the core |
+//! | the record of a resumption | `registry.rs`, and then `resumption.rs` |
 //! | a change to the registry | `registry.rs`, and `key_claims.rs` if it rotates this member's keys |
 //! | a notice from before format 7, and an upgrade | `legacy.rs`, beside the core |
 
@@ -19,7 +20,7 @@ use commit::codec::decode;
 use envelope::PublicKeys;
 use ledger::Offset;
 use store::{Overlay, Read, StoreError, Transaction};
-use stream::{Batch, Delivery, MemberId, OverloadMark};
+use stream::{Batch, Delivery, LastResumption, MemberId, OverloadMark};
 
 use super::{Effects, Fault, OwnVotes};
 use crate::core::consequence::Postponed;
@@ -132,6 +133,9 @@ impl Step<'_> {
                 let before = self.context.protocol();
                 self.on_amendment(delivery, governance)?;
                 self.carry_over(before, delivery.timestamp)?;
+                if LastResumption::of(delivery).is_some() {
+                    self.on_resumption(delivery.timestamp)?;
+                }
             }
             Ok(Message::Absentees) => {
                 self.instructions.scheduler.netting.on_absentees(delivery, self.context)

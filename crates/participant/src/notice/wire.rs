@@ -2,6 +2,8 @@
 //!
 //! A part either spells its names out or gives their numbers, and its purpose tells which. Format 4 has only the
 //! first form. Later formats use it for the few notices whose reader may have an older directory.
+//!
+//! On a resumed log, a part begins with the ticket. So one that was made before a resumption is passed over after it.
 
 use std::collections::BTreeMap;
 
@@ -73,7 +75,8 @@ impl Notice {
             by_recipient.entry(recipient).or_default().push(notice);
         }
         let parts = by_recipient.into_iter().map(|(recipient, notices)| {
-            let (purpose, plaintext) = plaintext(&notices);
+            let (purpose, mut plaintext) = plaintext(&notices);
+            plaintext.splice(..0, heading(author));
             Ok((recipient, author.encrypt_for(recipient, purpose, &plaintext)?.into()))
         });
         Ok(Submission {
@@ -120,6 +123,12 @@ impl Notice {
         reader: &Keyring,
         directory: &Directory,
     ) -> Result<Vec<Self>, Malformed> {
+        let decrypt = |purpose| {
+            let (mut plaintext, heading) = (decrypt(purpose)?, heading(reader));
+            require(plaintext.starts_with(&heading))?;
+            plaintext.drain(..heading.len());
+            Ok(plaintext)
+        };
         // Only changes of mandates have more names than a trade, and their bytes count many times over.
         let may_change_mandates = delivery.is_copied() || delivery.sender == reader.me();
         let max_names = if may_change_mandates { MAX_STRINGS } else { compact::MAX_NAMES };
@@ -129,4 +138,8 @@ impl Notice {
             Err(Malformed) => decode_bounded(&decrypt(SPELLED)?),
         }
     }
+}
+
+fn heading(keyring: &Keyring) -> Vec<u8> {
+    keyring.roster().ticket().map_or_else(Vec::new, |it| it.0.to_be_bytes().into())
 }

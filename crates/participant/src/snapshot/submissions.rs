@@ -14,4 +14,5 @@ pub(crate) mod offers;
 pub(crate) mod reminders;
 pub(crate) mod request;
 mod side_records;
+mod thaws;
 pub(crate) mod trade_command;

@@ -41,6 +41,10 @@ impl Changeable {
         Self::named(format!("mandates\0{grantor}\0{grantee}"))
     }
 
+    pub fn key(self) -> DedupKey {
+        self.0
+    }
+
     fn named(names: String) -> Self {
         let hash = blake3::hash(names.as_bytes());
         Self(DedupKey(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))

@@ -23,6 +23,7 @@ struct Unheard<C> {
     process: ProcessId,
     /// Until it arrives.
     command: Option<C>,
+    ticket: Option<stream::Ticket>,
     call: Option<Call<C>>,
 }
 
@@ -31,7 +32,8 @@ pub fn duplicate(env: &mut Environment, twins: &[ProcessId], command: impl Comma
     if env.scenario.has_late_copies && env.dice.chance(40) {
         let (process, delay) = (env.dice.pick(twins), env.dice.span(millis(10), millis(3_000)));
         env.tally.count(Group::Calls, "late copies of changes");
-        begin(env, Unheard { process, command: Some(command), call: None }, delay);
+        let ticket = env.witness.log.roster.ticket();
+        begin(env, Unheard { process, command: Some(command), ticket, call: None }, delay);
     }
 }
 
@@ -39,7 +41,7 @@ pub fn duplicate(env: &mut Environment, twins: &[ProcessId], command: impl Comma
 pub fn leave(env: &mut Environment, call: Call<impl Command + 'static>) {
     if env.scenario.has_late_copies {
         env.tally.count(Group::Calls, "changes that went on without their clients");
-        begin(env, Unheard { process: call.process, command: None, call: Some(call) }, LOOK_EVERY);
+        begin(env, Unheard { process: call.process, command: None, ticket: None, call: Some(call) }, LOOK_EVERY);
     }
 }
 
@@ -71,7 +73,7 @@ impl<C: Command> LateCopy for Unheard<C> {
             return Ok(false);
         }
         if let Some(command) = self.command.take() {
-            self.call = Some(Call::new(env, self.process, command));
+            self.call = Some(Call::new(env, self.process, command).under(self.ticket));
         }
         match self.call.as_mut().filter(|it| it.is_alive(env)).zip(nodes.participant(self.process))
         {

@@ -32,6 +32,7 @@ struct Request {
 
 #[derive(Default)]
 pub struct Mandates {
+    thawed_under: Option<stream::Ticket>,
     requests: Vec<Request>,
     calls: Vec<(usize, Call<ChangeMandates>)>,
 }
@@ -116,6 +117,25 @@ impl Mandates {
         self.begin(env, Change { grantor, revoke, grant }, false);
     }
 
+    /// Once for each resumption, the grantors grant again most of what they intend.
+    pub fn thaw(&mut self, env: &mut Environment) {
+        let ticket = env.witness.log.roster.ticket();
+        if std::mem::replace(&mut self.thawed_under, ticket) == ticket {
+            return;
+        }
+        let (world, now) = (&env.consortium.world, env.witness.log.head().offset);
+        for grantor in world.party_ids() {
+            let mut grant = self.model(env, Vec::new()).intended_by(grantor);
+            grant.retain(|(grantee, instrument, terms)| {
+                now < terms.expires_at && (world[*instrument].issuer == *grantee || env.dice.chance(80))
+            });
+            if !grant.is_empty() {
+                env.tally.count(Group::Recovery, "changes that thaw mandates");
+                self.begin(env, Change { grantor, revoke: None, grant }, false);
+            }
+        }
+    }
+
     fn begin(&mut self, env: &mut Environment, change: Change, tempts_the_hostile_member: bool) {
         narrate!(env, "change {} of mandates is made: {change:?}", self.requests.len());
         Event::AttemptMandate(self.requests.len()).after(env, micros(10));
@@ -197,14 +217,15 @@ impl Mandates {
         self.requests.iter().any(|request| !request.is_answered())
     }
 
-    fn model<'a>(&'a self, trades: Vec<Decided<'a>>) -> MandateModel<'a> {
+    fn model<'a>(&'a self, env: &Environment, trades: Vec<Decided<'a>>) -> MandateModel<'a> {
         let confirmed = self.requests.iter().filter_map(|it| Some((it.confirmed_at?, &it.change)));
-        MandateModel::new(confirmed.collect(), trades)
+        let log = &env.witness.log;
+        MandateModel::new(confirmed.collect(), log.resumptions(), trades)
     }
 
     /// Holds the trades, and what every process lists, against the model.
     pub fn judge(&self, env: &mut Environment, nodes: &Nodes, trades: Vec<Decided>) -> Checked {
-        let model = self.model(trades);
+        let model = self.model(env, trades);
         model.judge_trades(env)?;
         let consortium = env.consortium;
         for grantor in consortium.world.party_ids() {
@@ -287,7 +308,7 @@ fn from_ledger(
     listed: &[MandateStatus],
 ) -> BTreeMap<(PartyId, InstrumentId), (Terms, [u64; 2])> {
     let (world, names, mut shown) = (&env.consortium.world, &env.consortium.names, BTreeMap::new());
-    for MandateStatus { mandate: Mandate { grantee, instruments, terms }, used } in listed {
+    for MandateStatus { mandate: Mandate { grantee, instruments, terms }, used, .. } in listed {
         let Some(grantee) = world.party_ids().find(|it| names.party(*it) == *grantee) else {
             continue;
         };

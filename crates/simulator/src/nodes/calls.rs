@@ -18,6 +18,8 @@ use crate::tally::Group;
 pub struct Call<C> {
     pub process: ProcessId,
     started_at: Duration,
+    /// The operator tells every client at once, so this is the log's when the client decided on the call.
+    ticket: Option<stream::Ticket>,
     command: PendingCommand<C>,
     /// The expiry of its last send, until its node has been seen to read past that.
     on_its_way_until: Option<Offset>,
@@ -34,11 +36,17 @@ impl<C: Command> Call<C> {
         Self {
             process,
             started_at: env.now() - uptime,
+            ticket: env.witness.log.roster.ticket(),
             command,
             on_its_way_until: None,
             barrier: None,
             met_silence: false,
         }
+    }
+
+    /// For a copy of a call that was decided under this ticket.
+    pub fn under(self, ticket: Option<stream::Ticket>) -> Self {
+        Self { ticket, ..self }
     }
 
     pub fn is_alive(&self, env: &Environment) -> bool {
@@ -63,6 +71,7 @@ impl<C: Command> Call<C> {
             node,
             now,
             on_its_way_until: &mut self.on_its_way_until,
+            ticket: self.ticket,
             has_passed_barrier,
             wanted_barrier: None,
             shut: None,
@@ -96,6 +105,7 @@ struct Host<'a, 'e> {
     node: &'a mut ParticipantNode,
     now: Duration,
     on_its_way_until: &'a mut Option<Offset>,
+    ticket: Option<stream::Ticket>,
     has_passed_barrier: bool,
     wanted_barrier: Option<Class>,
     shut: Option<AdmissionError>,
@@ -109,6 +119,9 @@ impl Node for Host<'_, '_> {
     ) -> Result<T, Problem> {
         let asked = self.node.ask(|snapshot| {
             self.on_its_way_until.take_if(|until| *until <= snapshot.offset());
+            // The client decides afresh, and mostly the same, as it does after any call that is left in doubt.
+            let in_doubt = |it: Problem| Problem::new(Code::Unavailable, it.message);
+            snapshot.context().check_ticket(self.ticket).map_err(in_doubt)?;
             question(snapshot)
         });
         asked.unwrap_or_else(|breach| {

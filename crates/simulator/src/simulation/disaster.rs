@@ -538,6 +538,7 @@ impl Simulation<'_> {
                 calm_since = self.env.now();
             }
         }
+        self.clients.hear_the_operator(&mut self.env);
         Ok(())
     }
 

@@ -652,11 +652,19 @@ impl TrueLog {
         Ok(())
     }
 
+    /// The offsets at which it has been resumed.
+    pub fn resumptions(&self) -> BTreeSet<Timestamp> {
+        let rosters = self.earlier_rosters.iter().map(|(_, it)| it).chain([&self.roster]);
+        rosters.filter_map(|it| Some(it.last_resumption?.at)).collect()
+    }
+
     /// An outcome is the first verdict in the log, at its timestamp, or else a timeout at the
-    /// deadline. No verdict exists for a request that timed out.
+    /// deadline or at a resumption before that. No verdict exists for a request that timed out.
     pub fn explains(&self, update: &Update) -> Checked {
         let timeout = self.decision_timeouts.range(..update.requested_at).next_back();
         let deadline = update.requested_at.plus(timeout.map_or(Duration::ZERO, |(_, it)| *it));
+        let resumed_at = self.resumptions().range(update.requested_at..deadline).next().copied();
+        let deadline = resumed_at.unwrap_or(deadline);
         let verdict = self.verdicts.get(&update.requested_at).copied();
         let is_explained = match update.outcome {
             Outcome::Aborted(Code::TimedOut) => verdict.is_none() && update.offset == deadline,

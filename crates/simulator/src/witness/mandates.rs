@@ -57,6 +57,7 @@ type Key = (PartyId, PartyId, InstrumentId);
 
 pub struct MandateModel<'a> {
     changes: BTreeMap<Offset, &'a Change>,
+    resumptions: BTreeSet<Offset>,
     trades: Vec<Decided<'a>>,
 }
 
@@ -93,8 +94,30 @@ fn demands(trade: &Trade) -> Vec<Demand> {
 
 impl<'a> MandateModel<'a> {
     /// Each change comes with the offset at which it was confirmed.
-    pub fn new(changes: BTreeMap<Offset, &'a Change>, trades: Vec<Decided<'a>>) -> Self {
-        Self { changes, trades }
+    pub fn new(
+        changes: BTreeMap<Offset, &'a Change>,
+        resumptions: BTreeSet<Offset>,
+        trades: Vec<Decided<'a>>,
+    ) -> Self {
+        Self { changes, resumptions, trades }
+    }
+
+    /// Whether the log has been resumed since its last grant.
+    fn is_frozen(&self, (grantor, grantee, instrument): Key, at: Offset) -> bool {
+        let Some(resumed_at) = self.resumptions.range(..=at).next_back() else { return false };
+        let changes = self.changes.range(*resumed_at..=at).filter(|it| it.1.grantor == grantor);
+        changes.flat_map(|it| &it.1.grant).all(|it| (it.0, it.1) != (grantee, instrument))
+    }
+
+    /// What the grantor's changes leave in force, whether or not the log has lost them.
+    pub fn intended_by(&self, grantor: PartyId) -> Vec<(PartyId, InstrumentId, Terms)> {
+        let granted =
+            self.changes.values().filter(|it| it.grantor == grantor).flat_map(|it| &it.grant);
+        let in_force = |(grantee, instrument)| {
+            let (terms, _) = self.on_file((grantor, grantee, instrument), Offset::MAX)?;
+            Some((grantee, instrument, terms.clone()))
+        };
+        BTreeSet::from_iter(granted.map(|it| (it.0, it.1))).into_iter().filter_map(in_force).collect()
     }
 
     /// The terms at `at`, expired or not, and the offset from which their total counts.
@@ -140,6 +163,8 @@ impl<'a> MandateModel<'a> {
         let total = || self.used(demand.key, demand.is_sent, since, counts) + demand.amount;
         if at > terms.expires_at {
             Some("a mandate that has not expired")
+        } else if self.is_frozen(demand.key, at) {
+            Some("a grant since the log was resumed")
         } else if !demand.rights.iter().all(|right| terms.rights.contains(right)) {
             Some("a right")
         } else if demand.amount > terms.limit {

@@ -133,7 +133,9 @@ impl MediatorKeys {
     /// The plaintext as it is, and not as decoded, so that padding hides nothing.
     fn open(&self, delivery: &Delivery) -> Result<Vec<u8>, Malformed> {
         // The mediator has no key to anything in a change to the registry, and no part of its own.
-        if delivery.part.is_empty() && Amendment::decode(&delivery.common).is_some() {
+        let is_of_registry = Amendment::decode(&delivery.common).is_some()
+            || stream::LastResumption::of(delivery).is_some();
+        if delivery.part.is_empty() && is_of_registry {
             return Ok(Vec::new());
         }
         match decode(&delivery.common)? {

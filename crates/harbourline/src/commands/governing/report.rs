@@ -164,7 +164,7 @@ pub fn resumption(resumed: Resumed, output: Output) -> Result<ExitCode, Failure>
             output.print(text, json)?;
             Ok(ExitCode::FAILURE)
         }
-        Resumed::At { offset, lost_after, kept_through, changes, are_restored } => {
+        Resumed::At { offset, lost_after, kept_through, changes, are_restored, ticket } => {
             let kept = kept_through.map(|it| what_is_kept(lost_after, it)).unwrap_or_default();
             let registry = match (changes, are_restored) {
                 (0, _) => "This governor has no copy of a later change to the registry.".to_owned(),
@@ -177,13 +177,19 @@ pub fn resumption(resumed: Resumed, output: Output) -> Result<ExitCode, Failure>
                 Some(offset) => format!("The log goes on at offset {offset}."),
                 None => "This order has already been obeyed.".to_owned(),
             };
+            let named = match ticket {
+                Some(ticket) => format!("the ticket {ticket}"),
+                None => "the ticket, which the error LOG_RESUMED gives".to_owned(),
+            };
             let text = format!(
                 "{outcome} Tell every member that commits after offset \
                  {lost_after} may be lost, and that applications must follow again from there.\n\
+                 Every open instruction, offer and mandate is frozen until its owner gives it again, \
+                 and every change must now name {named}.\n\
                  {kept}Start any node that has ended with LOG_FORKED.\n{registry} \
                  Look at `harbourline registry`, and make again at once any change that it lacks."
             );
-            let json = json!({ "resumed": true, "lost_after": lost_after, "kept_through": kept_through, "offset": offset, "changes": changes, "changes_restored": are_restored });
+            let json = json!({ "resumed": true, "lost_after": lost_after, "kept_through": kept_through, "offset": offset, "changes": changes, "changes_restored": are_restored, "ticket": ticket });
             output.print(text, json)?;
             Ok(ExitCode::SUCCESS)
         }

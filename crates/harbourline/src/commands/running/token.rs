@@ -120,6 +120,7 @@ async fn hosted_as_registered(
         token: cluster::issue_token(file, &powerless).ok()?,
         sealing_key: None,
         party: None,
+        ticket: None,
     };
     let client = Client::connect(&profile).await.ok()?.with_timeout(NODE_PATIENCE);
     let mut hosted = Vec::new();

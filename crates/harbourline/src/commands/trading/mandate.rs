@@ -183,7 +183,7 @@ fn list(List { grantee, min_offset, caller }: List, output: Output) -> Result<Ex
             let named = mandates.iter().flat_map(|it| &it.mandate.instruments);
             quantities.learn(&connection.client, named).await?;
         }
-        for MandateStatus { mandate: Mandate { grantee, instruments, terms }, used } in mandates {
+        for MandateStatus { mandate: Mandate { grantee, instruments, terms }, used, is_frozen } in mandates {
             let MandateTerms { rights, limit, total_limit, expires_at } = terms;
             let rights = Vec::from_iter(rights.iter().map(Right::as_str));
             let counts = [total_limit.map(Amount::get), used.map(|it| it.sent), used.map(|it| it.received)];
@@ -191,13 +191,13 @@ fn list(List { grantee, min_offset, caller }: List, output: Output) -> Result<Ex
             for alike in instruments.chunk_by(|a, b| quantities.text(1, a) == quantities.text(1, b)) {
                 let text = |units: u64| quantities.text(units, &alike[0]);
                 let names = Vec::from_iter(alike.iter().map(Instrument::as_str)).join(" ");
-                let cells = [grantee.to_string(), names, text(limit.get()), render::date(expires_at), rights.join(",")];
+                let cells = [grantee.to_string(), names, text(limit.get()), render::date(expires_at), if is_frozen { "frozen: grant it again".into() } else { rights.join(",") }];
                 rows.add_row(cells.into_iter().chain(counts.map(|it| it.map_or("-".into(), text))));
             }
             let used = used.map(|it| json!({ "sent": it.sent, "received": it.received }));
             objects.push(json!({
                 "grantee": grantee, "instruments": instruments, "limit": limit, "expires_at": expires_at,
-                "rights": rights, "total_limit": total_limit, "used": used,
+                "rights": rights, "total_limit": total_limit, "used": used, "frozen": is_frozen,
             }));
         }
         let text = format!("{}\nAs of offset {offset}.", render::align_right(rows, [2, 5, 6, 7]));

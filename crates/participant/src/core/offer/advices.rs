@@ -47,7 +47,10 @@ impl Step<'_> {
             return Ok(());
         }
         let name = (terms.counterparty.clone(), terms.party.clone(), advice.id);
-        let earlier = ALLEGED_OFFER_SERIALS.get(&self.db, &name)?.map(|it| (name.0.clone(), it));
+        let earlier = match ALLEGED_OFFER_SERIALS.get(&self.db, &name)?.map(|it| (name.0.clone(), it)) {
+            Some(key) if self.drop_if_frozen(&key, now)? => None,
+            earlier => earlier,
+        };
         let case = advice.disclosure.pairing.map(|it| (name.0.clone(), it.trade_key(terms, 1)));
         let may_pair = match &case {
             Some(case) => terms.delivers() && self.is_unused(case)?,
@@ -193,7 +196,11 @@ impl Step<'_> {
         while let Some(found) = Book::closest_for_date(&self.db, (settle_from, cash), book)?
             && found.cash.abs_diff(cash) <= tolerance
         {
-            let advice = self.remove_alleged_offer(&(key.0.clone(), found.serial), now)?;
+            let theirs = (key.0.clone(), found.serial);
+            if self.drop_if_frozen(&theirs, now)? {
+                continue;
+            }
+            let advice = self.remove_alleged_offer(&theirs, now)?;
             // Its timer may be behind many others.
             if now <= advice.settle_by() {
                 return self.pair(key, record, &advice, now).map(|()| true);
@@ -207,7 +214,8 @@ impl Step<'_> {
         let mut is_paired = false;
         while !is_paired && let Some(key) = self.closest_own(advice)? {
             self.update_offer(&key, now, |step, record| {
-                is_paired = now <= record.offer.settle_by;
+                is_paired = now <= record.offer.settle_by
+                    && !crate::freeze::has_offer(&step.db, step.context, record)?;
                 if is_paired { step.pair(&key, record, advice, now) } else { Ok(()) }
             })?;
         }
@@ -280,6 +288,17 @@ impl Step<'_> {
         ALLEGED_OFFER_SERIALS.insert(&mut self.db, &name, &key.1);
         self.set_expiry(timer(advice.settle_by(), &key.0, Timer::AllegedOffer(key.1)));
         self.publish_offer(advice.status(key.1, now, false))
+    }
+
+    /// An offer that was alleged before the log was resumed is frozen at its own node, which alleges it again once
+    /// it is thawed. Returns whether this was one.
+    pub(crate) fn drop_if_frozen(&mut self, key: &OfferKey, now: Offset) -> Result<bool, StoreError> {
+        let is_frozen = self.context.ticket().is_some()
+            && ALLEGED_OFFERS.get(&self.db, key)?.is_some_and(|it| self.context.was_resumed_after(it.alleged_at));
+        if is_frozen {
+            self.remove_alleged_offer(key, now)?;
+        }
+        Ok(is_frozen)
     }
 
     pub(crate) fn remove_alleged_offer(

@@ -229,7 +229,10 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<bool, StoreError> {
         let Some(case) = case_of(record) else {
-            return Ok(!ends_unmatched(record, now) && self.pair_with_closest(key, record, now)?);
+            record.show_freeze(crate::freeze::has_offer(&self.db, self.context, record)?);
+            return Ok(!ends_unmatched(record, now)
+                && record.seeks_match()
+                && self.pair_with_closest(key, record, now)?);
         };
         let life = match OFFER_LINKS.get(&self.db, &case)? {
             Some(link) if link.serial == key.1 => INSTRUCTION_RECORDS.get(&self.db, &case)?,

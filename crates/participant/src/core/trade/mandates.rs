@@ -32,7 +32,7 @@ use crate::state::schema::{
     PendingRequest, UNTOLD_REVOCATIONS,
 };
 use crate::state::small_map::SmallMap;
-use crate::{Context, Notice};
+use crate::{Context, Notice, freeze};
 
 impl Step<'_> {
     pub(crate) fn on_mandates(&mut self, delivery: &Delivery) -> Result<(), StoreError> {
@@ -183,6 +183,10 @@ impl Step<'_> {
                 {
                     BUDGETS.put(&mut self.db, &key, &Budget { since: now, ..Budget::default() });
                 }
+                if terms.is_some() && self.context.ticket().is_some() {
+                    let subject = Changeable::mandate(grantor, grantee, instrument);
+                    freeze::note_given(&mut self.db, subject, now);
+                }
                 self.funds.cache.mandates.set(&mut self.db, &key, terms);
                 let untold = (recipient, key);
                 if recipient != self.context.me()
@@ -205,7 +209,8 @@ impl Step<'_> {
         let (mut draws, mut is_contended) = (Vec::new(), false);
         for (key, rights, sums) in asked(trade, self.context) {
             let terms = self.funds.cache.mandates.get(&self.db, &key)?;
-            let terms = terms.filter(|it| it.cover(rights, sums[0].max(sums[1]), at));
+            let is_frozen = freeze::has_mandate(&self.db, self.context, &key)?;
+            let terms = terms.filter(|it| !is_frozen && it.cover(rights, sums[0].max(sums[1]), at));
             let Some(total_limit) = terms.ok_or(Reason::NoMandate)?.total_limit else { continue };
             let amounts = sums.map(|sum| u64::try_from(sum).expect("it is within the limit"));
             for (spent, amount) in Budget::read(&self.db, &key)?.spent.into_iter().zip(amounts) {

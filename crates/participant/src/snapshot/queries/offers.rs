@@ -94,7 +94,7 @@ impl LedgerSnapshot<'_> {
             None if record.offer.settle_by <= self.offset => {
                 record.state = InstructionState::Expired
             }
-            None => {}
+            None => record.show_freeze(crate::freeze::has_offer(self.db, self.context, &record)?),
         }
         let mut status = record.status(key.1, self.offset);
         status.counterparty_settle_by = theirs;

@@ -87,7 +87,14 @@ impl LedgerSnapshot<'_> {
                 .side
                 .as_ref()
                 .map(|filed| *filed == Side::of(&side.legs, SidesDigest::of(side)));
-            if is_same == Some(true) && !self.repeats_controls(&life, controls)? {
+            // One that is frozen is given again with whatever hold its party now wants.
+            let is_held = match crate::freeze::has_instruction(self.db, self.context, &case, &life)? {
+                true => life.control.as_ref().is_some_and(|it| it.first_controls.is_held),
+                false => controls.is_held,
+            };
+            if is_same == Some(true)
+                && !self.repeats_controls(&life, Controls { is_held, ..controls })?
+            {
                 return Err(self.claimed(&side.key, &life, other_controls).into());
             }
             return self.standing(&case, &life, is_same);

@@ -308,13 +308,15 @@ impl LedgerSnapshot<'_> {
                     sent: it.spent[Direction::Sent as usize].committed,
                     received: it.spent[Direction::Received as usize].committed,
                 });
+                let is_frozen = crate::freeze::has_mandate(self.db, self.context, &key)?;
                 let (_, grantee, instrument) = key;
-                grouped.entry((grantee, terms, used)).or_default().push(instrument);
+                grouped.entry((grantee, terms, used, is_frozen)).or_default().push(instrument);
             }
         }
-        let status = |((grantee, terms, used), instruments)| MandateStatus {
+        let status = |((grantee, terms, used, is_frozen), instruments)| MandateStatus {
             mandate: Mandate { grantee, instruments, terms },
             used,
+            is_frozen,
         };
         Ok(grouped.into_iter().map(status).collect())
     }

@@ -28,7 +28,7 @@ type Owed<K, V> = (MemberId, Vec<(K, V)>);
 impl LedgerSnapshot<'_> {
     /// It is empty only if every node has been told everything.
     pub(crate) fn reminders(&self) -> Answer<Vec<Submission>> {
-        let (me, mut reminders) = (self.context.me(), Vec::new());
+        let (me, mut reminders) = (self.context.me(), Vec::from_iter(self.next_page_of_freeze()?));
         for (member, rows) in self.first_rows(&UNTOLD_REVOCATIONS, MAX_REVOCATIONS.get())? {
             let mut by_grantor = BTreeMap::<Party, BTreeMap<Party, Vec<Instrument>>>::new();
             for ((grantor, grantee, instrument), ()) in rows {

@@ -327,6 +327,13 @@ impl LedgerSnapshot<'_> {
                 {
                     self.check_deadline(&trade_command.role(), trade_command.expires_at)?;
                 }
+                if !state.is_final()
+                    && let Some(thaw) = self.thaw_for(trade_command)?
+                {
+                    let send = Some(thaw).filter(|_| !is_on_its_way);
+                    send.iter().for_each(|it| trade_command.sent_until = Some(it.expires_at));
+                    return progress(state, send, false);
+                }
                 return progress(state, None, true);
             }
             // An error would say that the send did not go out.
@@ -421,6 +428,15 @@ impl LedgerSnapshot<'_> {
             Term::SettleBy(settle_by) => Notice::Coordination { coordination, settle_by },
         };
         Ok(self.note_to_self(notice, &("coordination", it), term.end())?)
+    }
+
+    /// For a repeat of what stands.
+    fn thaw_for(&self, trade_command: &TradeCommand) -> Answer<Option<Submission>> {
+        if self.context.ticket().is_none() || !trade_command.sends_notice() {
+            return Ok(None);
+        }
+        let holds = matches!(trade_command.task, Task::Instruct(_, _, it) if it.is_held);
+        self.thaw_of_instruction(&trade_command.role(), holds)
     }
 
     /// A new coordination would join the queue of attempts, and must have time to spare at the end of that.

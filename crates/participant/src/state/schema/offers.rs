@@ -263,7 +263,13 @@ impl OfferRecord {
     pub fn seeks_match(&self) -> bool {
         let is_free =
             if self.offer.terms.delivers() { !self.is_bound() } else { self.pairing.is_none() };
-        is_free && !self.state.is_final()
+        is_free && !self.state.is_final() && !self.waiting_for.contains(&Obstacle::Frozen)
+    }
+
+    /// For one that has no instruction, from which it would take this over.
+    pub fn show_freeze(&mut self, is_frozen: bool) {
+        self.waiting_for.retain(|it| *it != Obstacle::Frozen);
+        self.waiting_for.extend(is_frozen.then_some(Obstacle::Frozen));
     }
 
     /// Whether it is an unmatched offer to deliver that has been alleged again, or is about to be.

@@ -4,7 +4,7 @@ use base::version::{Feature, Protocol};
 use commit::Roster;
 use store::{Read, StoreError, Transaction};
 
-use crate::state::schema::{NETTING_AGENT, PROTOCOL, RECENT_CHANGES, ROSTER, VERSION};
+use crate::state::schema::{LAST_RESUMPTION, NETTING_AGENT, PROTOCOL, RECENT_CHANGES, ROSTER, VERSION};
 
 pub fn read_roster(db: &dyn Read) -> Result<Option<Roster>, StoreError> {
     let Some(mut roster) = ROSTER.get(db, &())? else { return Ok(None) };
@@ -12,6 +12,7 @@ pub fn read_roster(db: &dyn Read) -> Result<Option<Roster>, StoreError> {
     let only_the_last = [(roster.charter.last, [0; 8])];
     roster.charter.recent = RECENT_CHANGES.get(db, &())?.unwrap_or(only_the_last.into());
     roster.netting_agent = NETTING_AGENT.get(db, &())?;
+    roster.last_resumption = LAST_RESUMPTION.get(db, &())?;
     Ok(Some(roster))
 }
 
@@ -21,6 +22,9 @@ pub fn write_roster(db: &mut Transaction, roster: &Roster) {
     ROSTER.put(db, &(), roster);
     if let Some(agent) = &roster.netting_agent {
         NETTING_AGENT.put(db, &(), agent);
+    }
+    if let Some(resumption) = &roster.last_resumption {
+        LAST_RESUMPTION.put(db, &(), resumption);
     }
     if roster.protocol().allows(Feature::StoredProtocol) {
         PROTOCOL.put(db, &(), &roster.protocol());

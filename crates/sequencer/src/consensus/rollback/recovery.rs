@@ -26,7 +26,7 @@ use crate::consensus::rollback::marks::Marks;
 use crate::consensus::rollback::restart::{Answered, Claim};
 use crate::consensus::rollback::survey::{Loss, Report, Runs, Survey, Unproven};
 use crate::consensus::{Consensus, raft_id, raft_node};
-use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Resumed, Stamp};
+use crate::entry::{Origin, Base, Checkpoint, Draft, Entry, LogId, LostChanges, Resumed, Stamp};
 use crate::lineage::{self, Placement};
 use crate::replica::MAX_ENTRIES_IN_FLIGHT;
 use crate::{Now, Output, TICK, Write};
@@ -711,10 +711,14 @@ impl Consensus {
             assert!(self.node.raft.restore(snapshot), "it is beyond every log");
             self.snapshot = Some(base);
         }
-        let previous = previous.in_new_run(self.fresh_epoch(), resumed.at, false);
+        let epoch = self.fresh_epoch();
+        let previous = previous.in_new_run(epoch, resumed.at, false);
         let previous = Stamp { resumed, ..previous.with_unproven_after(unproven_after) };
+        let mut draft = Draft::new(previous, resumed.at);
+        // The epoch's id is random, and names this resumption alone.
+        draft.push(Origin::of_own_change(resumed.at), &stream::Ticket(epoch).record());
         // It closes a segment, so that the archive soon knows what has been given up.
-        let data = Draft::new(previous, resumed.at).finish(true).1.into();
+        let data = draft.finish(true).1.into();
         let entry = Entry { id: LogId { term, index: after.index + 1 }, data };
         let log = &mut self.node.raft.raft_log;
         let appended = log.maybe_append(after.index, after.term, 0, &[to_raft(&entry)]);

@@ -253,7 +253,7 @@ impl Leader {
             {
                 self.policy.amend(&change);
                 draft.push(
-                    Origin { sender: MemberId::GOVERNANCE, outbox: 0, number: timestamp.0 },
+                    Origin::of_own_change(timestamp),
                     &change,
                 );
                 self.replayed_at = timestamp;

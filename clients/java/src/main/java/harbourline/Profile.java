@@ -20,13 +20,32 @@ import org.tomlj.TomlParseResult;
  * @param serverName what a certificate must name before the token is sent to its holder
  * @param party the party for which a request speaks if it names none, or an empty string
  * @param token is asked at each try, on the caller's thread, so it can renew a token
+ * @param ticket what {@link #withTicket} describes, or an empty string
  */
 public record Profile(
     List<String> endpoints,
     Path authority,
     String serverName,
     String party,
-    Supplier<String> token) {
+    Supplier<String> token,
+    String ticket) {
+
+  /** Checks the ticket. */
+  public Profile {
+    if (!ticket.matches("(\\p{XDigit}{16})?")) {
+      throw ProblemException.badProfile("a ticket has 16 hexadecimal digits");
+    }
+  }
+
+  /** Makes a profile without a ticket. */
+  public Profile(
+      List<String> endpoints,
+      Path authority,
+      String serverName,
+      String party,
+      Supplier<String> token) {
+    this(endpoints, authority, serverName, party, token, "");
+  }
 
   /** Reads a profile as {@code harbourline init} writes it. */
   public static Profile load(Path file) {
@@ -48,7 +67,8 @@ public record Profile(
           file.resolveSibling(toml.getString("authority")),
           toml.getString("server_name", () -> serverNameOfMember(toml)),
           toml.getString("party", () -> ""),
-          () -> token);
+          () -> token,
+          toml.getString("ticket", () -> ""));
     } catch (TomlInvalidTypeException error) {
       throw ProblemException.badProfile(file + ": " + error.getMessage());
     }
@@ -56,7 +76,16 @@ public record Profile(
 
   /** Returns the same profile with another source of tokens, such as your identity provider. */
   public Profile withToken(Supplier<String> token) {
-    return new Profile(endpoints, authority, serverName, party, token);
+    return new Profile(endpoints, authority, serverName, party, token, ticket);
+  }
+
+  /**
+   * Returns the same profile with the operator's ticket. Once the log has been resumed, a change
+   * fails with {@code LOG_RESUMED} without it. Send through a client that has it only what you have
+   * decided since the loss.
+   */
+  public Profile withTicket(String ticket) {
+    return new Profile(endpoints, authority, serverName, party, token, ticket);
   }
 
   private static String serverNameOfMember(TomlParseResult toml) {

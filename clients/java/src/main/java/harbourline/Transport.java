@@ -32,9 +32,12 @@ final class Transport implements AutoCloseable {
   private static final Pattern TOKEN = Pattern.compile("\\p{Print}{0,262144}");
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Metadata.Key<String> TICKET =
+      Metadata.Key.of("harbourline-ticket", Metadata.ASCII_STRING_MARSHALLER);
 
   private final List<ManagedChannel> channels;
   private final Supplier<String> token;
+  private final String ticket;
   private final Selection selection;
 
   /** This has the newest format that a node knows, for as long as its connection lasts. */
@@ -72,6 +75,7 @@ final class Transport implements AutoCloseable {
       throw ProblemException.badProfile(error.getMessage());
     }
     token = profile.token();
+    ticket = profile.ticket();
     selection = new Selection(channels.size(), this::probe);
   }
 
@@ -150,9 +154,12 @@ final class Transport implements AutoCloseable {
     }
   }
 
-  private static Metadata headers(String token) {
+  private Metadata headers(String token) {
     Metadata headers = new Metadata();
     headers.put(AUTHORIZATION, "Bearer " + token);
+    if (!ticket.isEmpty()) {
+      headers.put(TICKET, ticket);
+    }
     return headers;
   }
 

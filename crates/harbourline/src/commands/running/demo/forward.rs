@@ -60,7 +60,8 @@ async fn forward(
         return StatusCode::NOT_FOUND.into_response();
     };
     let mut request = upstream.https.post(format!("https://{address}/v1/{call}")).body(body);
-    for name in [header::AUTHORIZATION, header::CONTENT_TYPE] {
+    let ticket = header::HeaderName::from_static(api::TICKET_HEADER);
+    for name in [header::AUTHORIZATION, header::CONTENT_TYPE, ticket] {
         if let Some(value) = headers.remove(&name) {
             request = request.header(name, value);
         }

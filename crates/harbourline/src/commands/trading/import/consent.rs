@@ -139,11 +139,12 @@ async fn uncovered<'a>(
 }
 
 /// A mandate under which the position has already been issued needs no room for it again.
-fn covers(MandateStatus { mandate, used }: &MandateStatus, position: &Position) -> bool {
+fn covers(MandateStatus { mandate, used, is_frozen }: &MandateStatus, position: &Position) -> bool {
     let MandateTerms { rights, limit, total_limit, .. } = mandate.terms;
     let (amount, received) = (position.amount.into(), used.map_or(0, |it| u128::from(it.received)));
     let total = if received == amount { amount } else { amount + received };
-    rights.include(Right::Receive)
+    !is_frozen
+        && rights.include(Right::Receive)
         && position.amount <= limit
         && total_limit.is_none_or(|it| total <= it.into())
 }

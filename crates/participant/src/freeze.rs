@@ -1,0 +1,93 @@
+//! What a resumed log has frozen. Any instruction, offer or mandate that it has kept may have been taken back in
+//! the history that it has lost, and nobody may know. So none counts until its owner has given it again.
+//!
+//! **Invariant: a node approves nothing by consent that was last given before the last resumption.** That is a
+//! comparison of two offsets, so it holds from the resumption's own offset, however large the book is.
+//!
+//! **Invariant: no call from before a resumption changes anything after it.** A call names a [`Ticket`], and each of
+//! its steps fails under any other. What it sends names the same one, and is passed over under any other.
+//!
+//! A ledger that has never been resumed has none of these rows, and reads none.
+
+use ledger::{Code, Offset, Problem};
+use store::{Read, StoreError, Transaction};
+use stream::Ticket;
+
+use crate::Context;
+use crate::matching::offer_link;
+use crate::state::change_log::Changeable;
+use crate::state::schema::{
+    GIVEN_AGAIN, InstructionKey, InstructionRecord, MandateKey, OFFERS, OfferRecord,
+};
+
+impl Context {
+    /// Whether the log has been resumed since then.
+    pub(crate) fn was_resumed_after(&self, offset: Offset) -> bool {
+        self.keyring.roster().last_resumption.is_some_and(|it| offset < it.at)
+    }
+
+    pub fn ticket(&self) -> Option<Ticket> {
+        self.keyring.roster().ticket()
+    }
+
+    /// For each snapshot at which a call that may change something takes a step.
+    pub fn check_ticket(&self, named: Option<Ticket>) -> Result<(), Problem> {
+        let what = match self.keyring.roster().last_resumption {
+            _ if named == self.ticket() => return Ok(()),
+            None => "The call names a ticket, and the log has none".to_owned(),
+            Some(last) => format!(
+                "The log was resumed at offset {} with the ticket {}, which this call does not name",
+                last.at, last.ticket
+            ),
+        };
+        Err(Problem::new(Code::LogResumed, what))
+    }
+}
+
+/// One that an offer has filed goes by that offer.
+pub fn has_instruction(
+    db: &dyn Read,
+    context: &Context,
+    case @ (party, key): &InstructionKey,
+    life: &InstructionRecord,
+) -> Result<bool, StoreError> {
+    if context.ticket().is_none() {
+        return Ok(false);
+    }
+    let offer = offer_link(db, case)?.map(|link| OFFERS.get(db, &(party.clone(), link.serial)));
+    match offer.transpose()?.flatten() {
+        Some(record) => has_offer(db, context, &record),
+        None => has(db, context, life.filed_at, || Changeable::instruction(party, key)),
+    }
+}
+
+pub fn has_offer(
+    db: &dyn Read,
+    context: &Context,
+    OfferRecord { offer, made_at, .. }: &OfferRecord,
+) -> Result<bool, StoreError> {
+    has(db, context, *made_at, || Changeable::offer(&offer.terms.party, &offer.reference))
+}
+
+/// A mandate's row has no offset, so every grant on a resumed log is [noted](note_given).
+pub fn has_mandate(
+    db: &dyn Read,
+    context: &Context,
+    (grantor, grantee, instrument): &MandateKey,
+) -> Result<bool, StoreError> {
+    has(db, context, Offset::ZERO, || Changeable::mandate(grantor, grantee, instrument))
+}
+
+fn has(
+    db: &dyn Read,
+    context: &Context,
+    first_given_at: Offset,
+    subject: impl FnOnce() -> Changeable,
+) -> Result<bool, StoreError> {
+    Ok(context.was_resumed_after(first_given_at)
+        && context.was_resumed_after(GIVEN_AGAIN.get(db, &subject().key())?.unwrap_or_default()))
+}
+
+pub fn note_given(db: &mut Transaction, subject: Changeable, now: Offset) {
+    GIVEN_AGAIN.put(db, &subject.key(), &now);
+}
