@@ -1,20 +1,9 @@
 #!/usr/bin/env python3
-"""CancelInstruction succeeds, the log is resumed, and the cancelled payment is then made.
+"""docs/integrate/instructions.md: "`CancelInstruction` succeeds once the instruction can never settle, also if it has already expired."
 
-Promise (docs/operate/recovery.md, The way on): "Revocations, cancellations and holds survive. Each node keeps its own copies, and
-makes them again before it votes or answers." instructions.md: "`CancelInstruction` succeeds once the instruction can never settle,
-also if it has already expired."
-
-What happens: a has instructed a payment to b, with a day's time. b instructs with a short time and does not coordinate, so a's
-instruction expires with b's. a cancels, and is told that this has succeeded. The sequencers then come back on disks from before
-b's instruction, and governance resumes the log. a's node has kept its disk, and the object store was never away. a's instruction
-is open again, b instructs again, and a pays.
-
-Cause: `cancel` in crates/participant/src/snapshot/submissions/cancel.rs answers `Done` for an expired instruction and sends
-nothing, so no retraction is noted (core/recovery/retractions.rs). That is safe only if the party's own time is over. An expiry on
-another party's word is lost with the log. `ChangeOffer::look` in commands/offers.rs does the same.
-
-CONTROL=1 has a cancel before b's time is over.
+a has instructed a payment to b, with a day's time. b instructs with a short time and does not coordinate, so a's instruction expires
+with b's. a cancels, and is told that this has succeeded. The sequencers then come back on disks from before b's instruction, and
+governance resumes the log. b instructs again, and a must not pay. CONTROL=1 has a cancel before b's time is over.
 """
 from harness import *
 
@@ -65,7 +54,7 @@ def scenario():
     cluster.call("b", "coordinate", sides=["a", "b"], settle_by=FAR, **key)
     if until(lambda: state() == "STATE_SETTLED", 10):
         raise Broken("a's cancellation had succeeded, and after resume-log the instruction settled: a has {} of 1000 EUR".format(int(cluster.balance("a"))))
-    return "the cancellation survived"
+    return "the instruction is frozen, and nothing was paid"
 
 
 run(scenario)

@@ -1,13 +1,9 @@
 #!/usr/bin/env python3
-"""docs/integrate/iso20022.md: "If the ledger has lost an instruction that was held or cancelled, it begins again on hold".
-docs/operate/recovery.md: "Revocations, cancellations and holds survive" (N63, I46).
+"""docs/integrate/iso20022.md: after the log has been resumed, a message that does not name the ticket is rejected.
 
 A seller instructs through its gateway. While that is stopped, its desk holds the sale by the command line. The ledger gives up both.
-The bank's system answers the VOID with the same sese.023, as the manual says. It begins off hold, and the bonds go.
-CANCEL=1 cancels instead, with the same result.
-
-Cause: `instruct` in crates/iso20022/src/requests/instruct.rs goes only by `Consent::is_withheld`, which the stream sets. The node's own
-copy of the hold does nothing for an offer that is lost. CONTROL=1 stops the gateway after the hold."""
+The bank's system answers the VOID with the same sese.023, and the bonds must stay.
+CANCEL=1 cancels instead. CONTROL=1 stops the gateway after the hold."""
 import os
 import time
 
@@ -42,7 +38,7 @@ def scenario():
     c.cli("offer", "receive", "100", "XS1", "--from", "bank-b", "--reference", "P-1", "--settle-from", day(), "--settle-by", day(1), "--as", "bank-a")
     if until(lambda: c.balance("bank-a", "XS1") == 100, 8):
         raise Broken("nobody released the sale, and 100 bonds have gone")
-    return "it began again on hold"
+    return "the repeat was not taken"
 
 
 run(scenario)

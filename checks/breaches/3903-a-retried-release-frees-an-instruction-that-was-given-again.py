@@ -1,50 +1,18 @@
 #!/usr/bin/env python3
-"""dates.md: "A release or an extension may be lost with [the log], but its revision is not, so a retry of it gets `ID_CONFLICT`", and "A change
-takes effect at most once, and never over one that its caller had not seen". (N48, N49, N184)
+"""docs/integrate/dates.md: "A change takes effect at most once, and never over one that its caller had not seen".
 
-Trigger: a payment is instructed on hold, released with an id and `if_revision` 0, and held again. `resume-log` loses all three. The bank
-instructs it again, on hold. The job that released it has lost its answer, and repeats the same call. The payment settles.
-
-Cause: the fix of 3602 takes lost revisions again only for what the resumed log has (`restriction` in core/recovery/retractions/repetition.rs
-returns None otherwise, and so does `offer_retraction`). What is given again begins at revision 0. The fix of 3604 covers this for grants.
+A payment is instructed on hold, released with an id and `if_revision` 0, and held again. `resume-log` loses all three. The bank
+instructs it again, on hold. The job that released it has lost its answer, and repeats the same call. The payment must not settle.
 
 CONTROL=1 keeps the instruction in the resumed log, and loses only the two changes.
 """
 import os
-import re
-import shutil
-import signal
 import time
 
+from disaster import copy_disks, go_on_from_the_copies, untold
 from harness import FAR, Broken, Cluster, leg, run, until
 
 CONTROL = bool(os.environ.get("CONTROL"))
-SEQUENCERS = [f"sequencer-{n}" for n in range(4)]
-
-
-def copy_disks(c):
-    c.send_signal(signal.SIGSTOP, *SEQUENCERS)
-    time.sleep(0.2)
-    for node in SEQUENCERS:
-        shutil.copytree(f"{c.dir}/nodes/{node}/data", f"{c.root}/{node}-old")
-    c.send_signal(signal.SIGCONT, *SEQUENCERS)
-    time.sleep(3)
-
-
-def go_on_from_the_copies(c):
-    def all_ready():
-        c.start(*[node for node in c.nodes if c.processes[node].poll() is not None])  # As `harbourline run` does.
-        return all(c.health(node)["ready"] for node in c.nodes)
-
-    c.kill(*SEQUENCERS)
-    c.wipe(*SEQUENCERS)
-    for node in SEQUENCERS:
-        os.rename(f"{c.root}/{node}-old", f"{c.dir}/nodes/{node}/data")
-    c.start(*SEQUENCERS)
-    assert until(lambda: all("LOG_LOST" in c.health(node).get("alarms", ()) for node in SEQUENCERS), 30), "the old disks were not noticed"
-    after = re.search(r"after offset (\d+)", c.cli("govern", "resume-log", check=False)).group(1)
-    c.cli("govern", "resume-log", "--lost-after", after)
-    assert until(all_ready, 60), "the ledger did not go on"
 
 
 def scenario():
@@ -72,7 +40,9 @@ def scenario():
     go_on_from_the_copies(c)
     instruct("a", hold=True)
     assert c.call("a", "instruction", party="a", **key)["hold"]
-    amend(**release)
+    with untold(c):
+        amend(**release)
+    instruct("b")
     c.fund("a", 100)
     if until(lambda: c.balance("b") == 100, 6):
         raise Broken("one release took effect twice, the second time over a confirmed hold, and the payment settled")

@@ -1,13 +1,8 @@
 #!/usr/bin/env python3
-"""offers.md: cancelling a matched offer "takes both sides", and a request can be withdrawn.
+"""docs/integrate/offers.md: cancelling a matched offer "takes both sides", and a request can be withdrawn.
 
-Trigger: the seller asks to cancel a matched trade, and withdraws that. Later the buyer does the same. The two requests never stand at once.
-`resume-log` loses all four changes, and the trade is then cancelled for good, which it was at no offset of either history.
-
-Cause: each node makes its party's request again, although the lost history withdrew it (`offer_retraction` in
-participant/src/snapshot/submissions/offers.rs). A hold would be as safe, and could be lifted.
-
-CONTROL=1 leaves out the buyer's request.
+The seller asks to cancel a matched trade, and withdraws that. Later the buyer does the same. The two requests never stand at once.
+`resume-log` loses all four changes, and the trade must stand. CONTROL=1 leaves out the buyer's request.
 """
 import os
 import time

@@ -1,49 +1,15 @@
 #!/usr/bin/env python3
-"""recovery.md, The way on: "Revocations, cancellations and holds survive." instructions.md: a call under an id that its party has cancelled
-gets CANCELLED (I34).
+"""docs/operate/recovery.md, The way on: a call that does not name the ticket changes nothing.
 
-An instruction and its confirmed cancellation are both lost with the log. A repeat of the same `Instruct` is then taken, and the payment
-settles. Had the party only put it on hold, the repeat would be on hold, and so would that of a cancelled offer.
-
-Cause: the fix of 3903 enters only amendments in the resumed log. `Consent::Instruction` is owed nothing if that log lacks the instruction
-(crates/participant/src/core/recovery/retractions/repetition.rs), so the node drops it.
-
-With CONTROL=1 the instruction is from before the loss."""
+An instruction and its confirmed cancellation are both lost with the log. A program that knows nothing of that repeats the `Instruct`.
+The payment must not settle. With CONTROL=1 the instruction is from before the loss."""
 import os
-import re
-import shutil
-import signal
 import time
 
+from disaster import copy_disks, go_on_from_the_copies, untold
 from harness import FAR, Broken, Cluster, leg, run, until
 
 CONTROL = bool(os.environ.get("CONTROL"))
-SEQUENCERS = [f"sequencer-{n}" for n in range(4)]
-
-
-def copy_disks(c):
-    c.send_signal(signal.SIGSTOP, *SEQUENCERS)
-    time.sleep(0.2)
-    for node in SEQUENCERS:
-        shutil.copytree(f"{c.dir}/nodes/{node}/data", f"{c.root}/{node}-old")
-    c.send_signal(signal.SIGCONT, *SEQUENCERS)
-    time.sleep(3)
-
-
-def go_on_from_the_copies(c):
-    def all_ready():
-        c.start(*[node for node in c.nodes if c.processes[node].poll() is not None])  # As `harbourline run` does.
-        return all(c.health(node)["ready"] for node in c.nodes)
-
-    c.kill(*SEQUENCERS)
-    c.wipe(*SEQUENCERS)
-    for node in SEQUENCERS:
-        os.rename(f"{c.root}/{node}-old", f"{c.dir}/nodes/{node}/data")
-    c.start(*SEQUENCERS)
-    assert until(lambda: all("LOG_LOST" in c.health(node).get("alarms", ()) for node in SEQUENCERS), 30), "the old disks were not noticed"
-    after = re.search(r"after offset (\d+)", c.cli("govern", "resume-log", check=False)).group(1)
-    c.cli("govern", "resume-log", "--lost-after", after)
-    assert until(all_ready, 60), "the ledger did not go on"
 
 
 def scenario():
@@ -64,11 +30,16 @@ def scenario():
     assert c.call("a", "cancel-instruction", party="a", **key)["state"] == "STATE_CANCELLED"
     time.sleep(1)
     go_on_from_the_copies(c)
-    instruct("a")
+    with untold(c):
+        repeated = instruct("a")
+    assert "error" not in instruct("b")
     c.fund("a", 100)
     if until(lambda: c.balance("b") == 100, 6):
         raise Broken("a repeat of an instruction whose cancellation had been confirmed was taken, and the payment settled")
-    return "the cancellation stands"
+    assert repeated["error"]["code"] == "LOG_RESUMED", repeated
+    assert "error" not in instruct("a")
+    assert until(lambda: c.balance("b") == 100, 30), "it does not settle even when it is given on purpose"
+    return "the repeat was refused, and the payment waited until it was given on purpose"
 
 
 run(scenario)

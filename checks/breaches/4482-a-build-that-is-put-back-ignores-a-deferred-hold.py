@@ -1,48 +1,47 @@
 #!/usr/bin/env python3
-"""docs/operate/recovery.md: "Revocations, cancellations and holds survive". This is what the fix of 2355 leaves.
+"""docs/operate/recovery.md: after `resume-log` the log goes on in format 7, "so nodes of an earlier release stop there".
 
-A payment is instructed under format 4, and put on hold after `govern upgrade`. `resume-log` loses both the upgrade and the hold. Before the upgrade is
-repeated, the payer's operator goes back to the release of format 5, in spite of HOLDS_DEFERRED. The cash arrives, and the payment settles.
-
-Cause: format 4 has no holds, so the hold is a row that only this build knows (participant/src/core/recovery/deferrals.rs).
-Needs $OLD_HARBOURLINE and $FORMAT_5_HARBOURLINE. CONTROL=1 restarts the node on this build."""
+A payment is instructed under format 6, and put on hold. `resume-log` loses the hold. The payer's node still runs the release of
+format 6, which knows of no freeze. The cash arrives, and the payment must not settle. Needs $FORMAT_6_HARBOURLINE."""
 import os
-import shutil
 import signal
 import time
 
-from disaster import SEQUENCERS, copy_disks, go_on_from_the_copies
+import harness
+from disaster import copy_disks, go_on_from_the_copies
 from harness import FAR, Broken, Cluster, leg, outcome, run, until
-from releases import release
 
 
-def scenario():
-    SEQUENCERS.pop()  # Format 4 has three or five.
-    with release(4):
-        c = Cluster({"central-bank": 1, "bank-a": 1, "bank-b": 1}, object_server=True)
+def scenario() -> str:
+    this_build, harness.BINARY = harness.BINARY, os.path.abspath(os.environ["FORMAT_6_HARBOURLINE"])
+    c = Cluster({"central-bank": 1, "bank-a": 1, "bank-b": 1}, sequencers=4)
     c.up()
     key = {"coordinator": "bank-b", "trade_id": "t"}
-    for party in "bank-a", "bank-b":
+
+    def instruct(party: str) -> None:
         assert outcome(c.call(party, "instruct", party=party, legs=[leg("bank-a", "bank-b", 100)], settle_by=FAR, **key)) == "PENDING"
+
+    instruct("bank-a")
+    instruct("bank-b")
     assert outcome(c.call("bank-b", "coordinate", sides=["bank-a", "bank-b"], settle_by=FAR, **key)) == "PENDING"
     time.sleep(2)
     copy_disks(c)
-    c.kill("objects-0")
-    c.cli("govern", "upgrade")
     assert c.call("bank-a", "amend-instruction", party="bank-a", hold="HOLD_ON", **key)["hold"]
-    time.sleep(2)
-    shutil.rmtree(c.dir + "/governance/changes")
-    c.send_signal(signal.SIGSTOP, *SEQUENCERS)
-    c.up("objects-0")
+
+    harness.BINARY = this_build
+    c.nodes.remove("bank-a")
+    others = [node for node in c.nodes if not node.startswith("sequencer")]
+    c.kill(*others, number=signal.SIGTERM)
+    c.start(*others)
     go_on_from_the_copies(c)
-    assert until(lambda: "HOLDS_DEFERRED" in c.health("bank-a").get("alarms", ()), 20), c.health("bank-a")
-    c.kill("bank-a", number=signal.SIGTERM)
-    with release(6 if os.environ.get("CONTROL") else 5):
-        c.up("bank-a")
+    instruct("bank-b")
+    if not until(lambda: c.processes["bank-a"].poll() is not None and "VERSION_MISMATCH" in c.log("bank-a"), 30):
+        raise Broken(f"the earlier release has not stopped: {c.health('bank-a')} {c.log('bank-a')[-400:]}")
+    c.up("bank-a")
     c.fund("bank-a", 100)
     if until(lambda: c.balance("bank-b") == 100, 15):
-        raise Broken("nobody released the payment, and it has settled")
-    return "the hold stands"
+        raise Broken("nobody gave the payment again, and it has settled")
+    return "the earlier release stopped, and the payment is frozen"
 
 
 run(scenario)

@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
-"""docs/integrate/offers.md: cancelling a matched offer "takes both sides", and a request can be withdrawn. This is what the fix of 3904 leaves.
+"""docs/integrate/offers.md: cancelling a matched offer "takes both sides", and a request can be withdrawn.
 
 The seller asks to cancel a matched trade. One of its replicas stops, and it withdraws the request at the other. Later the buyer asks to cancel.
-`resume-log` loses all three changes. The trade is then cancelled for good, although the two requests never stood at once.
-
-Cause: each replica repeats its own copies, and the one that was down has the request without its withdrawal.
+`resume-log` loses all three changes. The trade must stand, since the two requests never stood at once.
 CONTROL=1 stops that replica after the withdrawal."""
 import os
 import signal

@@ -1,5 +1,6 @@
 """Four sequencers go back to copies of their disks, and a governor resumes the log."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -35,3 +36,12 @@ def go_on_from_the_copies(c):
     after = re.search(r"after offset (\d+)", c.cli("govern", "resume-log", check=False)).group(1)
     c.cli("govern", "resume-log", "--lost-after", after)
     assert until(lambda: all_ready(c), 60), "the ledger did not go on"
+
+
+@contextlib.contextmanager
+def untold(c):
+    """Within this, the clients are programs that know nothing of the resumption, and repeat their calls."""
+    ticket = c.ticket
+    c.tell_the_ticket(None)
+    yield
+    c.tell_the_ticket(ticket)

@@ -32,6 +32,20 @@ def undated(instruction: str) -> str:
     return re.sub("<SttlmDt>.*?</SttlmDt>", f"<SttlmDt>{NO_DATE}</SttlmDt>", instruction)
 
 
+def headed(id: str, definition: str, document: str) -> str:
+    side = "<FIId><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></FIId>"
+    return f"""<RequestPayload><AppHdr xmlns="urn:iso:std:iso:20022:tech:xsd:head.001.001.03"><Fr>{side}</Fr><To>{side}</To>
+<BizMsgIdr>{id}</BizMsgIdr><MsgDefIdr>{definition}</MsgDefIdr><CreDt>2027-01-01T09:30:00Z</CreDt></AppHdr>
+{document}</RequestPayload>"""
+
+
+def ticketed(c: harness.Cluster, message: str) -> str:
+    """The message as a bank sends it once it has been told of the resumption."""
+    if "<AppHdr" not in message:
+        message = headed(f"T-{time.time_ns()}", message.partition("tech:xsd:")[2].partition('"')[0], message)
+    return message.replace("</MsgDefIdr>", f"</MsgDefIdr><BizSvc>ticket.{c.ticket}</BizSvc>", 1)
+
+
 class Gateway:
     def __init__(self, c, name, *words):
         self.c, self.name, self.folder, self.count = c, "gateway-" + name, Path(f"{c.root}/gateway-{name}"), 0

@@ -70,6 +70,7 @@ class Api:
             False  # whether a share of the calls goes as JSON over HTTP, and streams have allegements and changes
         )
         self.highest = 0
+        self.ticket = None  # what `resume-log` has last printed
         self.earliest = {}  # (node, party, method): the offset that came with the last HISTORY_PRUNED
         self.last = threading.local()  # `retry_after_ms` of this thread's last error
         self.exchange = None  # in an extended run
@@ -105,6 +106,7 @@ class Api:
         if token is None:
             token = self.cluster.tokens.get(node) or self.token(node, [caller], [caller])
         metadata = [("authorization", f"Bearer {token}")] if token else []
+        metadata += [("harbourline-ticket", self.ticket)] if self.ticket else []
         request = getattr(self.pb, f"{method}Request")(**fields)
         if self.wide and random.random() < HTTP_SHARE:
             answer_type = getattr(self.pb, self.methods[method].output_type.name)

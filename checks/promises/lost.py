@@ -59,9 +59,16 @@ def _takes_the_way_on(f, kept, told=None, whole=False):
         return
     through = int((re.search(r"through offset (\d+)", asked.stdout) or named)[1])
     f.record.add("given_up", after=int(named[1]), through=through, kept=kept, told=told, whole=whole)
-    f.expects("L2", "`resume-log` goes on", lambda: not _resume_log(f, "--lost-after", named[1]).returncode, WAY_ON_S)
 
+    def goes_on():
+        done = _resume_log(f, "--lost-after", named[1])
+        if ticket := re.search(r"the ticket ([0-9a-f]{16})", done.stdout):
+            api.ticket = ticket[1]
+        return not done.returncode
+
+    f.expects("L2", "`resume-log` goes on", goes_on, WAY_ON_S)
     f.expects("L2", "every node is ready", lambda: _all_ready(f), WAY_ON_S)
+    f.trading.grant_standing_mandates(f.probe_rng)
     for party in PARTIES if told > through else ():
         for node in nodes_of(party):
             calls = {"FollowUpdates": {"after": told}, "GetBalances": {"at": api.pb.ReadAt(exactly=told)}}

@@ -106,7 +106,7 @@ class Trading:
         terms = {"rights": rights, "limit": limit, "expires_at": expires_at}
         return self.api.pb.Mandate(grantee=grantee, instruments=list(ISSUER), **terms)
 
-    def open_accounts(self, rng):
+    def grant_standing_mandates(self, rng):
         next_year = int((time.time() + 365 * 86400) * 1e6)
         rights = ["RIGHT_RECEIVE", "RIGHT_SEND", "RIGHT_ISSUE", "RIGHT_REDEEM"]
         for grantor in (party for party in PARTIES if party != WARD):
@@ -117,6 +117,9 @@ class Trading:
                     break
                 time.sleep(1)
             assert not error, f"{grantor} cannot grant its mandates: {error}"
+
+    def open_accounts(self, rng):
+        self.grant_standing_mandates(rng)
         for instrument, issuer in ISSUER.items():
             for owner in TRADERS:
                 # One holding is a single contract, so that trades fight over it.

@@ -102,7 +102,7 @@ def offers_match_though_their_opening_moves() -> str:
 
 
 @scenario
-def holds_outlast_a_lost_log() -> str:
+def a_lost_log_freezes_what_was_held() -> str:
     """I46"""
     c, cash, a, b = bank("backup_interval_ms = 500", replicas=2)
     twins, names = [a, Party(c, "bank-a", 1)], ["held", "shortened", "kept"]
@@ -128,16 +128,16 @@ def holds_outlast_a_lost_log() -> str:
     c.start("bank-a", "bank-a-1", *SEQUENCERS)
     assert way_on(c) < int(amendments[0]["offset"]), "the amendments were not lost"
     must(all_serve(c, 90), "not all nodes serve after the way on")
-    time.sleep(8)
     issue(cash, "bank-a", 100)
+    deal(a, b, "kept", 10, 900)
     must(until(lambda: state(a.instruction("bank-b", "kept")) == "SETTLED", 40), a.instruction("bank-b", "kept"))
     time.sleep(4)
     for twin in twins:
         ends = [state(twin.instruction("bank-b", name)) for name in names]
         offer = twin.call("offer", party="bank-a", reference="held")
-        must(ends == ["PENDING", "EXPIRED", "SETTLED"] and (state(offer), offer["hold"]) == ("PENDING", True), ends, offer)
-    must(c.balance("bank-b") == 10, "more was paid than the one trade that was left alone")
-    return "two holds and an earlier deadline were made again after `resume-log` had given them up"
+        must(ends == ["PENDING", "PENDING", "SETTLED"] and state(offer) == "PENDING", ends, offer)
+    must(c.balance("bank-b") == 10, "more was paid than the one trade that was given again")
+    return "after `resume-log` had given up two holds and an earlier deadline, only what was given again settled"
 
 
 @scenario

@@ -20,12 +20,12 @@ def what_was_taken_back_stays_so():
     say("seed", seed := int(os.environ.get("SEED") or random.getrandbits(32)))
     rng, twins, tried = random.Random(seed), ["bank-a", "bank-a-1"], []
     c, cash, a, b = bank("backup_interval_ms = 500", replicas=2, more={"mallory": 1})
-    mallory, withdrawals = Party(c, "mallory"), lambda: sum(c.log(node).count("CONSENT_WITHDRAWN") for node in twins)
+    mallory = Party(c, "mallory")
     issue(cash, "bank-a", 100)
     for turn in range(4):
         for grantee in "mallory", "central-bank", "bank-b":
             c.grant("bank-a", grantee, "EUR")
-        amount, withdrawn = c.balance("bank-a") + 1000, withdrawals()
+        amount = c.balance("bank-a") + 1000
         deal(a, b, "cancelled-%d" % turn, amount, 900), deal(a, b, "kept-%d" % turn, amount + 1, 900)
         time.sleep(1), copy_disks(c, SEQUENCERS + twins, turn), time.sleep(2)
 
@@ -54,17 +54,17 @@ def what_was_taken_back_stays_so():
             must(until(lambda: taken[-1:] == ["ABORTED NO_MANDATE"] or "COMMITTED" in taken, 30), tried[-1], taken[-3:])
         must("COMMITTED" not in taken and c.balance("mallory") == 0, tried[-1], ": the grantee took cash under a mandate that had been taken back")
 
-        is_withdrawn = withdrawals() > withdrawn
-        listed = [str(Party(c, "bank-a", replica).call("mandates", grantor="bank-a")) for replica in (0, 1)]
-        must(all(("bank-b" in one) != is_withdrawn for one in listed), tried[-1], ": consent withdrawn:", is_withdrawn, listed)
-        c.grant("bank-a", "central-bank", "EUR"), issue(cash, "bank-a", 2 * amount + 1)
+        listed = [one for replica in (0, 1) for one in Party(c, "bank-a", replica).call("mandates", grantor="bank-a")["mandates"]]
+        must(listed and all(one["frozen"] for one in listed), tried[-1], ": not every mandate is frozen:", listed)
+        c.grant("bank-a", "central-bank", "EUR")
+        assert outcome(cash.pay(leg("central-bank", "bank-a", 2 * amount + 1, kind="KIND_ISSUE"), retry=True)) == "COMMITTED"
+        b.instruct("bank-b", "cancelled-%d" % turn, leg("bank-a", "bank-b", amount), settle_by=ahead(900))
+        deal(a, b, "kept-%d" % turn, amount + 1, 900)
         ends = lambda replica: [state(Party(c, "bank-a", replica).instruction("bank-b", "%s-%d" % (id, turn))) for id in ("cancelled", "kept")]
-        expected = ["CANCELLED", "CANCELLED" if is_withdrawn else "SETTLED"]
-        must(until(lambda: ends(0) == ends(1) == expected, 40), tried[-1], ": consent withdrawn:", is_withdrawn, "and the instructions are", ends(0), ends(1))
+        must(until(lambda: ends(0) == ends(1) == ["PENDING", "SETTLED"], 40), tried[-1], ": the instructions are", ends(0), ends(1))
         must(c.shows("bank-b", "bank-b", "cancelled-%d" % turn) != "COMMITTED", tried[-1], ": a cancelled instruction settled")
-        say("consent withdrawn:", is_withdrawn)
     must(a.history()[0] == Party(c, "bank-a", 1).history()[0], "the twins' histories differ")
-    return "revocations and cancellations outlasted four disasters, under seed %d" % seed
+    return "only what was given again counted after four disasters, under seed %d" % seed
 
 
 @scenario

@@ -42,6 +42,7 @@ def status_says(c, code):
 def goes_on(c, after, seconds=60):
     """Every node that runs becomes ready, a payment commits, and none has been lost."""
     must(all_serve(c, seconds), "after", after, unready(c))
+    c.grant_again("bank-a", "bank-b")
     a, answers = Party(c, "bank-a"), []
     pays = lambda: answers.append(a.pay(leg("bank-a", "bank-b", 1), retry=True)) or outcome(answers[-1]) == "COMMITTED"
     must(until(pays, 20), "after", after, answers[-1])

@@ -67,7 +67,7 @@ class Party:
     def once(self, path, **body):
         try:
             link = self.local.link = getattr(self.local, "link", None) or self.c.connect(self.name, self.replica)
-            link.request("POST", "/v1/" + path, json.dumps(body), self.headers)
+            link.request("POST", "/v1/" + path, json.dumps(body), self.headers | ({"harbourline-ticket": self.c.ticket} if self.c.ticket else {}))
             return json.load(link.getresponse())
         except (OSError, ValueError, http.client.HTTPException) as error:
             self.local.link = None
@@ -131,6 +131,7 @@ def bank(settings="", replicas=1, more={}, **options):
 
 
 def issue(cash, owner, amount, **more):
+    cash.c.grant_again(owner)
     answer = cash.pay(leg("central-bank", owner, amount, kind="KIND_ISSUE", **more), retry=True, expires_at=ahead(60))
     assert outcome(answer) == "COMMITTED", answer
     return int(answer["offset"])

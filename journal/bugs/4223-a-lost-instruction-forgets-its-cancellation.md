@@ -6,8 +6,6 @@
 
 **The cause.** Only amendments are entered as lost changes, and the cancellation is dropped if the log lacks its instruction. The fix of 3903 left this case.
 
-**The fix.** **This is open.** No fix has been tried.
+**The fix.** With [freezing](../freezing-after-a-resumption.md), a repeat that does not name the ticket gets `LOG_RESUMED`.
 
-**Which test shows it.** Its script, which is expected to fail.
-
-**The cost.** None so far.
+**Which test shows it.** Its script, which also shows that the instruction settles once it is given on purpose.

@@ -4,6 +4,6 @@
 
 **How it showed.** After `resume-log`, a gateway that has also lost its state takes a void release under a new id for a new one.
 
-**Why it stays.** No fix exists. A bank that means to lift the hold sends the same bytes to the same empty state and the same ledger, and must be obeyed.
+**The fix.** This entry once said that none exists, since a bank that means to lift the hold sends the same bytes. With [freezing](../freezing-after-a-resumption.md) it does not: it names the ticket.
 
-**Which test shows it.** Its script, which is expected to fail.
+**Which test shows it.** Its script.

@@ -6,6 +6,6 @@
 
 **The cause.** Format 4 has no holds, so the hold is a row that only this build knows.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** `resume-log` now raises the ledger to format 7 as it does the [freezing](../freezing-after-a-resumption.md), so an earlier build stops at that entry. No hold is deferred any more.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** Its script.

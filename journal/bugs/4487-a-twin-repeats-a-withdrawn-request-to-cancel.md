@@ -6,6 +6,6 @@
 
 **The cause.** Each replica repeats its own copies, and that one had no copy of the withdrawal.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** With [freezing](../freezing-after-a-resumption.md), nothing is made again.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** Its script.

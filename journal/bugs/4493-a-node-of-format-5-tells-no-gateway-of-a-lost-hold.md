@@ -6,6 +6,6 @@
 
 **The cause.** Only this build says with `UNKNOWN_OFFER` that it has a copy of a lost hold.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** `resume-log` now raises the ledger to format 7 as it does the [freezing](../freezing-after-a-resumption.md), so an earlier build stops at that entry.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** The script of [4482](4482-a-build-that-is-put-back-ignores-a-deferred-hold.md).

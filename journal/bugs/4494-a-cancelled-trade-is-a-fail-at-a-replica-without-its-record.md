@@ -6,6 +6,6 @@
 
 **The cause.** That replica has no record of the first cancellation. Why it does not learn the offset from the resumed log is not known.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** With [freezing](../freezing-after-a-resumption.md), only the log decides. The cancellation is lost, so the trade is open and frozen, and every replica lists it as a fail.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** Its script, which now compares the two replicas with the resumed log.

@@ -10,7 +10,7 @@ use crate::bank::{
     run, ticketed, with,
 };
 use crate::support::disaster::{has_the_resumed_log, resume_from_the_last_replica};
-use crate::support::trading::{fund, party};
+use crate::support::trading::{fund, party, trust};
 use crate::support::{TestCluster, eventually};
 
 fn named(xml: &str, id: &str) -> String {
@@ -97,7 +97,7 @@ async fn a_frozen_instruction_is_reported_and_settles_once_both_banks_have_sent_
     buyer.send(&ticketed(&test, BUY));
     seller.send(&ticketed(&test, &SELL.replace("<SttlmParams>", &format!("<SttlmParams>{HOLD}"))));
     seller.expect("sese.024", &["PREA"]).await;
-    assert_eq!(run(&test, "offers show S/204 --as bank-b")["settled_quantity"], 0);
+    assert_eq!(run(&test, "offers show S/204 --as bank-b")["settled_quantity"], "0");
     seller.send(&ticketed(&test, &modification("release", "S/204", RELEASE)));
     seller.expect("sese.025", &[]).await;
 }
@@ -221,6 +221,7 @@ async fn a_party_gets_what_it_has_missed_while_the_token_lacked_it() {
     use_profile(wide);
     bank.restart();
     crate::support::trading::trust(test.cluster(), "bank-a", "central-bank", &["EUR"]).await;
+    trust(test.cluster(), "bank-a", "central-bank", &["EUR"]).await;
     run(&test, "issue 400 EUR --to pension-fund --as central-bank");
     bank.expect("camt.054", &["pension-fund", ">4.00<"]).await;
     bank.collect();
