@@ -68,7 +68,11 @@ impl BackOffice {
         Feed(self.command(name).spawn().unwrap())
     }
 
+    /// On a resumed log, the payee first gives its mandate again.
     async fn pay(&self, id: &str, amount: u64) -> Offset {
+        if self.test.profile("bank-c").ticket.is_some() {
+            trust(self.test.cluster(), "bank-c", "bank-a", &["EUR"]).await;
+        }
         commit(self.test.cluster(), payment(id, amount)).await.offset
     }
 

@@ -13,6 +13,9 @@ use crate::support::disaster::{has_the_resumed_log, resume_from_the_last_replica
 use crate::support::trading::{fund, party, trust};
 use crate::support::{TestCluster, eventually};
 
+const UNDATED_SALE: &str =
+    "offer deliver 100000 XS0001 --to bank-a --settle-within 1h --as bank-b --reference S";
+
 fn named(xml: &str, id: &str) -> String {
     with(xml, &[("TxId", id), ("FaceAmt", id)])
 }
@@ -296,10 +299,7 @@ async fn an_offer_without_a_date_that_was_reported_before_this_state_began_can_b
 
 /// Returns the instruction that answers the offer's allegement.
 pub async fn allege_without_a_date(test: &TestCluster, buyer: &mut Bank) -> String {
-    run(
-        test,
-        "offer deliver 100000 XS0001 --to bank-a --settle-within 1h --as bank-b --reference S",
-    );
+    run(test, UNDATED_SALE);
     let alleged = buyer.expect("sese.028", &[]).await;
     with(BUY, &[("SttlmDt", field(&alleged, "SttlmDt")), ("Pmt", "FREE"), ("Amt", "0")])
 }
@@ -315,6 +315,8 @@ async fn a_void_instruction_matches_an_offer_without_a_date_again() {
     resume_from_the_last_replica(&test).await;
 
     buyer.expect("sese.024", &["VOID"]).await;
+    has_the_resumed_log(&test, "bank-b").await;
+    run(&test, UNDATED_SALE);
     buyer.send(&ticketed(&test, &instruction));
     fund(test.cluster(), "bank-b", "XS0001", 100_000).await;
     buyer.expect("sese.025", &[]).await;

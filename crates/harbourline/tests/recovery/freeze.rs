@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use client::{Client, Order, Wait};
 use ledger::{
-    Code, Coordination, Instruction, InstructionState, Obstacle, Offset, Revocation, Term,
+    Code, Coordination, Instruction, InstructionState, Leg, LegKind, Obstacle, Offset, Revocation, Term,
 };
 
 use crate::disks::wipe;
 use crate::lost_majority::{market, pay, resume_from_the_third};
 use crate::support::disaster::has_the_resumed_log;
-use crate::support::trading::{balance, fund, leg, party, trade, trust};
+use crate::support::trading::{balance, commit, leg, party, trade, trust};
 use crate::support::{self, TestCluster, eventually, failure, harbourline, success};
 
 /// All that follows this will be given up.
@@ -53,7 +53,7 @@ async fn a_revoked_mandate_allows_nothing_though_no_disk_and_no_backup_has_its_r
     has_the_resumed_log(&test, "bank-c").await;
 
     assert_eq!(take(&test, "frozen").await, Some(Code::NoMandate));
-    let listed = success(&mut cli(&test, "mandate list --grantee bank-c --as bank-a"));
+    let listed = success(&mut cli(&test, "mandate list bank-c --as bank-a"));
     assert_eq!(listed["mandates"][0]["frozen"], true);
     trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
     assert_eq!(take(&test, "thawed").await, None);
@@ -96,7 +96,9 @@ async fn neither_a_kept_instruction_nor_the_retry_of_a_lost_one_settles_after_a_
         assert_eq!(retry.unwrap_err().code, Code::LogResumed);
         agree(&test.client("bank-c").await, id).await;
     }
-    let funded_at = fund(test.cluster(), "bank-a", "EUR", 5000).await.offset;
+    trust(test.cluster(), "bank-a", "central-bank", &["EUR"]).await;
+    let issue = Leg { kind: LegKind::Issue { contracts: 1 }, ..leg("central-bank", "bank-a", "EUR", 5000) };
+    let funded_at = commit(test.cluster(), trade("central-bank", "more", vec![issue])).await.offset;
     let (payer, kept) = (test.client("bank-a").await, side("bank-a", "kept"));
     let status = async || payer.instruction(&kept.party, &kept.key).await.unwrap();
     assert!(status().await.waiting_for.contains(&Obstacle::Frozen));
