@@ -75,6 +75,7 @@ fn lost_changes_to_the_registry_are_ordered_before_whatever_has_waited_for_the_l
     world.resume_log();
     world.say(member, "a thief's");
     assert_eq!(world.members[member].texts()[2..], ["first", "second", "third", "a thief's"]);
+    assert!(stream::LastResumption::of(&world.members[member].read[2]).is_some());
 }
 
 /// Marks are synced in a cycle, so it tries every phase of that.
