@@ -139,6 +139,7 @@ pub struct Clients {
     reads: Vec<Read>,
     /// Whether what they are told may be undone, so that they do not read or follow.
     is_written_off: bool,
+    ticket: Option<stream::Ticket>,
 }
 
 impl Clients {
@@ -211,6 +212,7 @@ impl Clients {
             streams: parties.map(|party| Stream { party, batches: Vec::new() }).collect(),
             reads: Vec::new(),
             is_written_off: false,
+            ticket: None,
         }
     }
 
@@ -301,7 +303,13 @@ impl Clients {
 
     /// The operator has told them of the ticket, if there is a new one.
     pub fn hear_the_operator(&mut self, env: &mut Environment) {
-        self.mandates.thaw(env);
+        let ticket = env.witness.log.roster.ticket();
+        if std::mem::replace(&mut self.ticket, ticket) != ticket {
+            self.mandates.thaw(env);
+            if !self.is_written_off {
+                self.back_offices.thaw(env);
+            }
+        }
     }
 
     /// They give up all that they have handed in so far.

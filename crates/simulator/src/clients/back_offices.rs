@@ -86,6 +86,25 @@ enum Task {
     Look,
 }
 
+impl BackOffices {
+    /// After a resumption, they give again what they had given in the plain way, and have not taken back.
+    pub fn thaw(&mut self, env: &mut Environment) {
+        for (index, chore) in self.chores.iter_mut().enumerate() {
+            let plan = &mut self.plans[chore.plan];
+            // Its time has run on while it was frozen.
+            plan.must_settle = false;
+            if matches!(chore.task, Task::Instruct(..) | Task::Coordinate(..))
+                && plan.mixed_until.is_none()
+                && !plan.is_cancelled
+                && std::mem::take(&mut chore.is_done)
+            {
+                env.tally.count(Group::Recovery, "instructions that were given again");
+                Event::Chore(index).after(env, millis(1));
+            }
+        }
+    }
+}
+
 impl Plan {
     fn new(deal: TradeIndex, key: TradeKey, parties: Vec<PartyId>, settle_by: Offset) -> Self {
         Self {

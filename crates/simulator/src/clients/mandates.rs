@@ -32,7 +32,6 @@ struct Request {
 
 #[derive(Default)]
 pub struct Mandates {
-    thawed_under: Option<stream::Ticket>,
     requests: Vec<Request>,
     calls: Vec<(usize, Call<ChangeMandates>)>,
 }
@@ -117,12 +116,8 @@ impl Mandates {
         self.begin(env, Change { grantor, revoke, grant }, false);
     }
 
-    /// Once for each resumption, the grantors grant again most of what they intend.
+    /// After a resumption, the grantors grant again most of what they intend.
     pub fn thaw(&mut self, env: &mut Environment) {
-        let ticket = env.witness.log.roster.ticket();
-        if std::mem::replace(&mut self.thawed_under, ticket) == ticket {
-            return;
-        }
         let (world, now) = (&env.consortium.world, env.witness.log.head().offset);
         for grantor in world.party_ids() {
             let mut grant = self.model(env, Vec::new()).intended_by(grantor);
