@@ -264,7 +264,9 @@ impl LedgerSnapshot<'_> {
         &self,
         MandateChange { grantor, revoke, grant, id, .. }: &MandateChange,
     ) -> DedupKey {
-        self.dedup_key(&("mandates", grantor, id, revoke, grant))
+        let change = ("mandates", grantor, id, revoke, grant);
+        // Under another ticket it is a new decision, which must thaw what it grants.
+        self.context.ticket().map_or_else(|| self.dedup_key(&change), |it| self.dedup_key(&(change, it)))
     }
 
     /// Those that have not been revoked or expired.
