@@ -7,5 +7,6 @@ pub const TICKET_HEADER: &str = "harbourline-ticket";
 /// Empty text names none.
 pub fn parse_ticket(text: &str) -> Result<Option<Ticket>, Problem> {
     let ticket = (!text.is_empty()).then(|| text.parse()).transpose();
-    ticket.map_err(|why| Problem::new(Code::InvalidRequest, format!("The ticket is wrong, as {why}")))
+    ticket
+        .map_err(|why| Problem::new(Code::InvalidRequest, format!("The ticket is wrong, as {why}")))
 }

@@ -15,8 +15,8 @@ use bytes::Bytes;
 use envelope::PublicKeys;
 use serde::{Deserialize, Serialize};
 use stream::{
-    Amendment, Charter, Council, Delivery, LastResumption, MemberId, Ticket, MemberPolicy, Pins, Policy, RotationHashes,
-    Timestamp,
+    Amendment, Charter, Council, Delivery, LastResumption, MemberId, MemberPolicy, Pins, Policy,
+    RotationHashes, Ticket, Timestamp,
 };
 
 use crate::codec::{decode, encode};

@@ -269,7 +269,9 @@ impl fmt::Display for Obstacle {
             Self::InstructedOtherwise(party) => write!(f, "{party}, which instructed otherwise"),
             Self::CancelledBy(party) => write!(f, "{party}, which has cancelled"),
             Self::SideCancelled => write!(f, "another side, which has cancelled"),
-            Self::Frozen => write!(f, "its party to give it again, as the resumed log has frozen it"),
+            Self::Frozen => {
+                write!(f, "its party to give it again, as the resumed log has frozen it")
+            }
             Self::Funds(instrument) => write!(f, "its own {instrument}"),
             Self::Node(Some(party)) => write!(f, "the node of {party}"),
             Self::Node(None) => write!(f, "the mediator"),

@@ -42,9 +42,13 @@ pub struct Freeze {
 #[derive(Clone, Copy, Debug, Hash, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     /// It files the instruction, or thaws it.
-    Give { holds: bool },
+    Give {
+        holds: bool,
+    },
     Hold,
-    Release { revision: u8 },
+    Release {
+        revision: u8,
+    },
     Cancel,
 }
 
@@ -121,7 +125,9 @@ impl Freeze {
                 Some(Row { is_held, is_frozen: false, was_thawed: true, ..revised })
             }
             (Kind::Hold, Stage::Open) => Some(Row { is_held: true, ..revised }),
-            (Kind::Release { revision }, Stage::Open) if row.is_held && revision == row.revision => {
+            (Kind::Release { revision }, Stage::Open)
+                if row.is_held && revision == row.revision =>
+            {
                 Some(Row { is_held: false, ..revised })
             }
             (Kind::Cancel, Stage::Open) => Some(Row { stage: Stage::Over, ..row }),
@@ -167,12 +173,14 @@ impl Model for Freeze {
         if state.calls.len() < self.calls {
             let [give, give_held] = [false, true].map(|holds| Kind::Give { holds });
             let release = Kind::Release { revision: row.revision };
-            actions.extend([give, give_held, Kind::Hold, release, Kind::Cancel].map(Action::Decide));
+            actions
+                .extend([give, give_held, Kind::Hold, release, Kind::Cancel].map(Action::Decide));
         }
         if state.log.len() < ENTRIES + usize::from(state.resumptions) {
             for call in state.calls.iter().copied().filter(|it| self.takes(state, *it)) {
                 actions.push(Action::Sequence(call));
-                actions.extend(self.lacks(Weakening::TicketAtTheDoor).then_some(Action::Queue(call)));
+                actions
+                    .extend(self.lacks(Weakening::TicketAtTheDoor).then_some(Action::Queue(call)));
             }
             match row.stage {
                 Stage::Open if !row.is_held && !row.is_frozen => actions.push(Action::Attempt),
@@ -192,7 +200,8 @@ impl Model for Freeze {
             Action::Decide(kind) => {
                 self.apply(row, kind)?;
                 state.calls.insert(Call { kind, ticket: row.ticket }).then_some(())?;
-                state.is_withheld &= !matches!(kind, Kind::Give { holds: false } | Kind::Release { .. });
+                state.is_withheld &=
+                    !matches!(kind, Kind::Give { holds: false } | Kind::Release { .. });
             }
             Action::Queue(call) => _ = state.queued.insert(call),
             Action::Sequence(call) => {

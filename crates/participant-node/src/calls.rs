@@ -53,7 +53,9 @@ impl Node for Metered<'_> {
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {
         let bytes = submission.quota_bytes();
-        self.shared.send(submission).inspect(|()| self.caller.iter().for_each(|it| it.account.count_sent(bytes)))
+        self.shared
+            .send(submission)
+            .inspect(|()| self.caller.iter().for_each(|it| it.account.count_sent(bytes)))
     }
 }
 

@@ -394,7 +394,11 @@ impl Stage {
         let delivery = record.delivery_to(MemberId::MEDIATOR, MemberId::GOVERNANCE, at);
         let roster = delivery.and_then(|it| self.registry.roster.resumed_by(&it));
         (self.now, self.registry.roster) = (at, roster.expect("it is such a record"));
-        self.log.push(Sequenced { timestamp: at, sender: MemberId::GOVERNANCE, submission: record });
+        self.log.push(Sequenced {
+            timestamp: at,
+            sender: MemberId::GOVERNANCE,
+            submission: record,
+        });
         self.run();
     }
 

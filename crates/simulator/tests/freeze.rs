@@ -8,8 +8,8 @@ use std::time::Duration;
 use harbourline_simulator::stage::{Stage, key, legs, member, offer, party, trade};
 use ledger::InstructionState::{Cancelled, Settled, Unmatched};
 use ledger::{
-    Amendment, Amount, Code, Controls, Coordination, Instruction, MandateTerms, Obstacle, Offer, OfferFilter,
-    Offset, Outcome, Priority, Problem, Rights, Term, TradeState,
+    Amendment, Amount, Code, Controls, Coordination, Instruction, MandateTerms, Obstacle, Offer,
+    OfferFilter, Offset, Outcome, Priority, Problem, Rights, Term, TradeState,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -34,7 +34,12 @@ fn hold(is_on: bool) -> Amendment {
     Amendment { hold: Some(is_on), ..Amendment::NONE }
 }
 
-fn give(stage: &mut Stage, side: &str, name: &str, controls: Controls) -> Result<TradeState, Problem> {
+fn give(
+    stage: &mut Stage,
+    side: &str,
+    name: &str,
+    controls: Controls,
+) -> Result<TradeState, Problem> {
     let side = Instruction { party: party(side), key: key(name), legs: legs(PAYMENT), sides: None };
     stage.instruct_with(side, Term::SettleBy(DEADLINE), controls)
 }
@@ -191,7 +196,8 @@ fn a_mandate_allows_nothing_until_it_is_granted_again_which_does_not_refill_it()
     let mut stage = Stage::default();
     stage.fund("a", "100 EUR");
     let (limit, total_limit) = (Amount::MAX, Amount::new(25).ok());
-    let terms = MandateTerms { rights: Rights::TRANSFER, limit, total_limit, expires_at: Offset::MAX };
+    let terms =
+        MandateTerms { rights: Rights::TRANSFER, limit, total_limit, expires_at: Offset::MAX };
     stage.grant("a", "b", terms);
     let take = |stage: &mut Stage, name| {
         stage.submit(&trade(name, PAYMENT)).unwrap();
@@ -261,7 +267,10 @@ fn an_offer_that_is_made_again_keeps_what_has_settled_and_takes_the_hold_that_it
     assert_eq!(stage.offer("b", "o").settled_quantity, 4);
     stage.amend_offer("b", "o", hold(false)).unwrap();
     pass(&mut stage);
-    assert_eq!((stage.offer("b", "o").state, stage.balance("b", "BOND", "registrar")), (Settled, 10));
+    assert_eq!(
+        (stage.offer("b", "o").state, stage.balance("b", "BOND", "registrar")),
+        (Settled, 10)
+    );
 }
 
 #[test]

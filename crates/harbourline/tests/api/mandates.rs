@@ -101,7 +101,8 @@ async fn a_mandate_ends_when_it_is_revoked_or_expires() {
 
     for (id, instruments) in [("named", vec!["EUR".parse().unwrap()]), ("all", Vec::new())] {
         grant(&grantor, mandate(100, Offset::MAX)).await;
-        let listed = MandateStatus { mandate: mandate(100, Offset::MAX), used: None, is_frozen: false };
+        let listed =
+            MandateStatus { mandate: mandate(100, Offset::MAX), used: None, is_frozen: false };
         assert_eq!(on_file().await, [listed]);
         assert_eq!(collect(&grantee, &format!("before-{id}"), &[1]).await, Outcome::Committed);
         let revocation = Revocation { grantee: party("bank-c"), instruments };

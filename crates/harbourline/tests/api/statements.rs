@@ -261,7 +261,9 @@ async fn a_close_in_lost_history_lists_its_fails_by_the_resumed_log_alone() {
     has_the_resumed_log(&monday.0, "bank-b").await;
     let fails = monday.fails("2031-03-03");
     assert_eq!(fails.as_array().unwrap().len(), 3, "{fails}");
-    assert!([-5, -7, -8].iter().all(|it| fails.as_array().unwrap().contains(&json!([it, "UNSETTLED"]))));
+    assert!(
+        [-5, -7, -8].iter().all(|it| fails.as_array().unwrap().contains(&json!([it, "UNSETTLED"])))
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

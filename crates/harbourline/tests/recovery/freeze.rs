@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use client::{Client, Order, Wait};
 use ledger::{
-    Code, Coordination, Instruction, InstructionState, Leg, LegKind, Obstacle, Offset, Revocation, Term,
+    Code, Coordination, Instruction, InstructionState, Leg, LegKind, Obstacle, Offset, Revocation,
+    Term,
 };
 
 use crate::disks::wipe;
@@ -66,7 +67,8 @@ fn member_of(test: &TestCluster, node: &str) -> String {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn neither_a_kept_instruction_nor_the_retry_of_a_lost_one_settles_after_a_lost_cancellation() {
+async fn neither_a_kept_instruction_nor_the_retry_of_a_lost_one_settles_after_a_lost_cancellation()
+{
     let test = market(support::consortium(3)).await;
     let (payer, payee) = (test.client("bank-a").await, test.client("bank-c").await);
     let term = Term::SettleBy(payer.now().await.unwrap().plus(Duration::from_secs(3600)));
@@ -97,7 +99,8 @@ async fn neither_a_kept_instruction_nor_the_retry_of_a_lost_one_settles_after_a_
         agree(&test.client("bank-c").await, id).await;
     }
     trust(test.cluster(), "bank-a", "central-bank", &["EUR"]).await;
-    let issue = Leg { kind: LegKind::Issue { contracts: 1 }, ..leg("central-bank", "bank-a", "EUR", 5000) };
+    let issue =
+        Leg { kind: LegKind::Issue { contracts: 1 }, ..leg("central-bank", "bank-a", "EUR", 5000) };
     let funded_at = commit(test.cluster(), trade("central-bank", "more", vec![issue])).await.offset;
     let (payer, kept) = (test.client("bank-a").await, side("bank-a", "kept"));
     let status = async || payer.instruction(&kept.party, &kept.key).await.unwrap();
@@ -113,7 +116,8 @@ async fn neither_a_kept_instruction_nor_the_retry_of_a_lost_one_settles_after_a_
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_change_needs_the_ticket_of_the_last_resumption_and_a_read_needs_none() {
     let test = market(support::consortium(3)).await;
-    let revoke = |ticket: &str| cli(&test, &format!("mandate revoke bank-c --as bank-a --ticket {ticket}"));
+    let revoke =
+        |ticket: &str| cli(&test, &format!("mandate revoke bank-c --as bank-a --ticket {ticket}"));
     assert_eq!(failure(&mut revoke("0123456789abcdef")).0, "LOG_RESUMED");
     begin_the_loss(&test).await;
     resume(&test).await;

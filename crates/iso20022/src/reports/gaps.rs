@@ -36,11 +36,7 @@ impl Note {
 }
 
 impl Tables<'_> {
-    fn retract_after(
-        &mut self,
-        shared: Offset,
-        void_at: Offset,
-    ) -> Result<(), GatewayError> {
+    fn retract_after(&mut self, shared: Offset, void_at: Offset) -> Result<(), GatewayError> {
         for (party, reference, mut note) in self.notes_changed_after(shared)? {
             note.wind_back(shared);
             self.notes.put((party.as_str(), reference.as_str()), &note)?;

@@ -1,7 +1,9 @@
 //! Cancels and modifies offers.
 
 use client::Client;
-use ledger::{Amendment, Code, Controls, InstructionState, Obstacle, OfferStatus, Party, Problem, Reference};
+use ledger::{
+    Amendment, Code, Controls, InstructionState, Obstacle, OfferStatus, Party, Problem, Reference,
+};
 
 use super::{Case, Stop};
 use crate::GatewayError;
@@ -231,7 +233,9 @@ impl Session {
         let abandoned = self.keys.abandoned.clone();
         let is_repeat = self.state.change(move |tables| {
             let stands = |it: &Outgoing| abandoned.iter().all(|lost| !lost.contains(it.dated()));
-            let Some(mut answer) = tables.answers.get(key)?.filter(stands) else { return Ok(false) };
+            let Some(mut answer) = tables.answers.get(key)?.filter(stands) else {
+                return Ok(false);
+            };
             answer.is_possible_duplicate = true;
             tables.send(&answer).and(tables.tasks.remove(number)).map(|()| true)
         });

@@ -3,7 +3,8 @@
 use api::v1::MakeOfferRequest;
 use client::{DEFAULT_LIFETIME, Wait};
 use ledger::{
-    Amount, Code, Controls, InstrumentKind, Obstacle, Offer, OfferStatus, OfferTerms, Offset, Problem,
+    Amount, Code, Controls, InstrumentKind, Obstacle, Offer, OfferStatus, OfferTerms, Offset,
+    Problem,
 };
 use prost::Message;
 
@@ -90,8 +91,10 @@ impl Session {
             let mut note = tables.notes.get(key)?;
             note.take_if(|_| loss == Some(Loss::Whole));
             let stands = |it: &Note| it.instruction == instruction && it.changed_at != Offset::ZERO;
-            let mut offer = match offer {
-                _ if loss.is_none() && note.as_ref().is_some_and(stands) => return Ok(Noted::Repeat),
+            let offer = match offer {
+                _ if loss.is_none() && note.as_ref().is_some_and(stands) => {
+                    return Ok(Noted::Repeat);
+                }
                 Ok(offer) => offer,
                 Err(reason) => return Ok(Noted::Rejected(reason)),
             };
@@ -244,7 +247,12 @@ impl Session {
     }
 
     /// It fails only if no send of the offer has taken effect, or ever will.
-    async fn make(&self, case: &Case, mut offer: Offer, mut is_in_doubt: bool) -> Result<OfferStatus, Problem> {
+    async fn make(
+        &self,
+        case: &Case,
+        mut offer: Offer,
+        mut is_in_doubt: bool,
+    ) -> Result<OfferStatus, Problem> {
         let client = self.client_for(case);
         loop {
             let send = async || match client.make_offer(&offer, Wait::No).await {

@@ -160,7 +160,8 @@ impl Described {
         }
         codes.sort_unstable();
         codes.dedup();
-        let explained = |code| Reason::new(code, if is_frozen && code == "PRSY" { FROZEN } else { "" });
+        let explained =
+            |code| Reason::new(code, if is_frozen && code == "PRSY" { FROZEN } else { "" });
         let (mut x, reasons) = (Xml::default(), codes.into_iter().map(explained));
         x.reasons(
             if is_failing { "SttlmSts/Flng" } else { "SttlmSts/Pdg" },

@@ -109,7 +109,10 @@ impl Command for MakeOffer {
                     };
                     repeats_with(record.offer.controls.is_held)
                         .or_else(|_| repeats_with(record.made_with.1.is_held))?;
-                    return Ok((waiting, (!is_on_its_way).then(|| snapshot.thaw_of_offer(offer)).transpose()?));
+                    return Ok((
+                        waiting,
+                        (!is_on_its_way).then(|| snapshot.thaw_of_offer(offer)).transpose()?,
+                    ));
                 }
                 Self::check_repeats(given, &record)?;
                 return Ok(match self.waits && !record.state.is_final() {

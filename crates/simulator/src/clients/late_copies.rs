@@ -41,7 +41,11 @@ pub fn duplicate(env: &mut Environment, twins: &[ProcessId], command: impl Comma
 pub fn leave(env: &mut Environment, call: Call<impl Command + 'static>) {
     if env.scenario.has_late_copies {
         env.tally.count(Group::Calls, "changes that went on without their clients");
-        begin(env, Unheard { process: call.process, command: None, ticket: None, call: Some(call) }, LOOK_EVERY);
+        begin(
+            env,
+            Unheard { process: call.process, command: None, ticket: None, call: Some(call) },
+            LOOK_EVERY,
+        );
     }
 }
 

@@ -122,7 +122,8 @@ impl Mandates {
         for grantor in world.party_ids() {
             let mut grant = self.model(env, Vec::new()).intended_by(grantor);
             grant.retain(|(grantee, instrument, terms)| {
-                now < terms.expires_at && (world[*instrument].issuer == *grantee || env.dice.chance(80))
+                now < terms.expires_at
+                    && (world[*instrument].issuer == *grantee || env.dice.chance(80))
             });
             if !grant.is_empty() {
                 env.tally.count(Group::Recovery, "changes that thaw mandates");

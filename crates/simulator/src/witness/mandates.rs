@@ -117,7 +117,10 @@ impl<'a> MandateModel<'a> {
             let (terms, _) = self.on_file((grantor, grantee, instrument), Offset::MAX)?;
             Some((grantee, instrument, terms.clone()))
         };
-        BTreeSet::from_iter(granted.map(|it| (it.0, it.1))).into_iter().filter_map(in_force).collect()
+        BTreeSet::from_iter(granted.map(|it| (it.0, it.1)))
+            .into_iter()
+            .filter_map(in_force)
+            .collect()
     }
 
     /// The terms at `at`, expired or not, and the offset from which their total counts.

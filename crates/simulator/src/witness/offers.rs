@@ -134,7 +134,9 @@ impl Record {
             );
             // Nothing lifts the hold that a desk was last told of, even if the log that had it is lost.
             let is_stopped = end.settled_quantity <= told.settled_quantity
-                && (end.controls.is_held || end.state.is_final() || end.waiting_for.contains(&ledger::Obstacle::Frozen));
+                && (end.controls.is_held
+                    || end.state.is_final()
+                    || end.waiting_for.contains(&ledger::Obstacle::Frozen));
             let was_stopped =
                 told.controls.is_held && !matches!(told.state, State::InFlight | State::Settled);
             require!(is_stopped || !was_stopped, "{told:?} went on to {end:?}");

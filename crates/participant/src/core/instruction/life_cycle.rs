@@ -432,7 +432,8 @@ impl Step<'_> {
             life.side = self.expect_part(case, trade.legs())?.or(life.side.take());
             claims.is_barred |= side != life.side;
             claims.is_postponed |= self.is_restrained(life, now);
-            claims.is_postponed |= crate::freeze::has_instruction(&self.db, self.context, case, life)?;
+            claims.is_postponed |=
+                crate::freeze::has_instruction(&self.db, self.context, case, life)?;
             claims.is_postponed |= self.is_needless_part(case, trade.legs(), now)?;
             claims.agreed.insert(case.0.clone());
         } else {

@@ -47,10 +47,11 @@ impl Step<'_> {
             return Ok(());
         }
         let name = (terms.counterparty.clone(), terms.party.clone(), advice.id);
-        let earlier = match ALLEGED_OFFER_SERIALS.get(&self.db, &name)?.map(|it| (name.0.clone(), it)) {
-            Some(key) if self.drop_if_frozen(&key, now)? => None,
-            earlier => earlier,
-        };
+        let earlier =
+            match ALLEGED_OFFER_SERIALS.get(&self.db, &name)?.map(|it| (name.0.clone(), it)) {
+                Some(key) if self.drop_if_frozen(&key, now)? => None,
+                earlier => earlier,
+            };
         let case = advice.disclosure.pairing.map(|it| (name.0.clone(), it.trade_key(terms, 1)));
         let may_pair = match &case {
             Some(case) => terms.delivers() && self.is_unused(case)?,
@@ -292,9 +293,15 @@ impl Step<'_> {
 
     /// An offer that was alleged before the log was resumed is frozen at its own node, which alleges it again once
     /// it is thawed. Returns whether this was one.
-    pub(crate) fn drop_if_frozen(&mut self, key: &OfferKey, now: Offset) -> Result<bool, StoreError> {
+    pub(crate) fn drop_if_frozen(
+        &mut self,
+        key: &OfferKey,
+        now: Offset,
+    ) -> Result<bool, StoreError> {
         let is_frozen = self.context.ticket().is_some()
-            && ALLEGED_OFFERS.get(&self.db, key)?.is_some_and(|it| self.context.was_resumed_after(it.alleged_at));
+            && ALLEGED_OFFERS
+                .get(&self.db, key)?
+                .is_some_and(|it| self.context.was_resumed_after(it.alleged_at));
         if is_frozen {
             self.remove_alleged_offer(key, now)?;
         }

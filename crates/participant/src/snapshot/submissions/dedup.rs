@@ -88,7 +88,8 @@ impl LedgerSnapshot<'_> {
                 .as_ref()
                 .map(|filed| *filed == Side::of(&side.legs, SidesDigest::of(side)));
             // One that is frozen is given again with whatever hold its party now wants.
-            let is_held = match crate::freeze::has_instruction(self.db, self.context, &case, &life)? {
+            let is_held = match crate::freeze::has_instruction(self.db, self.context, &case, &life)?
+            {
                 true => life.control.as_ref().is_some_and(|it| it.first_controls.is_held),
                 false => controls.is_held,
             };

@@ -266,7 +266,9 @@ impl LedgerSnapshot<'_> {
     ) -> DedupKey {
         let change = ("mandates", grantor, id, revoke, grant);
         // Under another ticket it is a new decision, which must thaw what it grants.
-        self.context.ticket().map_or_else(|| self.dedup_key(&change), |it| self.dedup_key(&(change, it)))
+        self.context
+            .ticket()
+            .map_or_else(|| self.dedup_key(&change), |it| self.dedup_key(&(change, it)))
     }
 
     /// Those that have not been revoked or expired.

@@ -4,7 +4,9 @@ use base::version::{Feature, Protocol};
 use commit::Roster;
 use store::{Read, StoreError, Transaction};
 
-use crate::state::schema::{LAST_RESUMPTION, NETTING_AGENT, PROTOCOL, RECENT_CHANGES, ROSTER, VERSION};
+use crate::state::schema::{
+    LAST_RESUMPTION, NETTING_AGENT, PROTOCOL, RECENT_CHANGES, ROSTER, VERSION,
+};
 
 pub fn read_roster(db: &dyn Read) -> Result<Option<Roster>, StoreError> {
     let Some(mut roster) = ROSTER.get(db, &())? else { return Ok(None) };

@@ -26,7 +26,7 @@ use crate::consensus::rollback::marks::Marks;
 use crate::consensus::rollback::restart::{Answered, Claim};
 use crate::consensus::rollback::survey::{Loss, Report, Runs, Survey, Unproven};
 use crate::consensus::{Consensus, raft_id, raft_node};
-use crate::entry::{Origin, Base, Checkpoint, Draft, Entry, LogId, LostChanges, Resumed, Stamp};
+use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Origin, Resumed, Stamp};
 use crate::lineage::{self, Placement};
 use crate::replica::MAX_ENTRIES_IN_FLIGHT;
 use crate::{Now, Output, TICK, Write};

@@ -252,10 +252,7 @@ impl Leader {
                 && self.policy.charter.admits_whole(&change, timestamp)
             {
                 self.policy.amend(&change);
-                draft.push(
-                    Origin::of_own_change(timestamp),
-                    &change,
-                );
+                draft.push(Origin::of_own_change(timestamp), &change);
                 self.replayed_at = timestamp;
             }
         }
