@@ -332,7 +332,8 @@ impl LedgerSnapshot<'_> {
                 {
                     let send = Some(thaw).filter(|_| !is_on_its_way);
                     send.iter().for_each(|it| trade_command.sent_until = Some(it.expires_at));
-                    return progress(state, send, false);
+                    let work = admission::work_of_notice(&trade_command.key, Term::SettleBy(trade_command.expires_at));
+                    return progress(state, send.map(|it| (it, work)), false);
                 }
                 return progress(state, None, true);
             }
@@ -432,7 +433,7 @@ impl LedgerSnapshot<'_> {
 
     /// For a repeat of what stands.
     fn thaw_for(&self, trade_command: &TradeCommand) -> Answer<Option<Submission>> {
-        if self.context.ticket().is_none() || !trade_command.sends_notice() {
+        if self.context.ticket().is_none() || !trade_command.is_of_instructions() {
             return Ok(None);
         }
         let holds = matches!(trade_command.task, Task::Instruct(_, _, it) if it.is_held);
