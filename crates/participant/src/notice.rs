@@ -272,7 +272,11 @@ pub enum Notice {
         key: TradeKey,
     },
     /// From a party's host to itself: the party gives again what a resumed log has frozen, perhaps with a hold.
-    Thaw { party: Party, thawed: Thawed, holds: bool },
+    Thaw {
+        party: Party,
+        thawed: Thawed,
+        holds: bool,
+    },
     /// From a node to itself, until the core has looked at all that a resumed log has frozen.
     ShowFreeze,
 }

@@ -332,7 +332,10 @@ impl LedgerSnapshot<'_> {
                 {
                     let send = Some(thaw).filter(|_| !is_on_its_way);
                     send.iter().for_each(|it| trade_command.sent_until = Some(it.expires_at));
-                    let work = admission::work_of_notice(&trade_command.key, Term::SettleBy(trade_command.expires_at));
+                    let work = admission::work_of_notice(
+                        &trade_command.key,
+                        Term::SettleBy(trade_command.expires_at),
+                    );
                     return progress(state, send.map(|it| (it, work)), false);
                 }
                 return progress(state, None, true);
