@@ -13,6 +13,7 @@ The answer was wrong. What an instruction lacks is worked out net of the high pr
 | Compare the balance with the sum of all high needs | The first in line would be called short because of those behind it. |
 | Add the obstacle in the core's assessment | That feeds stored records and the recall of releases, which is too much to change for a message. |
 
-**What is left.** The query reads 16 places of each lane, so a collector further back goes unnoticed. Only queries give this obstacle: the stream of changes does not announce it.
+**What that left.** The query read 16 places of each lane, so a collector further back went unnoticed. Since format 6 an instruction's lack comes from the sums of those ahead of it, and no query reads a waitlist.
+`a_high_priority_is_told_that_it_waits_for_funds_behind_any_number_of_unmatched_ones` has 20 places ahead, and a try on real processes with 40 got `KIND_FUNDS` too.
 
 **Tests.** `a_high_priority_behind_one_that_is_collecting_is_told_that_it_waits_for_funds` failed without the fix. On the old code the seed fails without it and passes with it.

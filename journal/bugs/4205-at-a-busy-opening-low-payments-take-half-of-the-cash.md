@@ -6,8 +6,8 @@
 
 **The cause.** Since bug 3960 each contender has a quarter of a second. All of those run from the same date, while the nodes need 1 to 3 s to attempt so many.
 
-**The fix.** **This is open.** No fix has been tried.
+**The fix.** [Priorities go by sums](../priorities-by-sums.md), so a low payment waits however late the normal ones' attempts come.
 
-**Which test shows it.** Its script, which is expected to fail. The volume that it needs depends on the machine.
+**Which tests show it.** `low_payments_take_nothing_from_normal_ones_however_late_their_attempts_come`, and its script.
 
-**The cost.** None so far.
+**The cost.** A low payment waits behind a normal one that cannot settle.

@@ -12,11 +12,19 @@ use crate::{Code, Date, Offset, Problem, StoredTime, Term, Until};
 pub enum Priority {
     /// While such an instruction is matched, due and not held, no lower one takes what it needs.
     High,
+    /// The same holds for these and the next, against low ones.
     Normal,
     /// These go by size, the smallest first. All others go by age.
     #[default]
     Unspecified,
     Low,
+}
+
+impl Priority {
+    /// No priority ranks as normal: neither keeps funds from the other, and both keep them from a low one.
+    pub fn is_normal(self) -> bool {
+        matches!(self, Self::Normal | Self::Unspecified)
+    }
 }
 
 impl fmt::Display for Priority {

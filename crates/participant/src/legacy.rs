@@ -8,6 +8,7 @@ mod allegements;
 mod census;
 mod changes;
 mod held_coordinations;
+mod priorities;
 mod repetitions;
 pub(crate) mod restatements;
 

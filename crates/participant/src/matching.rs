@@ -290,6 +290,7 @@ impl MatchState {
         let standing =
             self.standing(db, context, &restraints, is_matched && suspensions.is_empty())?;
         let contends = is_matched
+            && (suspensions.is_empty() || !context.is_live())
             && !restraints.is_held
             && self.life.term.retries()
             && self.life.alleged_at.is_some()
@@ -379,6 +380,10 @@ impl MatchState {
         let sides = self.legs().flat_map(|it| [&it.sender, &it.receiver]);
         !context.protocol().allows(base::version::Feature::SuspensionObstacles)
             && context.suspensions(sides.chain([&self.case.1.submitter]), self.legs()).is_empty()
+    }
+
+    pub fn is_suspended(&self, context: &Context) -> bool {
+        !self.suspensions(&self.named(), context).is_empty()
     }
 
     fn suspensions(&self, named: &[&Party], context: &Context) -> Vec<Obstacle> {

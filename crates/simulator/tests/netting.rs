@@ -584,11 +584,13 @@ fn a_ring_of_five_is_netted_among_earlier_and_later_fails() {
 
 #[test]
 fn cash_that_is_being_saved_from_a_payment_goes_to_none_of_lower_priority() {
-    for (is_filed_later, allows_netting) in [(false, false), (true, false), (true, true)] {
+    let cases = [Priority::Unspecified, Priority::Low]
+        .map(|it| [(it, false, false), (it, true, false), (it, true, true)]);
+    for (priority, is_filed_later, allows_netting) in cases.concat() {
         let mut stage = market("registrar");
         stage.pause("registrar");
         let normal = Controls { priority: Priority::Normal, ..netting() };
-        let low = Controls { priority: Priority::Low, netting: allows_netting, ..netting() };
+        let low = Controls { priority, netting: allows_netting, ..netting() };
         agree_with(&mut stage, ("a/normal", "a pays c 1000 EUR"), |_| normal);
         agree(&mut stage, &[("a/never", "a pays c 9000 EUR"), ("b/never", "b pays a 9000 EUR")]);
         pass(&mut stage, 5 * SECOND);
@@ -598,6 +600,10 @@ fn cash_that_is_being_saved_from_a_payment_goes_to_none_of_lower_priority() {
                 false => stage.fund("a", "901 EUR"),
             }
             pass(&mut stage, SECOND);
+        }
+        // A low one can take nothing anyway, so it does not end the saving.
+        if priority == Priority::Low {
+            pass(&mut stage, 45 * SECOND);
         }
         assert_eq!(["a/normal", "c/low"].map(|it| state(&stage, it)), [Settled, Pending]);
     }

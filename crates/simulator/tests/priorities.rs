@@ -207,21 +207,113 @@ fn releases_that_wait_for_the_payees_date_or_a_nodes_return_settle_in_the_payers
 }
 
 #[test]
-fn a_normal_priority_whose_counterparty_is_short_holds_up_a_released_low_one_only_briefly() {
-    let mut stage = holding("100 EUR");
-    let date = stage.now().plus(5 * SECOND);
-    agree(&mut stage, "c/normal", "a pays b 100 EUR, b pays a 1 BOND", Normal);
-    agree_with(
-        &mut stage,
-        "c/low",
-        PAYMENT,
-        Low,
-        Controls { settle_from: Some(date), ..with(Low) },
-    );
-    stage.pass_to(date);
-    assert_eq!(states(&stage, ["c/low"]), [Pending]);
-    pass(&mut stage, SECOND / 2);
-    assert_eq!(states(&stage, ["c/low"]), [Settled]);
+fn a_normal_priority_keeps_its_funds_from_a_released_low_one_until_it_is_held_ended_or_lowered() {
+    let hold = Amendment { hold: Some(true), ..Amendment::NONE };
+    let lowering = Amendment { priority: Some(Low), ..Amendment::NONE };
+    for priority in [Normal, Unspecified] {
+        for change in [Some(hold), Some(lowering), None] {
+            let mut stage = holding("100 EUR");
+            let date = stage.now().plus(5 * SECOND);
+            agree(&mut stage, "c/normal", "a pays b 100 EUR, b pays a 1 BOND", priority);
+            agree_with(&mut stage, "c/low", PAYMENT, Low, from(date, Low));
+            pass(&mut stage, 30 * SECOND);
+            assert!(waits_for_cash(&stage, "c/low"));
+            match change {
+                Some(to) => stage.amend("a", "c/normal", to).unwrap(),
+                None => stage.cancel("a", "c/normal").unwrap(),
+            };
+            pass(&mut stage, 2 * SECOND);
+            assert_eq!(states(&stage, ["c/low"]), [Settled]);
+        }
+    }
+}
+
+#[test]
+fn a_normal_priority_keeps_only_what_it_needs_and_nothing_before_its_date_or_while_unmatched() {
+    let mut stage = holding("300 EUR");
+    let date = stage.now().plus(HOUR / 2);
+    agree(&mut stage, "c/stuck", "a pays b 100 EUR, b pays a 1 BOND", Normal);
+    agree_with(&mut stage, "c/later", PAYMENT, Normal, from(date, Normal));
+    instruct(&mut stage, "a", ("c/unmatched", PAYMENT), with(Normal));
+    for name in ["c/1", "c/2", "c/3"] {
+        pay_c(&mut stage, name, with(Low));
+        pass(&mut stage, SECOND);
+    }
+    assert_eq!(states(&stage, ["c/1", "c/2", "c/3"]), [Settled, Settled, Pending]);
+}
+
+#[test]
+fn a_normal_priority_keeps_nothing_for_as_long_as_its_counterparty_is_suspended() {
+    let mut stage = holding("200 EUR");
+    let suspend = |stage: &mut Stage, is_suspended| {
+        stage.govern(&Change::Suspend { subject: Subject::Party(party("b")), is_suspended }).unwrap();
+        pass(stage, SECOND);
+    };
+    agree(&mut stage, "a/normal", "a pays b 300 EUR", Normal);
+    pay_c(&mut stage, "c/1", with(Low));
+    pass(&mut stage, SECOND);
+    assert!(waits_for_cash(&stage, "c/1"));
+    suspend(&mut stage, true);
+    suspend(&mut stage, false);
+    pay_c(&mut stage, "c/2", with(Low));
+    pass(&mut stage, SECOND);
+    assert_eq!(states(&stage, ["c/1", "c/2"]), [Settled, Pending]);
+}
+
+/// The normal ones are slower to be attempted than any patience would last.
+#[test]
+fn low_payments_take_nothing_from_normal_ones_however_late_their_attempts_come() {
+    let mut stage = holding("1000 EUR");
+    let date = stage.now().plus(15 * SECOND);
+    for number in 0..10 {
+        agree_with(&mut stage, &format!("b/{number}"), PAYMENT, Normal, from(date, Normal));
+        pay_c(&mut stage, &format!("c/{number}"), from(date, Low));
+    }
+    pass(&mut stage, SECOND);
+    stage.delay("b");
+    pass(&mut stage, 12 * SECOND);
+    stage.let_through("b");
+    pass(&mut stage, 5 * SECOND);
+    assert_eq!(stage.balance("b", "EUR", "b"), 1000);
+}
+
+#[test]
+fn a_high_priority_in_flight_lets_no_payment_pass_an_earlier_one() {
+    for (earlier, later) in [(Normal, Low), (Normal, Normal), (Low, Low)] {
+        let mut stage = holding("200 EUR");
+        let date = stage.now().plus(10 * SECOND);
+        agree_with(&mut stage, "b/earlier", PAYMENT, earlier, from(date, Normal));
+        agree_with(&mut stage, "c/later", "a pays c 100 EUR", later, from(date, Normal));
+        stage.pass_to(date.minus(SECOND / 10));
+        stage.pause("mediator");
+        pay_c(&mut stage, "a/high", with(High));
+        stage.delay("b");
+        stage.pass_to(date);
+        pass(&mut stage, SECOND / 10);
+        assert_eq!(states(&stage, ["a/high"]), [InFlight]);
+        stage.wake("mediator");
+        stage.let_through("b");
+        pass(&mut stage, 3 * SECOND);
+        assert_eq!(states(&stage, ["a/high", "b/earlier", "c/later"]), [Settled, Settled, Pending]);
+    }
+}
+
+#[test]
+fn a_normal_priority_in_flight_counts_once_and_until_its_attempt_is_over() {
+    let mut stage = Stage::default();
+    agree(&mut stage, "c/normal", PAYMENT, Normal);
+    stage.pause("b");
+    stage.fund("a", "110 EUR");
+    for (name, text) in [("c/fits", "a pays c 10 EUR"), ("c/low", "a pays c 100 EUR")] {
+        ["a", "c"].into_iter().for_each(|side| instruct(&mut stage, side, (name, text), with(Low)));
+        stage.coordinate_within(Some(HOUR), name, &["a", "c"]).unwrap();
+    }
+    pass(&mut stage, SECOND / 10);
+    assert_eq!(states(&stage, ["c/normal", "c/fits"]), [InFlight, Settled]);
+    pass(&mut stage, 20 * SECOND);
+    stage.wake("b");
+    pass(&mut stage, 40 * SECOND);
+    assert_eq!(states(&stage, ["c/normal", "c/low"]), [Settled, Pending]);
 }
 
 #[test]
@@ -343,11 +435,11 @@ fn payments_keep_their_order_although_they_or_others_have_just_given_way_in_vain
         let date = stage.now().plus(10 * SECOND);
         agree(&mut stage, "b/stuck", &format!("a pays b {price} EUR, b pays a 1 BOND"), Normal);
         let earlier = from(date.minus(2 * SECOND), Normal);
-        agree_with(&mut stage, "b/small", "a pays b 1 EUR", Low, earlier);
-        agree_with(&mut stage, "b/low", PAYMENT, Low, from(date, Normal));
+        agree_with(&mut stage, "b/small", "a pays b 1 EUR", Unspecified, earlier);
+        agree_with(&mut stage, "b/plain", PAYMENT, Unspecified, from(date, Normal));
         agree_with(&mut stage, "b/normal", PAYMENT, Normal, from(date, Normal));
         pass(&mut stage, 8 * SECOND);
-        assert_eq!(states(&stage, ["b/small", "b/normal", "b/low"]), [Settled, Settled, Pending]);
+        assert_eq!(states(&stage, ["b/small", "b/normal", "b/plain"]), [Settled, Settled, Pending]);
     }
 }
 
@@ -375,21 +467,15 @@ fn of_two_released_payments_without_a_priority_the_smaller_goes_first() {
 }
 
 #[test]
-fn purchases_that_fall_due_one_after_another_in_vain_do_not_starve_a_low_payment() {
+fn purchases_that_fall_due_one_after_another_in_vain_do_not_starve_a_payment_of_their_rank() {
     let mut stage = holding("100 EUR");
     let date = stage.now().plus(40 * SECOND);
     for number in 0..30 {
         let (name, due) = (format!("b/{number}"), date.plus(number * SECOND / 5));
-        agree_with(
-            &mut stage,
-            &name,
-            "a pays b 100 EUR, b pays a 1 BOND",
-            Normal,
-            from(due, Normal),
-        );
+        agree_with(&mut stage, &name, "a pays b 100 EUR, b pays a 1 BOND", Normal, from(due, Normal));
     }
     stage.pass_to(date);
-    pay_c(&mut stage, "c/low", with(Low));
+    pay_c(&mut stage, "c/plain", from(date, Unspecified));
     pass(&mut stage, 4 * SECOND);
-    assert_eq!(states(&stage, ["c/low"]), [Settled]);
+    assert_eq!(states(&stage, ["c/plain"]), [Settled]);
 }

@@ -200,6 +200,23 @@ fn a_high_priority_keeps_what_it_has_collected_from_a_later_one_whose_release_is
     }
 }
 
+/// In the same ring, `b` has 99 of the 100 that it owes with no priority.
+#[test]
+fn what_waited_at_the_upgrade_keeps_its_funds_from_a_low_payment() {
+    for mut stage in upgraded("ring") {
+        let low = Controls { priority: ledger::Priority::Low, ..Controls::default() };
+        for side in ["a", "b"] {
+            instruct(&mut stage, side, ("a/low", "b pays a 1 EUR"), low);
+        }
+        stage.coordinate_within(Some(HOUR), "a/low", &["a", "b"]).unwrap();
+        pass(&mut stage, 5 * SECOND);
+        assert_eq!(stage.instruction("b", "a/low").unwrap().state, Pending);
+        stage.cancel("b", "b/2").unwrap();
+        pass(&mut stage, 2 * SECOND);
+        assert_eq!(stage.instruction("b", "a/low").unwrap().state, Settled);
+    }
+}
+
 /// `a` sells `b` 100 BOND in `old`, of which 30 have settled, and 70 in `new`.
 #[test]
 fn the_remainder_of_an_offer_keeps_its_place() {

@@ -3,7 +3,7 @@
 pub(crate) mod allegements;
 pub mod batches;
 mod closures;
-mod contenders;
+pub(crate) mod contenders;
 pub(crate) mod contributions;
 pub(crate) mod controls;
 pub(crate) mod dates;

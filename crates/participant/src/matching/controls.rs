@@ -96,8 +96,7 @@ impl MatchState {
         context: &Context,
         now: Offset,
     ) -> Result<Standing, StoreError> {
-        let is_live = self.suspensions(&self.named(), context).is_empty();
-        self.standing(db, context, &self.restraints(context, now), is_live)
+        self.standing(db, context, &self.restraints(context, now), !self.is_suspended(context))
     }
 
     pub fn needs(&self) -> Needs {
@@ -211,7 +210,11 @@ pub fn lacks(
     now: Offset,
 ) -> Result<Vec<Shortfall>, StoreError> {
     // The sums still have what it collected before this change.
-    let counted = context.protocol().allows(Feature::Standing).then(|| Standing::stored(life));
+    let mut counted = context.protocol().allows(Feature::Standing).then(|| Standing::stored(life));
+    if standing.is_low() {
+        let case = (side.party.clone(), side.key.clone());
+        counted = counted.map(|it| it.with_claim(db, &case)).transpose()?;
+    }
     let needs = needs_under(life.controls(), &side.party, side.legs.iter());
     uncovered(db, context, needs, (standing, counted.as_ref()), now)
 }
@@ -245,10 +248,11 @@ pub fn may_release_at_once(
 ) -> Result<bool, StoreError> {
     let window = window(controls.settle_from, side.legs.iter(), context);
     let needs = || needs_under(controls, &side.party, side.legs.iter());
+    let newest = Standing::with_priority(controls.priority);
     Ok(!term.retries()
         || !controls.is_held
             && context.calendar().allows(window, now)
-            && uncovered(db, context, needs(), (&Standing::default(), None), now)?.is_empty()
+            && uncovered(db, context, needs(), (&newest, None), now)?.is_empty()
             && context.earmarks.clash(db, needs())?.is_none()
             && context.earmarks.saved_from(controls.priority, needs()).is_none())
 }

@@ -65,9 +65,11 @@ struct Position<'a> {
 impl<'a> Position<'a> {
     fn add(&mut self, of: &Move, standing: &'a Standing, funds: FundsOf) -> Result<(), StoreError> {
         (self.debit, self.credit) = (self.debit + of.debit, self.credit + of.credit);
-        if of.debit > 0 && !self.funds.is_same_for_all {
+        if of.debit > 0 {
             self.spenders.push(standing);
-            self.funds = funds(&of.account, &self.spenders)?;
+            if !self.funds.is_same_for_all || standing.is_low() {
+                self.funds = funds(&of.account, &self.spenders)?;
+            }
         }
         Ok(())
     }

@@ -78,11 +78,14 @@ impl NettingOrder {
         Some(Offset(now.0 + 1))
     }
 
-    /// Returns the first of those that need no more than `available`. An account that is saving pays no deferred one.
-    pub fn first(&self, available: u128, is_saving: bool) -> Option<&WaitKey> {
+    /// Returns the first of those that need no more than is available, to any and to a low priority. An account that is saving pays no deferred one.
+    pub fn first(&self, (to_any, to_low): (u128, u128), is_saving: bool) -> Option<&WaitKey> {
         let may_go = |standing: &Standing| !is_saving || *standing == Standing::Preferred;
         let mut classes = self.classes.iter().take_while(|((_, standing), _)| may_go(standing));
-        let first = classes.find_map(|(_, it)| it.range(..=available).next_back()?.1.keys().next());
+        let first = classes.find_map(|((priority, _), class)| {
+            let available = if *priority == Priority::Low { to_low } else { to_any };
+            class.range(..=available).next_back()?.1.keys().next()
+        });
         first.map(Arc::as_ref)
     }
 }

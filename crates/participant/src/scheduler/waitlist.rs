@@ -35,7 +35,7 @@ struct Cursor {
     served: BTreeSet<WaitKey>,
 }
 
-/// What the party holds, and what its high priorities collect of that.
+/// What the party holds, and what its higher priorities keep of that.
 #[derive(Clone, Copy)]
 pub struct Funds<'a> {
     pub supply: u128,

@@ -152,7 +152,8 @@ impl List {
         };
         let unpromised = funds.supply.saturating_mul(self.overbooking).checked_sub(self.promised);
         let available = unpromised.map(|it| Funds { supply: it.min(funds.supply), ..funds });
-        let available = available.map(|it| it.available_to(Priority::Normal)).transpose()?;
+        let to = |priority| available.map(|it| it.available_to(priority)).transpose();
+        let available = to(Priority::Normal)?.zip(to(Priority::Low)?);
         let next_promotion = self.netting.promote(now).unwrap_or(Offset::MAX);
         let saves_until = saves_until.map(|end| end.min(next_promotion));
         let first = |is_saving| available.and_then(|it| self.netting.first(it, is_saving));

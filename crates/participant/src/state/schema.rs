@@ -234,6 +234,13 @@ pub const HIGH_NEEDS: Table<Resource, HighNeeds> = Table::new(b'.');
 pub const LATER_HIGH_NEEDS: Table<(Resource, Offset), SumsByHours> = Table::new(b'_');
 /// The same needs in the order of their instructions, from format 6 on. See [`standing`](super::standing).
 pub const COLLECTORS: Table<(Resource, ledger::Hours, Seniority), u128> = Table::new(0x19);
+/// What each instruction of normal priority, or of none, keeps from the low ones, and in which window.
+pub const NORMAL_CLAIMS: Table<InstructionKey, (ledger::Window, Vec<Shortfall>)> = Table::new(0xc3);
+/// The sums of those, as for high priorities.
+pub const NORMAL_NEEDS: Table<Resource, HighNeeds> = Table::new(0xc4);
+pub const LATER_NORMAL_NEEDS: Table<(Resource, Offset), SumsByHours> = Table::new(0xc5);
+/// The resources whose contenders from before format 7 are in those sums.
+pub const RECOUNTED: Table<Resource, ()> = Table::new(0xc6);
 /// Where each matched instruction of less than high priority stands once it has had to wait, from format 6 on.
 pub const CONTENTIONS: Table<InstructionKey, Contention> = Table::new(0x1d);
 /// Those places in order, each with whether its instruction allows netting.

@@ -1,7 +1,7 @@
 //! An instruction's standing among those of its party, and what that lets it spend.
 //!
 //! **Invariant:** no instruction takes what an earlier one of high priority *collects*, and one that does not
-//! collect comes after all that do. Votes, waitlists, netting and queries all ask [`Collected::kept_from`], so
+//! collect comes after all that do. Nor does a low one take what those of normal priority or of none *claim*. Votes, waitlists, netting and queries all ask [`Collected::kept_from`], so
 //! none of them offers what another refuses. It is a function of the log.
 
 use base::version::Feature;
@@ -11,11 +11,12 @@ use store::{Read, StoreError, Transaction};
 use crate::state::context::Context;
 use crate::state::high_needs;
 use crate::state::schema::{
-    COLLECTORS, InstructionRecord, Rank, Resource, Seniority, Shortfall, WaitKey,
+    COLLECTORS, InstructionKey, InstructionRecord, NORMAL_CLAIMS, Rank, Resource, Seniority, Shortfall, WaitKey,
 };
 
 const FIRST: Seniority = (Offset::ZERO, Offset::ZERO);
-const LAST: Seniority = (Offset::MAX, Offset::MAX);
+const NORMAL: Seniority = (Offset::MAX, Offset::ZERO);
+const LOW: Seniority = (Offset::MAX, Offset::MAX);
 
 /// [`MatchState::standing`](crate::matching::MatchState::standing) works it out, and the core stores it.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -41,6 +42,20 @@ impl Standing {
         this
     }
 
+    /// Adds what it claims, which must not be kept from a low one that it spends with, nor be counted beside its reservation.
+    pub fn with_claim(mut self, db: &dyn Read, case: &InstructionKey) -> Result<Self, StoreError> {
+        if self.rank.priority.is_normal()
+            && let Some((_, needs)) = NORMAL_CLAIMS.get(db, case)?
+        {
+            self.collects = needs;
+        }
+        Ok(self)
+    }
+
+    pub fn is_low(&self) -> bool {
+        self.rank.priority == Priority::Low
+    }
+
     /// A place in a waitlist tells all that decides what its instruction may spend.
     pub fn at(&WaitKey { priority, from, filed_at, hours, blocks, .. }: &WaitKey) -> Self {
         let rank = Rank { priority, window: Window { from, hours }, blocks };
@@ -61,7 +76,8 @@ impl Standing {
         match context.protocol().allows(Feature::Standing) {
             true if self.rank.blocks => (self.rank.window.from.max(self.since), self.since),
             false if self.rank.priority == Priority::High => FIRST,
-            _ => LAST,
+            _ if self.is_low() => LOW,
+            _ => NORMAL,
         }
     }
 
@@ -78,7 +94,7 @@ impl Standing {
         now: Offset,
     ) -> Result<(), StoreError> {
         for (resource, need) in &self.collects {
-            high_needs::add(db, resource, self.rank.window, sign * need.cast_signed(), now)?;
+            high_needs::HIGH.add(db, resource, self.rank.window, sign * need.cast_signed(), now)?;
         }
         self.count_by_seniority(db, context, sign)
     }
@@ -102,13 +118,14 @@ impl Standing {
     }
 }
 
-/// What a party's high priorities collect of one resource at one offset.
+/// What a party's higher priorities keep of one resource at one offset.
 #[derive(Clone, Copy)]
 pub struct Collected<'a> {
     db: &'a dyn Read,
     context: &'a Context,
     resource: &'a Resource,
     now: Offset,
+    /// By those of high priority.
     pub in_all: u128,
 }
 
@@ -119,19 +136,32 @@ impl<'a> Collected<'a> {
         resource: &'a Resource,
         now: Offset,
     ) -> Result<Self, StoreError> {
-        let in_all = high_needs::sum(db, context, resource, now)?;
+        let in_all = match context.may_have_high_needs {
+            true => high_needs::HIGH.sum(db, context, resource, now)?,
+            false => 0,
+        };
         Ok(Self { db, context, resource, now, in_all })
     }
 
     /// What must be left after these have spent from the resource together.
     pub fn kept_from(&self, spenders: &[&Standing]) -> Result<u128, StoreError> {
-        let ahead = match self.last_of(spenders) {
-            _ if self.in_all == 0 => return Ok(0),
+        let collected = match self.last_of(spenders) {
+            _ if self.in_all == 0 => 0,
             FIRST => 0,
-            LAST => self.in_all,
+            NORMAL | LOW => self.in_all,
             seniority => self.ahead_of(seniority)?,
         };
-        Ok(ahead.saturating_sub(spenders.iter().map(|it| self.kept_by(it, spenders)).sum()))
+        Ok(match collected + self.claimed_from(spenders)? {
+            0 => 0,
+            ahead => ahead.saturating_sub(spenders.iter().map(|it| self.kept_by(it, spenders)).sum()),
+        })
+    }
+
+    fn claimed_from(&self, spenders: &[&Standing]) -> Result<u128, StoreError> {
+        match spenders.iter().any(|it| it.is_low()) {
+            true => high_needs::NORMAL.sum(self.db, self.context, self.resource, self.now),
+            false => Ok(0),
+        }
     }
 
     /// Whether what is [kept](Self::kept_from) from these is `spare`. It takes no scan if all that is collected is.
@@ -140,7 +170,8 @@ impl<'a> Collected<'a> {
         spenders: &[&Standing],
         is_spare: impl Fn(u128) -> Result<bool, StoreError>,
     ) -> Result<bool, StoreError> {
-        Ok(is_spare(self.in_all)? || self.in_all > 0 && is_spare(self.kept_from(spenders)?)?)
+        let most = self.in_all + self.claimed_from(spenders)?;
+        Ok(is_spare(most)? || most > 0 && is_spare(self.kept_from(spenders)?)?)
     }
 
     /// What one instruction keeps from these.

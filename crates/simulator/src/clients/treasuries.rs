@@ -534,7 +534,7 @@ fn add_claims(
         book.claims.push(Claim {
             account: (status.party.clone(), instrument),
             amount,
-            is_high: status.controls.priority == Priority::High,
+            priority: status.controls.priority,
             is_ready: status.state == InstructionState::Pending
                 && !status.waiting_for.iter().any(is_put_off),
         });

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use base::version::Feature;
 use ledger::{
     InstructionState as State, Instrument, Obstacle, Offer, OfferFilter, OfferStatus, Offset,
-    Outcome, Party, Priority, Reference, TradeKey, Update,
+    Outcome, Party, Reference, TradeKey, Update,
 };
 use participant::{CallError, Holdings, LedgerSnapshot, OfferQuery, Participant, Subscription};
 
@@ -431,7 +431,7 @@ fn deliveries_that_may_wait(
         book.claims.push(Claim {
             account: (terms.party.clone(), instrument.clone()),
             amount,
-            is_high: offer.controls.priority == Priority::High,
+            priority: offer.controls.priority,
             is_ready: is_ready(offer),
         });
     }

@@ -1,11 +1,11 @@
 //! No wake-up is lost: once all is calm, every matched trade that is left has a reason to wait.
 //!
-//! The reasons are a hold, a date, too small a balance, and what high instructions collect of that balance.
+//! The reasons are a hold, a date, too small a balance, and what higher instructions keep of that balance.
 //! A high one counts against another high one only if it has a reason of its own, so no two excuse each other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{Instrument, Party};
+use ledger::{Instrument, Party, Priority};
 
 pub type Account = (Party, Instrument);
 
@@ -13,14 +13,14 @@ pub type Account = (Party, Instrument);
 pub struct Claim {
     pub account: Account,
     pub amount: u64,
-    pub is_high: bool,
+    pub priority: Priority,
     /// It is matched, due and within its hours, and its node knows of no hold or suspension.
     pub is_ready: bool,
 }
 
 impl Claim {
     fn collects_from(&self, account: &Account) -> bool {
-        self.is_high && self.is_ready && self.account == *account
+        self.priority == Priority::High && self.is_ready && self.account == *account
     }
 }
 
@@ -60,9 +60,14 @@ impl Book {
     fn left_for(&self, claim: usize, waiting_claims: &BTreeSet<usize>) -> u64 {
         let own = &self.claims[claim];
         let ahead = self.claims.iter().enumerate().filter(|(index, it)| {
-            it.collects_from(&own.account)
+            let collects = it.collects_from(&own.account)
                 && *index != claim
-                && (!own.is_high || waiting_claims.contains(index))
+                && (own.priority != Priority::High || waiting_claims.contains(index));
+            collects
+                || own.priority == Priority::Low
+                    && it.priority.is_normal()
+                    && it.is_ready
+                    && it.account == own.account
         });
         let balance = self.balances.get(&own.account).copied().unwrap_or_default();
         balance.saturating_sub(ahead.map(|(_, it)| it.amount).sum())
@@ -73,13 +78,18 @@ impl Book {
 mod tests {
     use super::*;
 
+    fn high_if(is_high: bool) -> Priority {
+        if is_high { Priority::High } else { Priority::Normal }
+    }
+
     /// Each trade pays so much from one account that has 10, and is high or not, and ready or held.
     fn excused(trades: &[(u64, bool, bool)]) -> Vec<usize> {
         let account = (crate::stage::party("a"), "EUR".parse().expect("it is a name"));
         let mut book =
             Book { balances: [(Account::clone(&account), 10)].into(), ..Book::default() };
         for (index, &(amount, is_high, is_ready)) in trades.iter().enumerate() {
-            book.claims.push(Claim { account: account.clone(), amount, is_high, is_ready });
+            let priority = high_if(is_high);
+            book.claims.push(Claim { account: account.clone(), amount, priority, is_ready });
             book.trades.push(Waiting { needs: vec![(index, amount)], is_barred: !is_ready });
         }
         book.excused().into_iter().collect()
@@ -98,7 +108,7 @@ mod tests {
         let claims = claims.map(|(account, amount, is_high, is_ready)| Claim {
             account: Account::clone(account),
             amount,
-            is_high,
+            priority: high_if(is_high),
             is_ready,
         });
         assert_eq!(Book { claims: claims.into(), ..Book::default() }.collected(&own), 1);

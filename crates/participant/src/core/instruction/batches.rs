@@ -55,18 +55,18 @@ impl Step<'_> {
         needs: &Needs,
         now: Offset,
     ) -> Result<bool, StoreError> {
-        if !self.context.may_have_high_needs {
+        if !met.iter().any(|(_, life)| self.may_keep_from(life)) {
             return Ok(false);
         }
         let mut sides = Vec::new();
-        for ((party, key), life) in met {
+        for (case @ (party, key), life) in met {
             let legs = trades.iter().filter(|it| it.key == *key).flat_map(LocalTrade::legs);
-            sides.push((Standing::in_request(life), needs_of(party, legs)));
+            sides.push((Standing::in_request(life).with_claim(&self.db, case)?, needs_of(party, legs)));
         }
         for (resource, need) in needs.iter() {
             let spenders = sides.iter().filter(|(_, gross)| gross.get(resource).is_some());
             let spenders = Vec::from_iter(spenders.map(|(standing, _)| standing));
-            if self.would_starve_high(resource, *need, &spenders, now)? {
+            if self.would_starve(resource, *need, &spenders, now)? {
                 return Ok(true);
             }
         }

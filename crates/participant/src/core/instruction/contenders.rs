@@ -1,4 +1,5 @@
-//! The order of the priorities below high, for instructions that no waitlist has put in order.
+//! The order within a rank below high, for instructions that no waitlist has put in order. Between ranks, the
+//! [sums](crate::state::standing) decide.
 //!
 //! A side releases as soon as its balance covers it alone, and the release stands. If it then waits for an event,
 //! such as another side's date or a node's return, the coordinators decide whose attempt is first. So the node keeps
@@ -24,7 +25,7 @@ use crate::state::schema::{
     CHANCES, CONTENDERS, CONTENTIONS, Contention, DEMANDS, InstructionKey, InstructionRecord, Lane,
     LocalTrade, Resource, WaitKey,
 };
-use crate::state::standing::{Collected, Standing};
+use crate::state::standing::Standing;
 
 /// A release is old if its instruction was filed, and last had a turn, longer ago than this.
 const IN_TURN_FOR: Duration = Duration::from_secs(1);
@@ -36,15 +37,15 @@ const MAX_POSTPONEMENTS: usize = 4;
 const MAX_AHEAD: usize = 1024;
 
 /// What an attempt asks of one resource.
-struct Claim<'a> {
-    resource: &'a Resource,
-    place: WaitKey,
+pub(crate) struct Bid<'a> {
+    pub resource: &'a Resource,
+    pub place: WaitKey,
     /// For a part of an offer, this is less than its place says.
     need: u128,
     /// It gives way even to contenders whose chance is over.
     yields_to_all: bool,
-    /// It gives way within its own priority too.
-    yields_to_peers: bool,
+    /// It gives way within its own rank.
+    pub yields_to_peers: bool,
 }
 
 impl Step<'_> {
@@ -58,6 +59,9 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         if life.alleged_at.is_none() || !self.has_standings() {
             return Ok(());
+        }
+        if self.context.is_live() {
+            self.note_claim(case, life, found, now)?;
         }
         let before = CONTENTIONS.get(&self.db, case)?.unwrap_or_default();
         let has_turn = life.lack.is_some() && found.lack.is_none();
@@ -118,7 +122,7 @@ impl Step<'_> {
             let Some(demand) = DEMANDS.get(&self.db, &resource)? else { continue };
             let own = CONTENTIONS.get(&self.db, case)?.unwrap_or_default();
             if self.would_overtake(
-                &Claim::new(case, life, own, (&resource, need), now),
+                &Bid::new(case, life, own, (&resource, need), now),
                 demand,
                 now,
             )? {
@@ -130,62 +134,68 @@ impl Step<'_> {
         Ok(false)
     }
 
-    /// Whether the funds cover the claim, but not after the contenders ahead of it that they cover too.
-    fn would_overtake(&self, claim: &Claim, demand: u128, now: Offset) -> Result<bool, StoreError> {
-        let &Claim { resource, need, .. } = claim;
-        let collected = Collected::of(&self.db, self.context, resource, now)?;
-        let taken = collected.kept_from(&[&Standing::at(&claim.place)])?
-            + self.funds.queues.granted(resource);
-        let free = resource.stored_supply(&self.db)?.saturating_sub(taken);
+    /// Whether the funds cover the bid, but not after the contenders ahead of it that they cover too.
+    fn would_overtake(&self, bid: &Bid, demand: u128, now: Offset) -> Result<bool, StoreError> {
+        let resource = bid.resource;
+        if !self.context.is_live() {
+            return self.overtook_any_priority(bid, demand, now);
+        }
+        if !bid.yields_to_peers {
+            return Ok(false);
+        }
+        let supply = resource.stored_supply(&self.db)?;
+        let taken = self.spoken_for(resource, &[&Standing::at(&bid.place)], supply, now)?;
+        let peers = match bid.place.priority {
+            Priority::Unspecified => &[Priority::Normal, Priority::Unspecified][..],
+            _ => &[bid.place.priority],
+        };
+        let peers = peers.iter().map(|it| (*it, false));
+        self.leaves_short(bid, (supply.saturating_sub(taken), demand), peers, now)
+    }
+
+    /// Whether it would leave short one of those that are due and ahead of it, or those are too many to tell. Each
+    /// priority comes with whether its contenders count even if they allow netting.
+    pub(crate) fn leaves_short(
+        &self,
+        bid @ &Bid { need, .. }: &Bid,
+        (free, demand): (u128, u128),
+        priorities: impl Iterator<Item = (Priority, bool)>,
+        now: Offset,
+    ) -> Result<bool, StoreError> {
         if free < need || demand + need <= free {
             return Ok(false);
         }
-        let Some(ahead) = self.contenders_ahead(claim, now)? else { return Ok(true) };
-        Ok(ahead.iter().fold(free, |left, it| left.checked_sub(it.need).unwrap_or(left)) < need)
-    }
-
-    /// Those that are due and to which the claim gives way, in order, unless they are too many.
-    fn contenders_ahead(
-        &self,
-        claim: &Claim,
-        now: Offset,
-    ) -> Result<Option<Vec<WaitKey>>, StoreError> {
-        let own = &claim.place;
-        let counts =
-            |it: &Priority| *it < own.priority || *it == own.priority && claim.yields_to_peers;
         let (mut ahead, mut passed) = (Vec::new(), 0);
-        for priority in
-            [Priority::Normal, Priority::Unspecified, Priority::Low].into_iter().filter(counts)
-        {
+        for (priority, with_netting) in priorities {
             for hours in
                 Hours::ALL.into_iter().filter(|it| self.context.calendar().is_open(*it, now))
             {
-                for row in self.rivals_in((priority, hours), claim, now) {
+                for row in self.rivals_in((priority, hours), bid, now) {
                     let (place, allows_netting) = row?;
                     if passed == MAX_AHEAD {
-                        return Ok(None);
+                        return Ok(true);
                     }
                     passed += 1;
-                    ahead.extend((priority < own.priority || !allows_netting).then_some(place));
+                    ahead.extend((with_netting || !allows_netting).then_some(place));
                 }
             }
         }
         ahead.sort();
-        Ok(Some(ahead))
+        Ok(ahead.iter().fold(free, |left, it| left.checked_sub(it.need).unwrap_or(left)) < need)
     }
 
-    /// The same for one lane, each with whether it allows netting. All have their chance when its hours begin.
+    /// Those ahead of it in one lane, each with whether it allows netting. All have their chance when its hours begin.
     fn rivals_in<'a>(
         &'a self,
         lane @ (_, hours): Lane,
-        claim: &'a Claim,
+        bid: &'a Bid,
         now: Offset,
     ) -> Box<dyn Iterator<Item = Result<(WaitKey, bool), StoreError>> + 'a> {
-        let (prefix, lately) = ((claim.resource.clone(), lane), now.minus(PATIENCE));
+        let (prefix, lately) = ((bid.resource.clone(), lane), now.minus(PATIENCE));
         let is_ahead = move |row: &Result<(WaitKey, bool), _>| {
-            !row.as_ref().is_ok_and(|(place, _)| claim.place <= *place || now < place.from)
+            !row.as_ref().is_ok_and(|(place, _)| bid.place <= *place || now < place.from)
         };
-        if claim.yields_to_all || !self.context.calendar().is_open(hours, lately) {
+        if bid.yields_to_all || !self.context.calendar().is_open(hours, lately) {
             let rows = CONTENDERS.with_prefix(&self.db, &prefix);
             return Box::new(rows.map(|row| row.map(|(key, it)| (key.1, it))).take_while(is_ahead));
         }
@@ -197,7 +207,7 @@ impl Step<'_> {
     }
 }
 
-impl<'a> Claim<'a> {
+impl<'a> Bid<'a> {
     /// Within a priority, netting has an order of its own. So have new instructions without a priority or a date,
     /// which settle as they come.
     fn new(

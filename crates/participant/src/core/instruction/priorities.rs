@@ -1,4 +1,4 @@
-//! High priorities in the core: keeping each instruction's [`Standing`] true, and voting by it.
+//! Priorities in the core: keeping each instruction's [`Standing`] true, and voting by it.
 //!
 //! **Invariant:** a node approves no request that would take what is [kept](Collected::kept_from) from its
 //! instructions. A release that is already out does not change that, so it trusts no coordinator.
@@ -6,16 +6,16 @@
 //! **Invariant:** a standing changes at the offset of its cause, be that a suspension or the upgrade.
 
 use base::version::Feature;
-use ledger::{Offset, Party, Priority};
+use ledger::{InstructionState, Obstacle, Offset, Party, Priority};
 use store::StoreError;
 
 use crate::core::Step;
 use crate::core::consequence::Consequence;
-use crate::matching::{needs_under, offer_link};
+use crate::matching::{Assessment, MatchState, needs_under, offer_link};
 use crate::state::high_needs;
 use crate::state::schema::{
     EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Lane, LocalTrade,
-    RANKED_WAITLISTS, Resource, Shortfall, Timer, WAITLISTS,
+    NORMAL_CLAIMS, RANKED_WAITLISTS, Resource, Shortfall, Timer, WAITLISTS, WaitKey,
 };
 use crate::state::standing::{Collected, Standing};
 
@@ -32,10 +32,10 @@ impl Step<'_> {
         trade: &LocalTrade,
         now: Offset,
     ) -> Result<bool, StoreError> {
-        if life.term.retries() && self.context.may_have_high_needs {
+        if life.term.retries() && self.may_keep_from(life) {
             let standing = Standing::in_request(life);
             for (resource, need) in needs_under(life.controls(), &case.0, trade.legs()) {
-                if self.would_starve_high(&resource, need, &[&standing], now)? {
+                if self.would_starve(&resource, need, &[&standing], now)? {
                     return Ok(true);
                 }
             }
@@ -43,8 +43,12 @@ impl Step<'_> {
         self.is_out_of_turn(case, life, trade, now)
     }
 
+    pub(super) fn may_keep_from(&self, life: &InstructionRecord) -> bool {
+        self.context.may_have_high_needs || life.controls().priority == Priority::Low
+    }
+
     /// The `spenders` would take `need` together.
-    pub(super) fn would_starve_high(
+    pub(super) fn would_starve(
         &mut self,
         resource: &Resource,
         need: u128,
@@ -54,7 +58,11 @@ impl Step<'_> {
         if !spenders.iter().any(|it| it.may_have_to_give_way(self.context)) {
             return Ok(false);
         }
-        high_needs::catch_up(&mut self.db, resource, now)?;
+        high_needs::HIGH.catch_up(&mut self.db, resource, now)?;
+        if spenders.iter().any(|it| it.is_low()) && self.context.is_live() {
+            self.count_earlier_claims(resource, now)?;
+            high_needs::NORMAL.catch_up(&mut self.db, resource, now)?;
+        }
         let supply = resource.supply(&self.db, &mut self.funds.cache)?;
         let collected = Collected::of(&self.db, self.context, resource, now)?;
         let taken = self.funds.queues.granted(resource) + need;
@@ -64,20 +72,33 @@ impl Step<'_> {
         if collected.lets_spend(spenders, is_spare)? {
             return Ok(false);
         }
-        let Some((party, _)) = resource.account().filter(|_| self.has_standings()) else {
-            return Ok(true);
-        };
-        // One that is in flight both collects and has reserved, and must count once.
-        let mut wanted = collected.kept_from(spenders)? + need;
+        Ok(!self.has_standings() || supply < need + self.spoken_for(resource, spenders, supply, now)?)
+    }
+
+    /// What is kept from the `spenders` or reserved. One that is in flight does both, and counts once. It stops
+    /// adding beyond the `supply`.
+    pub(super) fn spoken_for(
+        &self,
+        resource: &Resource,
+        spenders: &[&Standing],
+        supply: u128,
+        now: Offset,
+    ) -> Result<u128, StoreError> {
+        let (party, _) = resource.account().expect("nothing is kept of a label");
+        let collected = Collected::of(&self.db, self.context, resource, now)?;
+        let mut sum = collected.kept_from(spenders)?;
+        if sum == 0 {
+            return Ok(self.funds.queues.granted(resource));
+        }
         for (requested_at, reserved) in self.funds.queues.needs(resource) {
-            if supply < wanted {
+            if supply < sum {
                 break;
             }
             let keepers = self.standings_in(requested_at, party)?;
             let kept = keepers.iter().map(|it| collected.kept_by(it, spenders)).sum();
-            wanted += reserved.saturating_sub(kept);
+            sum += reserved.saturating_sub(kept);
         }
-        Ok(supply < wanted)
+        Ok(sum)
     }
 
     fn standings_in(&self, request: Offset, party: &Party) -> Result<Vec<Standing>, StoreError> {
@@ -85,10 +106,55 @@ impl Step<'_> {
         for trade in
             self.funds.pending_requests.get(request).into_iter().flat_map(|it| it.shown().0)
         {
-            let life = INSTRUCTION_RECORDS.get(&self.db, &(party.clone(), trade.key.clone()))?;
-            standings.extend(life.as_ref().map(Standing::stored));
+            let case = (party.clone(), trade.key.clone());
+            if let Some(life) = INSTRUCTION_RECORDS.get(&self.db, &case)? {
+                standings.push(Standing::stored(&life).with_claim(&self.db, &case)?);
+            }
         }
         Ok(standings)
+    }
+
+    /// A contender of normal rank claims what it needs. It goes on doing so in flight, since the attempt may abort.
+    pub(super) fn note_claim(
+        &mut self,
+        case: &InstructionKey,
+        life: &InstructionRecord,
+        found: &Assessment,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let controls = life.controls();
+        let may_claim = controls.priority.is_normal() && !controls.is_held;
+        match found.state {
+            InstructionState::InFlight if may_claim => Ok(()),
+            _ => self.set_claim(case, if may_claim { &found.contends_at } else { &[] }, now),
+        }
+    }
+
+    pub(crate) fn set_claim(
+        &mut self,
+        case: &InstructionKey,
+        places: &[(Resource, WaitKey)],
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let needs = || places.iter().map(|(it, place)| (it.clone(), place.need)).collect();
+        let after = places.first().map(|(_, it)| (Standing::at(it).rank.window, needs()));
+        let before = NORMAL_CLAIMS.get(&self.db, case)?;
+        if before == after {
+            return Ok(());
+        }
+        for (claim, sign) in [(&before, -1), (&after, 1)] {
+            let Some((window, needs)) = claim else { continue };
+            for (resource, need) in needs {
+                let need = sign * need.cast_signed();
+                high_needs::NORMAL.add(&mut self.db, resource, *window, need, now)?;
+                self.instructions.scheduler.waitlists.stir(resource);
+            }
+        }
+        match after {
+            Some(claim) => NORMAL_CLAIMS.put(&mut self.db, case, &claim),
+            None => NORMAL_CLAIMS.delete(&mut self.db, case),
+        }
+        Ok(())
     }
 
     /// Gives an instruction its standing, and its place in the waitlists if it has one.
@@ -152,9 +218,14 @@ impl Step<'_> {
 
     /// A suspension has begun or ended.
     pub(crate) fn review_collectors(&mut self, now: Offset) -> Result<(), StoreError> {
-        self.for_each_open(|step, case, life| match life.controls().priority {
-            Priority::High => step.reconsider(case, now),
-            _ => Ok(()),
+        self.for_each_open(|step, case, life| {
+            let is_concerned = life.controls().priority == Priority::High
+                || step.context.is_live()
+                    && life.alleged_at.is_some()
+                    && life.waiting_for.iter().any(Obstacle::is_suspension)
+                        != MatchState::own_part(&step.db, case, life.clone())?
+                            .is_suspended(step.context);
+            if is_concerned { step.reconsider(case, now) } else { Ok(()) }
         })
     }
 
