@@ -73,7 +73,7 @@ class Controls:
         return False
 
     def _amend(self, rng: Random, trade_id: str, revision: int, party: str = CLERK, **fields: object) -> bool:
-        return self._call(rng, party, "AmendInstruction", trade_id, if_revision=revision, **fields)
+        return self._call(rng, party, "AmendInstruction", trade_id, if_revision=revision, change_id=str(revision), **fields)
 
     def _instruct(self, rng: Random, leg: Leg, settle_by: int, **controls: object) -> tuple[str, Callable[[], bool]]:
         """The clerk gives the controls. This returns the id, and the call that coordinates it."""

@@ -121,7 +121,7 @@ class Market(Offers):
             reply = self._change(rng, "CancelOffer", offer)
             return reply and {"decided_after": reply.offset}
         if twist.startswith("held"):
-            reply = made if twist == "held" else self._change(rng, "AmendOffer", offer, hold="HOLD_ON", if_revision=0)
+            reply = made if twist == "held" else self._change(rng, "AmendOffer", offer, hold="HOLD_ON", if_revision=0, change_id="1")
             time.sleep(rng.uniform(0, 3))
             barred = reply and {"decided_after": reply.offset, "requested_through": self.api.highest}
             self._change(rng, "AmendOffer", offer, hold="HOLD_OFF")

@@ -462,7 +462,8 @@ impl Script {
             }
             (_, Task::Amend(to)) => {
                 let party = env.consortium.names.party(party);
-                let command = || Amend::new(party.clone(), key.clone(), to);
+                let tie = participant::Tie { id: format!("{:?}", to.if_revision), as_of: None };
+                let command = || Amend::new(party.clone(), key.clone(), to).tied(tie.clone());
                 late_copies::duplicate(env, &twins, command());
                 Ok(OpenCall::Amend(Call::new(env, process, command()).into()))
             }
