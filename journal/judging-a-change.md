@@ -33,7 +33,7 @@ Every copy says the same, so every copy gets the same verdict.
 | --- | --- |
 | Narrow the guess again | The unapplied patch did, for 3606: it asked when the last extension was. It left 4320 and 4483, which no node can see |
 | Demand `as_of` and `change_id` of every change, as the study first proposed | It breaks every raw hold and first grant, for no gain |
-| Keep `if_revision` only as a further check | A revision that was really read proves that the subject existed, and the manual had told raw callers to give one. So it may stand in. The one hole was a coordinator that instructs on hold without a new revision, and that now takes one |
+| Keep `if_revision` only as a further check | A revision that was really read proves that the subject existed, and the manual had told raw callers to give one. So it may stand in. |
 | Put `as_of` in the notice, and judge where it is read | The allegement and the advice travel with the change, and take effect at other nodes whatever this one decides. So the sequencer's tag must decide. The verdict is made before the send, the tag names the last change, and the core checks that this still is the last |
 | Answer a cancellation of nothing with success | A mistyped id would pass for a cancelled trade. It still fails as unknown |
 | Give the closure a tag of its own | An offer's advice would reach the counterparty although the offer was never filed. It shares the tag of what it rules out |
@@ -46,7 +46,10 @@ The patch kept that offset as the subject's last change, which would have made t
 
 ## Wrong guesses
 
-- The first form took an instruction's `filed_at` for when it was made. That moves when a coordinator adds its own side, without a new revision, so one copy could be refused while another was sequenced. It now goes by the first of the two roles.
+- The first form took an instruction's `filed_at` for when it was made. That moves when a coordinator adds its own side, without a new revision, so one copy could be refused while another was sequenced. It now goes by the first of the two roles, but for the release of a hold that came with the second.
+- That hold then took a revision, so that `if_revision` alone would guard it too. Nearly every seed with treasuries failed, since they release at revision 0 what they have just given, as any program may.
+  It takes none. A caller that releases a coordination which is not on hold, and names only its revision, can therefore lift the hold of an instruction that overtakes the request. With `as_of` it cannot.
+- A hold that names a revision and has no id takes another revision at each retry. Telling a retry from a new hold was what `LIKENESS` did. The answer has the new revision, and an id prevents it.
 - A hold with a deadline that found its work done was first always taken, and could then pass for a change that had seen everything. Refusing it always broke a retry that names only a revision. It conflicts only with its `as_of`.
 
 ## What it cost

@@ -374,7 +374,7 @@ fn a_coordinator_that_instructs_on_hold_ends_a_release_that_was_given_up() {
         let mut stage = Stage::default();
         stage.coordinate_within(Some(Duration::from_secs(3600)), "a/t", &["a", "b"]).unwrap();
         assert!(!was_held || stage.amend("a", "a/t", HOLD).unwrap());
-        let named = Amendment { if_revision: Some(was_held.into()), ..RELEASE };
+        let named = Amendment { if_revision: Some(1), ..RELEASE };
         let late = [(RELEASE, stage.tie()), (named, Tie::default())]
             .map(|(to, tie)| Call::begin(&stage, Amend::new(party("a"), key("a/t"), to).tied(tie)));
         let legs = legs("a pays b 1 EUR");
@@ -384,6 +384,21 @@ fn a_coordinator_that_instructs_on_hold_ends_a_release_that_was_given_up() {
         assert_eq!(late.map(|it| it.finish(&mut stage).err()), [Some(Code::IdConflict); 2]);
         assert!(stage.instruction("a", "a/t").unwrap().controls.is_held);
     }
+}
+
+#[test]
+fn a_release_that_found_no_hold_lifts_none_that_is_sequenced_just_before_it() {
+    let mut stage = Stage::default();
+    stage.coordinate_within(Some(Duration::from_secs(3600)), "a/t", &["a", "b"]).unwrap();
+    let term = stage.instruction("a", "a/t").unwrap().term.unwrap();
+    let legs = legs("a pays b 1 EUR");
+    let side = Instruction { party: party("a"), key: key("a/t"), legs, sides: None };
+    stage.pause("a");
+    stage.instruct_with(side, term, Controls { is_held: true, ..Controls::default() }).unwrap();
+    assert!(!stage.amend("a", "a/t", FIRST_RELEASE).unwrap());
+    stage.wake("a");
+    let controls = stage.instruction("a", "a/t").unwrap().controls;
+    assert_eq!((controls.is_held, controls.revision), (true, 1));
 }
 
 #[test]

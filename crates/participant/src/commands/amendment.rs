@@ -56,14 +56,17 @@ fn look(
     let turn = (controls.revision, None);
     let next = match !is_met && settle_by <= now {
         true => Next::Wait,
-        false => change.next(snapshot, snapshot.first_filed_at(&match_state)?, turn, is_met)?,
+        false => change.next(snapshot, snapshot.made_at(&match_state, amendment)?, turn, is_met)?,
     };
     Ok(match next {
         Next::Send if !is_ending => {
             if let Some(at) = amendment.settle_by.filter(|_| !is_met && !change.has_sent_change()) {
                 snapshot.check_new_deadline(party, key, at)?;
             }
-            Found::Send(snapshot.amendment(&match_state, amendment, change.nonce)?, turn)
+            // A release that finds no hold must not lift one with which a coordinator instructs meanwhile.
+            let hold = amendment.hold.filter(|holds| *holds || controls.is_held);
+            let sent = Amendment { hold, ..*amendment };
+            Found::Send(snapshot.amendment(&match_state, &sent, change.nonce)?, turn)
         }
         Next::Wait if !is_ending => Found::Waits,
         _ if !is_met || stops && fate == Some(State::InFlight) => Found::Waits,

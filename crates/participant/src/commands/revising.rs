@@ -113,7 +113,7 @@ impl Revising {
         }
         let (as_of, if_revision) = (self.tie.as_of, self.amendment.if_revision);
         let (stops, insists) = (self.stops(), self.insists());
-        let changed_at = self.last.map_or(made_at, |(at, _)| at);
+        let changed_at = self.last.map_or(made_at, |(at, _)| at.max(made_at));
         let past = Past { changed_at: Some(changed_at), revision, ..snapshot.no_past() };
         match judge(Asked { as_of, if_revision, stops, insists, is_met }, past) {
             Verdict::Take => Ok(Next::Send),

@@ -31,11 +31,15 @@ impl LedgerSnapshot<'_> {
         Past { changed_at: None, revision: 0, resumed_at }
     }
 
-    /// When the party gave the first of its roles.
-    pub(crate) fn first_filed_at(
+    /// When the party gave the first of its roles, or for a release, the one that came with a hold.
+    pub(crate) fn made_at(
         &self,
         MatchState { case, life, .. }: &MatchState,
+        amendment: &ledger::Amendment,
     ) -> Answer<Offset> {
+        if amendment.hold == Some(false) && life.control.iter().any(|it| it.first_controls.is_held) {
+            return Ok(life.filed_at);
+        }
         let coordination = DEADLINES.get(self.db, &(case.clone(), Role::Submitter))?;
         Ok(coordination.map_or(life.filed_at, |it| it.given_at.min(life.filed_at)))
     }
