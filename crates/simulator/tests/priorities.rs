@@ -246,7 +246,9 @@ fn a_normal_priority_keeps_only_what_it_needs_and_nothing_before_its_date_or_whi
 fn a_normal_priority_keeps_nothing_for_as_long_as_its_counterparty_is_suspended() {
     let mut stage = holding("200 EUR");
     let suspend = |stage: &mut Stage, is_suspended| {
-        stage.govern(&Change::Suspend { subject: Subject::Party(party("b")), is_suspended }).unwrap();
+        stage
+            .govern(&Change::Suspend { subject: Subject::Party(party("b")), is_suspended })
+            .unwrap();
         pass(stage, SECOND);
     };
     agree(&mut stage, "a/normal", "a pays b 300 EUR", Normal);
@@ -472,7 +474,13 @@ fn purchases_that_fall_due_one_after_another_in_vain_do_not_starve_a_payment_of_
     let date = stage.now().plus(40 * SECOND);
     for number in 0..30 {
         let (name, due) = (format!("b/{number}"), date.plus(number * SECOND / 5));
-        agree_with(&mut stage, &name, "a pays b 100 EUR, b pays a 1 BOND", Normal, from(due, Normal));
+        agree_with(
+            &mut stage,
+            &name,
+            "a pays b 100 EUR, b pays a 1 BOND",
+            Normal,
+            from(due, Normal),
+        );
     }
     stage.pass_to(date);
     pay_c(&mut stage, "c/plain", from(date, Unspecified));

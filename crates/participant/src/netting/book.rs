@@ -233,7 +233,8 @@ impl Book {
         if std::mem::replace(&mut entry.is_in_batch, life.batch().is_some()) {
             entry.rest(now);
         }
-        let before = std::mem::replace(&mut entry.standing, Standing::stored(life).with_claim(db, case)?);
+        let before =
+            std::mem::replace(&mut entry.standing, Standing::stored(life).with_claim(db, case)?);
         let has_moved = before.rank.window != entry.standing.rank.window;
         entry.awaits_other_side = entry.roles.1 && entry.sides.len() > 1 && !others_are_ready;
         let stops = |it: &Obstacle| it.is_suspension() || matches!(it, Obstacle::Hold(_));

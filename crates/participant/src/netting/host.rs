@@ -45,7 +45,10 @@ impl Surroundings<'_> {
         let supply = resource.stored_supply(self.db)?.saturating_sub((self.promised)(&resource));
         let collected = Collected::of(self.db, snapshot.context(), &resource, snapshot.offset())?;
         let available = supply.saturating_sub(collected.kept_from(spenders)?);
-        Ok(Funds { available, is_same_for_all: collected.in_all == 0 && !spenders.iter().any(|it| it.is_low()) })
+        Ok(Funds {
+            available,
+            is_same_for_all: collected.in_all == 0 && !spenders.iter().any(|it| it.is_low()),
+        })
     }
 }
 

@@ -11,7 +11,8 @@ use store::{Read, StoreError, Transaction};
 use crate::state::context::Context;
 use crate::state::high_needs;
 use crate::state::schema::{
-    COLLECTORS, InstructionKey, InstructionRecord, NORMAL_CLAIMS, Rank, Resource, Seniority, Shortfall, WaitKey,
+    COLLECTORS, InstructionKey, InstructionRecord, NORMAL_CLAIMS, Rank, Resource, Seniority,
+    Shortfall, WaitKey,
 };
 
 const FIRST: Seniority = (Offset::ZERO, Offset::ZERO);
@@ -153,7 +154,9 @@ impl<'a> Collected<'a> {
         };
         Ok(match collected + self.claimed_from(spenders)? {
             0 => 0,
-            ahead => ahead.saturating_sub(spenders.iter().map(|it| self.kept_by(it, spenders)).sum()),
+            ahead => {
+                ahead.saturating_sub(spenders.iter().map(|it| self.kept_by(it, spenders)).sum())
+            }
         })
     }
 

@@ -61,7 +61,10 @@ impl Step<'_> {
         let mut sides = Vec::new();
         for (case @ (party, key), life) in met {
             let legs = trades.iter().filter(|it| it.key == *key).flat_map(LocalTrade::legs);
-            sides.push((Standing::in_request(life).with_claim(&self.db, case)?, needs_of(party, legs)));
+            sides.push((
+                Standing::in_request(life).with_claim(&self.db, case)?,
+                needs_of(party, legs),
+            ));
         }
         for (resource, need) in needs.iter() {
             let spenders = sides.iter().filter(|(_, gross)| gross.get(resource).is_some());

@@ -51,8 +51,7 @@ impl Step<'_> {
                 if given.priority == Priority::Unspecified {
                     control.controls.priority = priority;
                 }
-                if is_held && given.is_held && life.coordinates.is_some()
-                {
+                if is_held && given.is_held && life.coordinates.is_some() {
                     control.controls.revision = revision.saturating_add(1);
                     let subject = Changeable::instruction(&side.party, &side.key);
                     subject.note_change(&mut self.db, self.context, None, now);

@@ -72,7 +72,8 @@ impl Step<'_> {
         if collected.lets_spend(spenders, is_spare)? {
             return Ok(false);
         }
-        Ok(!self.has_standings() || supply < need + self.spoken_for(resource, spenders, supply, now)?)
+        Ok(!self.has_standings()
+            || supply < need + self.spoken_for(resource, spenders, supply, now)?)
     }
 
     /// What is kept from the `spenders` or reserved. One that is in flight does both, and counts once. It stops

@@ -37,7 +37,8 @@ impl LedgerSnapshot<'_> {
         MatchState { case, life, .. }: &MatchState,
         amendment: &ledger::Amendment,
     ) -> Answer<Offset> {
-        if amendment.hold == Some(false) && life.control.iter().any(|it| it.first_controls.is_held) {
+        if amendment.hold == Some(false) && life.control.iter().any(|it| it.first_controls.is_held)
+        {
             return Ok(life.filed_at);
         }
         let coordination = DEADLINES.get(self.db, &(case.clone(), Role::Submitter))?;
