@@ -14,6 +14,9 @@
 The names that it adds still count, with their own reference data: a later piece may have been signed in advance, and list an instrument whose issuer this one adds.
 The log itself cannot refuse the entry, as it cannot read names. So the test that asked for that was replaced by one of what readers have.
 
+The first form of this had a fault, found by reading. A governor reads only the names that its draft concerns, so for one name alone it missed that another had been overtaken, and disagreed with the nodes.
+It now also follows the names that were corrected together with those.
+
 **Which test shows it.** `an_overtaken_correction_that_lists_several_names_corrects_none` checks the directory at a node and at a governor.
 
 **What it cost.** A correction is up to twice as long. A name that was changed and then changed back does not count as overtaken.

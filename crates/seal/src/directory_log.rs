@@ -72,6 +72,19 @@ impl Concerns {
         self.0.extend(names.into_iter().map(NameHash::of));
     }
 
+    /// Whether a correction counts for one name depends on what all its other names had.
+    fn add_corrected_together(&mut self, delta: &Delta) {
+        let Delta { parties, instruments, details, .. } = delta;
+        let added = parties.iter().map(|it| it.0.as_str()).chain(instruments.iter().map(|it| it.0.as_str()));
+        let added = FxHashSet::from_iter(added.filter(|it| self.has(it)));
+        let described = || {
+            details.bics.keys().map(Party::as_str).chain(details.instruments.keys().map(|it| it.as_str()))
+        };
+        if delta.corrects_whole && described().any(|it| self.has(it) && !added.contains(it)) {
+            self.add(described());
+        }
+    }
+
     fn has(&self, name: &str) -> bool {
         self.0.contains(&NameHash::of(name))
     }
@@ -123,14 +136,19 @@ impl DirectoryLog {
     /// It has every entry that `change` concerns. Its numbers mean nothing.
     pub fn excerpt_for(&self, change: &Change) -> Directory {
         let mut concerns = Concerns::of(change);
-        let (count, excerpt) = (concerns.0.len(), self.excerpt_of(&mut concerns));
         // Whether a name takes reference data depends on all that it has had, so those that it met are read from the start.
-        if concerns.0.len() == count { excerpt } else { self.excerpt_of(&mut concerns) }
+        loop {
+            let (count, excerpt) = (concerns.0.len(), self.excerpt_of(&mut concerns));
+            if concerns.0.len() == count {
+                return excerpt;
+            }
+        }
     }
 
     fn excerpt_of(&self, concerns: &mut Concerns) -> Directory {
         add_up(self.changes.iter().filter_map(|change| {
             let mut delta = change.delta_if_of(concerns)?;
+            concerns.add_corrected_together(&delta);
             delta.parties.retain(|(name, _)| concerns.has(name.as_str()));
             delta.instruments.retain(|(name, _)| concerns.has(name.as_str()));
             delta.details.bics.retain(|name, _| concerns.has(name.as_str()));

@@ -83,7 +83,7 @@ mod tests {
         };
         let listing = Listing { kind: InstrumentKind::Bond, issuer: "mint".parse().unwrap() };
         let (decimals, isin) = ("2".parse().ok(), "US0378331005".parse().ok());
-        let mut delta = Delta::default();
+        let mut delta = Delta { corrects_whole: true, ..Delta::default() };
         delta.parties.push(("a".parse().unwrap(), MemberId(300)));
         delta.instruments.push(("b".parse().unwrap(), listing));
         delta.details.bics.insert("c".parse().unwrap(), "DEUTDEFF".parse().unwrap());

@@ -362,9 +362,11 @@ fn overtake(meanwhile: &str, expected: &[(&str, &str)]) {
     assert!(counts_now(&mut stage, &later));
     counts_now(&mut stage, &abandoned);
     let at_node = stage.ask(&party("b"), |snapshot| snapshot.registry()).unwrap();
-    let wanted = correction_of_bics(expected);
-    for registry in [at_node, stage.governor().registry_for(&wanted)] {
-        assert_eq!(wanted.applied_to(&registry).unwrap(), registry);
+    // A governor reads only as much of the directory as its change concerns.
+    for wanted in expected.chunks(1).chain([expected]).map(correction_of_bics) {
+        for registry in [at_node.clone(), stage.governor().registry_for(&wanted)] {
+            assert_eq!(wanted.applied_to(&registry).unwrap(), registry);
+        }
     }
 }
 
