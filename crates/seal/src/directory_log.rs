@@ -75,10 +75,17 @@ impl Concerns {
     /// Whether a correction counts for one name depends on what all its other names had.
     fn add_corrected_together(&mut self, delta: &Delta) {
         let Delta { parties, instruments, details, .. } = delta;
-        let added = parties.iter().map(|it| it.0.as_str()).chain(instruments.iter().map(|it| it.0.as_str()));
+        let added = parties
+            .iter()
+            .map(|it| it.0.as_str())
+            .chain(instruments.iter().map(|it| it.0.as_str()));
         let added = FxHashSet::from_iter(added.filter(|it| self.has(it)));
         let described = || {
-            details.bics.keys().map(Party::as_str).chain(details.instruments.keys().map(|it| it.as_str()))
+            details
+                .bics
+                .keys()
+                .map(Party::as_str)
+                .chain(details.instruments.keys().map(|it| it.as_str()))
         };
         if delta.corrects_whole && described().any(|it| self.has(it) && !added.contains(it)) {
             self.add(described());
