@@ -9,7 +9,7 @@ from test_client import client
 
 from harbourline import Problem
 from harbourline.messages import Json
-from harbourline.transport import NotDialled, unavailable
+from harbourline.transport import NotDialled
 
 
 class FreshnessTest(unittest.TestCase):
