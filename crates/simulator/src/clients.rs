@@ -308,6 +308,8 @@ impl Clients {
             self.mandates.thaw(env);
             if !self.is_written_off {
                 self.back_offices.thaw(env);
+                self.treasuries.thaw(env);
+                self.desks.thaw(env);
             }
         }
     }

@@ -68,6 +68,8 @@ impl Desk {
 #[derive(Default)]
 pub struct Desks {
     scripts: Vec<Script>,
+    /// What would give again each instruction, coordination and offer that has been taken.
+    thaws: Vec<(Desk, Task)>,
     pub record: Record,
 }
 
@@ -80,11 +82,13 @@ struct Script {
     as_of: Option<Offset>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Task {
     Instruct(Instruction),
     Coordinate(Coordination),
     Make(Offer),
+    /// Without a hold, so that it disturbs no change that is under way.
+    MakeAgain(Offer),
     Amend(Offer, Amendment),
     Cancel(Offer),
 }
@@ -223,6 +227,14 @@ impl Desks {
         }
     }
 
+    /// After a resumption that has lost nothing.
+    pub fn thaw(&mut self, env: &mut Environment) {
+        for (desk, task) in std::mem::take(&mut self.thaws) {
+            env.tally.count(Group::Recovery, "desks' calls that were made again");
+            self.begin(env, desk, [(task, Duration::ZERO)].into(), millis(1));
+        }
+    }
+
     fn begin(
         &mut self,
         env: &mut Environment,
@@ -274,7 +286,9 @@ impl Desks {
                 answer => {
                     narrate!(env, "{task:?} is answered with {answer:?}");
                     match answer {
+                        Ok(_) if matches!(task, Task::MakeAgain(_)) => {}
                         Ok(status) => {
+                            self.thaws.extend(task.thaw().map(|it| (script.desk, it)));
                             if let Some(status) = status.flatten() {
                                 require!(
                                     task.is_met_by(&status) || env.witness.log.has_had_a_disaster(),
@@ -341,7 +355,7 @@ impl Task {
             Self::Coordinate(sides) => {
                 node.ask(|it| it.coordinate(sides.clone(), term))?.map(|it| fund(env, it))
             }
-            Self::Make(offer) => Ok(DeskCall::Make(Call::new(
+            Self::Make(offer) | Self::MakeAgain(offer) => Ok(DeskCall::Make(Call::new(
                 env,
                 node.process,
                 MakeOffer::new(offer.clone(), false),
@@ -369,6 +383,17 @@ impl Task {
         }
     }
 
+    fn thaw(&self) -> Option<Self> {
+        match self.clone() {
+            Self::Make(mut offer) => {
+                offer.controls.is_held = false;
+                Some(Self::MakeAgain(offer))
+            }
+            Self::Amend(..) | Self::Cancel(_) => None,
+            given => Some(given),
+        }
+    }
+
     fn gives_way(&self) -> bool {
         matches!(self, Self::Amend(_, it) if it.hold != Some(true))
     }
@@ -378,6 +403,8 @@ impl Task {
         match self {
             Self::Instruct(_) | Self::Coordinate(_) => code == Code::Cancelled,
             Self::Make(_) => code == Code::Expired,
+            // Only what is still open may be given again with another hold.
+            Self::MakeAgain(_) => code == Code::IdConflict,
             Self::Amend(_, it) if it.settle_by.is_some() && code == Code::InvalidRequest => true,
             Self::Amend(..) | Self::Cancel(_) => code == Code::TooLate,
         }

@@ -34,6 +34,8 @@ const PRIORITIES: [Priority; 4] =
 pub struct Treasuries {
     plans: Vec<Plan>,
     scripts: Vec<Script>,
+    /// The instructions and coordinations that have been taken, with their plans.
+    given: Vec<(usize, PartyId, Task)>,
 }
 
 /// One id, and what its parties have been promised about it.
@@ -58,6 +60,7 @@ struct Script {
     plan: usize,
     tasks: VecDeque<(PartyId, Task)>,
     call: Option<OpenCall>,
+    is_thaw: bool,
 }
 
 #[derive(Clone)]
@@ -307,11 +310,23 @@ impl Treasuries {
         self.plans.push(Plan::new(None, key));
     }
 
+    /// After a resumption that has lost nothing, they give it all again, and leave each hold as it is.
+    pub fn thaw(&mut self, env: &mut Environment) {
+        for (plan, party, mut task) in std::mem::take(&mut self.given) {
+            if let Task::Instruct(.., controls) = &mut task {
+                controls.is_held = false;
+            }
+            self.begin(env, [(party, task)].into());
+            let script = self.scripts.last_mut().expect("it has just been added");
+            (script.plan, script.is_thaw) = (plan, true);
+        }
+    }
+
     /// It is for the plan that is added next.
     fn begin(&mut self, env: &mut Environment, tasks: VecDeque<(PartyId, Task)>) {
         let delay = env.dice.span(micros(10), millis(700));
         Event::Script(self.scripts.len()).after(env, delay);
-        self.scripts.push(Script { plan: self.plans.len(), tasks, call: None });
+        self.scripts.push(Script { plan: self.plans.len(), tasks, is_thaw: false, call: None });
     }
 
     /// A party waits for its call, or gives up and makes another, to either twin.
@@ -333,6 +348,9 @@ impl Treasuries {
             Ok(true) if matches!(task, Task::Amend(_)) && late_copies::loses_the_answer(env) => {}
             Ok(true) => {
                 plan.on_confirmed(env, party, &task);
+                if !matches!(task, Task::Amend(..)) {
+                    self.given.push((script.plan, party, task));
+                }
                 script.tasks.pop_front();
             }
             Err(problem) if problem.retryable() => {}
@@ -341,6 +359,8 @@ impl Treasuries {
                 let has_run_out = plan.earliest_end() <= env.witness.log.head().offset;
                 let is_explained = match problem.code {
                     Code::TooLate => true,
+                    // Only what is still open may be given again with another hold.
+                    Code::IdConflict => script.is_thaw,
                     Code::UnknownInstruction | Code::InvalidRequest => has_run_out,
                     _ => false,
                 };
