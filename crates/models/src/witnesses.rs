@@ -1,7 +1,7 @@
 //! Which witnesses a leader must have heard before it goes on from disks that may be old copies.
 //!
 //! Each tick commits one entry. The leader notes its head in the object store whenever that is there,
-//! and members read as they like. Then the sequencers' disks go back to a copy, any members go back
+//! and members read, sync, tell their clients and are killed as they like. Then the sequencers' disks go back to a copy, any members go back
 //! too, and any witnesses stay silent. No rule can find a loss of which no witness knows, so the
 //! promise says exactly what may go unnoticed.
 
@@ -9,6 +9,9 @@ use stateright::{Model, Property};
 
 pub const ONLY_THE_UNKNOWABLE: &str = "a short log goes on only if no member knows more, or the \
                                        store has answered, and its notes end just before the copy";
+
+pub const NOTHING_TOLD_IS_LOST: &str =
+    "members on their own disks vouch for no log that lacks what they have told a client";
 
 const TICKS: u8 = 5;
 /// How far the log may run beyond the newest note before the store cannot vouch for it.
@@ -25,6 +28,10 @@ pub enum Weakening {
     AnyNote,
     /// Such a store and the members that are up vouch together.
     AnyNoteWithAMember,
+    /// A member tells what it has read, and syncs later.
+    TellsUnsynced,
+    /// A member that is reading again after a kill shows only how far it has got.
+    ShowsLess,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -32,6 +39,10 @@ pub struct State {
     head: u8,
     note: u8,
     read: [u8; 2],
+    /// The position that outlasts a kill. The member's store may be behind it.
+    synced: [u8; 2],
+    /// The last commit that a client has heard of from a member that still has its own disk.
+    told: [u8; 2],
     /// Set once the disks have gone back.
     start: Option<Start>,
 }
@@ -48,6 +59,9 @@ pub enum Action {
     Commit,
     Note,
     Read(usize),
+    Sync(usize),
+    Tell(usize),
+    Kill(usize),
     MemberGoesBack(usize),
     Start(Start),
 }
@@ -55,10 +69,17 @@ pub enum Action {
 pub struct Witnesses(pub Option<Weakening>);
 
 impl Witnesses {
+    fn shown(&self, state: &State, member: usize) -> u8 {
+        match self.0 {
+            Some(Weakening::ShowsLess) => state.read[member],
+            _ => state.read[member].max(state.synced[member]),
+        }
+    }
+
     fn goes_on(&self, state: &State) -> Option<Start> {
         let start @ Start { copy, store_answers, members_answer } = state.start?;
         let is_refuted = (store_answers && state.note > copy)
-            || (0..2).any(|member| members_answer[member] && state.read[member] > copy);
+            || (0..2).any(|member| members_answer[member] && self.shown(state, member) > copy);
         let is_vouched_for = (store_answers && copy <= state.note + NOTE_LAG)
             || members_answer == [true; 2]
             || match self.0 {
@@ -68,7 +89,7 @@ impl Witnesses {
                 Some(Weakening::AnyNoteWithAMember) => {
                     store_answers && members_answer.contains(&true)
                 }
-                None => false,
+                _ => false,
             };
         (is_vouched_for && !is_refuted).then_some(start)
     }
@@ -89,6 +110,8 @@ impl Model for Witnesses {
         actions.extend((state.head < TICKS).then_some(Action::Commit));
         actions.push(Action::Note);
         actions.extend((0..2).flat_map(|it| [Action::Read(it), Action::MemberGoesBack(it)]));
+        // The two are alike, so one that tells is enough.
+        actions.extend([Action::Sync(0), Action::Tell(0), Action::Kill(0)]);
         for (copy, bits) in (0..=state.head).flat_map(|copy| (0..8).map(move |bits| (copy, bits))) {
             let [store_answers, members_answer @ ..] = [1, 2, 4].map(|bit| bits & bit != 0);
             actions.push(Action::Start(Start { copy, store_answers, members_answer }));
@@ -102,8 +125,16 @@ impl Model for Witnesses {
             Action::Note => state.note = state.head,
             Action::Read(member) => state.read[member] = state.head,
             Action::MemberGoesBack(member) => {
-                state.read[member] = state.read[member].checked_sub(1)?
+                let copy = state.read[member].checked_sub(1)?;
+                (state.read[member], state.told[member]) = (copy, 0);
+                state.synced[member] = state.synced[member].min(copy);
             }
+            Action::Sync(member) => state.synced[member] = state.synced[member].max(state.read[member]),
+            Action::Tell(member) => {
+                let may_tell = state.read[member] <= state.synced[member] || self.0 == Some(Weakening::TellsUnsynced);
+                state.told[member] = may_tell.then_some(state.read[member].max(state.told[member]))?;
+            }
+            Action::Kill(member) => state.read[member] = 0,
             Action::Start(start) => state.start = Some(start),
         }
         Some(state)
@@ -119,6 +150,11 @@ impl Model for Witnesses {
                 model.goes_on(state).is_none_or(|Start { copy, store_answers, .. }| {
                     state.read.iter().all(|read| *read <= copy)
                         || (store_answers && (state.note..=state.note + NOTE_LAG).contains(&copy))
+                })
+            }),
+            Property::always(NOTHING_TOLD_IS_LOST, |model: &Self, state| {
+                model.goes_on(state).is_none_or(|Start { copy, members_answer, .. }| {
+                    (0..2).all(|member| !members_answer[member] || state.told[member] <= copy)
                 })
             }),
             Property::sometimes("a whole log goes on without any member", |model: &Self, state| {

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use ledger::Offset;
 use link::Driver;
-use stream::{Batch, Event, Start};
+use stream::{Batch, Event, Start, StreamError};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
@@ -40,6 +40,8 @@ pub struct Feed {
     /// How far the core had read when the loop last had it.
     position: Offset,
     driver: Driver,
+    /// The driver is at the position that clients were [told](crate::told) of, which the store had yet to reach.
+    is_ahead: bool,
     decider: Handle,
     serving: Arc<Serving>,
     shared: Arc<Shared>,
@@ -75,6 +77,7 @@ impl Feed {
     pub fn new(
         applier: Applier,
         driver: Driver,
+        is_ahead: bool,
         decider: Handle,
         serving: Arc<Serving>,
         shared: Arc<Shared>,
@@ -86,6 +89,7 @@ impl Feed {
             loan: None,
             arrived: (None, None),
             driver,
+            is_ahead,
             decider,
             serving,
             shared,
@@ -142,6 +146,9 @@ impl Feed {
 
     /// Applies the batches that have arrived as one, and then any event that follows them.
     fn apply(&mut self, mut applier: Box<Applier>, context: &mut Context) -> Result<(), Stop> {
+        if self.is_ahead {
+            self.check_told(&applier, context)?;
+        }
         if let Some(batch) = self.arrived.0.take() {
             // Only the loop may make the node serve, since it may be stopping.
             if self.place == Place::OwnThread
@@ -163,6 +170,23 @@ impl Feed {
             applier.on_event(event)?;
         }
         self.applier = Some(applier);
+        Ok(())
+    }
+
+    /// A sequencer names its head only to a reader whose position the log has. The core then reads from its own.
+    fn check_told(&mut self, applier: &Applier, context: &mut Context) -> Result<(), Stop> {
+        match std::mem::take(&mut self.arrived).1 {
+            Some(Event::Head(_)) => {
+                self.is_ahead = false;
+                self.driver.set_epochs(&applier.core.epochs()?);
+                self.note_applied(applier, true, context);
+            }
+            Some(Event::Broken(StreamError::Abandoned(_))) => {
+                self.shared.told.forget()?;
+                return Err(Stop::Wait("its store to open".into()));
+            }
+            event => self.arrived.1 = event.filter(|it| matches!(it, Event::Broken(_))),
+        }
         Ok(())
     }
 

@@ -25,6 +25,7 @@ use crate::recovery::{self, Finding, Findings};
 use crate::shared::{Serving, Shared};
 use crate::sweeper::Sweeper;
 use crate::threads::{block_until, named};
+use crate::told::Mark;
 use crate::{Config, helpers, placement};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -181,7 +182,10 @@ fn run_threads(
         tracing::warn!(%error, "cannot fetch ahead what the next trades will read");
     }
     let core = Participant::open(config.member, keys.clone(), config.governance, store.clone())?;
-    let start = Start::After(core.position());
+    let stored = Mark { position: core.position(), epochs: core.epochs()? };
+    let told = shared.told.open(&config.data_dir, stored.clone())?;
+    let shown = told.as_ref().unwrap_or(&stored);
+    let start = Start::After(shown.position);
     // The last run's marks are gone, and may have been anywhere before its position.
     shared.cursors.hold(Offset::ZERO);
     let lacks_files =
@@ -196,7 +200,7 @@ fn run_threads(
         link::passes_in(&config.seed),
         start,
     )?;
-    driver.set_epochs(&core.epochs()?);
+    driver.set_epochs(&shown.epochs);
     link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
     let (state, flusher, failure) = (core.state().clone(), Flusher::new(), OnceLock::new());
     let serving = Arc::new(Serving {
@@ -246,6 +250,7 @@ fn run_threads(
                 shared.clone(),
             ),
             driver,
+            told.is_some(),
             decider.handle().clone(),
             serving.clone(),
             shared.clone(),

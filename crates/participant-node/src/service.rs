@@ -246,11 +246,11 @@ impl Service {
         let caller = self.admit(&mut request, T::encoded_len)?;
         let directory_size = self.shared.directory_size();
         let answer = handle(&self.shared, caller.clone(), request.into_inner()).await.map(R::into);
-        let problem = match answer.and_then(|it| admit_answer(&caller, &it).map(|()| it)) {
-            Ok(answer) => return Ok(Response::new(answer)),
-            Err(problem) => problem,
+        let answer = match answer.and_then(|it| admit_answer(&caller, &it).map(|()| it)) {
+            Err(problem) => Err(self.shared.confirm(problem, directory_size, caller.ticket).await),
+            answer => answer,
         };
-        Err(to_status(refused(self.shared.confirm(problem, directory_size, caller.ticket).await)))
+        self.shared.tell(answer).await.map(Response::new).map_err(|it| to_status(refused(it)))
     }
 }
 

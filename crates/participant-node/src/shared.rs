@@ -26,6 +26,7 @@ use crate::reconciliation::Reconciliation;
 use crate::signals::Signals;
 use crate::sweeper::Sweeper;
 use crate::threads::block_until;
+use crate::told::Told;
 use crate::workers::Workers;
 
 const NOT_READY_DELAY: Duration = Duration::from_millis(200);
@@ -37,6 +38,7 @@ pub struct Shared {
     /// `None` unless the node has caught up and its store is sound.
     serving: RwLock<Option<Arc<Serving>>>,
     opening: AtomicU64,
+    pub told: Told,
     health: watch::Sender<Health>,
     offset: watch::Sender<Offset>,
     /// What the replica's twins must leave in place for it.
@@ -105,6 +107,7 @@ impl Shared {
         Self {
             serving: RwLock::default(),
             opening: 0.into(),
+            told: Told::new(),
             health,
             offset,
             signals,
@@ -186,7 +189,11 @@ impl Shared {
 
     pub fn set_serving(&self, serving: Option<Arc<Serving>>) {
         self.opening.fetch_add(1, Ordering::Release);
-        if std::mem::replace(&mut *self.serving.write(), serving).is_some() {
+        let mut current = self.serving.write();
+        if let Some(left) = std::mem::replace(&mut *current, serving) {
+            // An answer that was read from it may still be on its way.
+            self.told.want(left.state.changed_at());
+            drop(current);
             // So that the streams end at once.
             self.signals.beat();
         }
@@ -217,6 +224,21 @@ impl Shared {
                 Err(not_ready("its store"))
             }
         }
+    }
+
+    /// Every answer and every batch of a stream passes through here, after it has been read and before it is [told](Told).
+    pub async fn tell<T>(&self, answer: Result<T, Problem>) -> Result<T, Problem> {
+        if answer.as_ref().is_err_and(Problem::retryable) {
+            return answer;
+        }
+        let changed_at = match &*self.serving.read() {
+            Some(serving) => serving.state.changed_at(),
+            None => self.told.wanted(),
+        };
+        let Err(error) = self.told.cover(changed_at).await else { return answer };
+        let what = format!("The answer was dropped, as the node cannot write to its disk ({error})");
+        self.serving.read().iter().for_each(|serving| serving.fail(error.clone()));
+        Err(Problem::new(Code::Unavailable, what).retry_after(NOT_READY_DELAY))
     }
 
     pub fn comparisons(&self, party: &Party) -> Result<Vec<Comparison>, Problem> {

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-pub use disk::{Disk, Folder, MemoryDisk};
+pub use disk::{Disk, Folder, MemoryDisk, is_unreadable};
 pub use draft::Draft;
 pub use lsm::LsmStore;
 pub use memory::MemoryStore;

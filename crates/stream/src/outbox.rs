@@ -348,7 +348,8 @@ impl Outbox {
         if self.stage == Stage::Welcomed && offset > self.log_time && epoch != self.epoch {
             self.route.leave();
         }
-        (self.read_through, self.position) = (batch.through.offset, batch.through);
+        // A member may read again what it had already told its clients of, and is still a witness of that.
+        (self.read_through, self.position) = (offset, batch.through.max(self.position));
         if let Some(change) = batch.deliveries.iter().rfind(|it| it.sender == MemberId::GOVERNANCE)
         {
             (self.governed_at, self.usage) = (change.timestamp, None);

@@ -74,7 +74,10 @@ impl Applier {
                 self.core.on_head(head);
             }
             Event::Abandoned(ranges) => self.core.on_abandoned(ranges),
-            Event::Epochs(epochs) => self.core.on_epochs(epochs),
+            Event::Epochs(epochs) => {
+                self.shared.told.set_epochs(epochs.clone());
+                self.core.on_epochs(epochs);
+            }
             Event::Batch(_) => unreachable!("batches are merged"),
             Event::Disconnected => self.is_connected = false,
             Event::Broken(StreamError::Pruned { through }) => return Err(Stop::Pruned(through)),
@@ -191,6 +194,7 @@ fn apply(
     {
         core.prune(pruning);
     }
+    shared.told.has_read(batch.through);
     let effects = core.on_batch(batch, own_votes)?;
     for Theft { requested_at, committed_at, is_whole } in effects.thefts {
         let code = Alarm::KeysStolen.code();

@@ -53,9 +53,10 @@ impl Service {
                 Err(Problem::new(Code::InvalidRequest, what))
             }
         };
-        match answer {
+        let answer = match answer {
             Err(problem) => Err(Box::pin(shared.confirm(problem, directory_size, ticket)).await),
             answer => answer,
-        }
+        };
+        shared.tell(answer).await
     }
 }

@@ -128,7 +128,8 @@ impl Follower {
         let shared = self.shared.clone();
         let batches = try_unfold(Box::new(self), move |mut follower| {
             shared.workers.run(async move {
-                let pages = follower.next().await.map_err(to_status)?;
+                let pages = follower.next().await;
+                let pages = follower.shared.tell(pages).await.map_err(to_status)?;
                 let batch = frame(pages, follower.merged.offset());
                 follower.caller.admit_read(batch.encoded_len()).await.map_err(to_status)?;
                 Ok(Some((batch, follower)))
