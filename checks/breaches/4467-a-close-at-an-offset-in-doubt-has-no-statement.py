@@ -2,8 +2,8 @@
 """docs/integrate/statements.md: consecutive statements leave no commit out.
 
 A day closes. Old disks with a slow clock then go on unnoticed over the same offsets, and bank-a reads that branch. The real disks come back,
-and the log is resumed. That day has no statement, even at a node that never saw the other branch. It needs a C compiler.
-Cause: a node refuses an exact read at an offset that both histories may have used, so `offset_at` in crates/client/src/receipts.rs fails."""
+and the log is resumed. That day and the next must have their statements, each with its own movements. It needs a C compiler."""
+import json
 import os
 import re
 import shutil
@@ -11,8 +11,8 @@ import signal
 import subprocess
 import time
 
-from days import day, set_calendar
-from harness import Broken, Cluster, run, until
+from days import day, set_calendar, sleep_until
+from harness import Broken, Cluster, leg, run, until
 
 SEQUENCERS = [f"sequencer-{n}" for n in range(3)]
 CLOCK = r"""
@@ -54,7 +54,11 @@ def scenario():
     for folder in folders:
         shutil.copytree(folder, folder + "-old")
     c.send_signal(signal.SIGCONT, *others)
-    time.sleep(30)
+    c.settle("central-bank", "today", leg("central-bank", "central-bank", 70, kind="KIND_ISSUE"))
+    assert time.time() < now + 18, "the day has closed too soon"
+    sleep_until(now + 19)
+    c.settle("central-bank", "tomorrow", leg("central-bank", "central-bank", 5, kind="KIND_ISSUE"))
+    sleep_until(now + 32)
     c.kill(*others)
 
     swap("-real", "-old")
@@ -70,11 +74,15 @@ def scenario():
     assert until(asked, 40), "the sequencers offer no way on"
     c.cli("govern", "resume-log", "--lost-after", asked().group(1))
     assert until(serves, 60)
-    said = c.cli("statement", date, "--as", "central-bank", check=False)
-    if "may both have used" in said:
-        raise Broken("the statement fails: " + re.search(r"error\[.*", said).group())
-    assert "error[" not in said, said
-    return "the day has a statement"
+    found = []
+    for one in date, day(1):
+        said = c.cli("statement", one, "--json", "--as", "central-bank", check=False)
+        if '"error"' in said:
+            raise Broken("the statement fails: " + said)
+        found.append([[int(line["amount"]) for line in json.loads(said)[part]] for part in ("opening", "movements", "closing")])
+    if found != [[[], [70], [70]], [[70], [5], [75]]]:
+        raise Broken(f"the statements have {found}")
+    return "both days have their statements"
 
 
 run(scenario)

@@ -35,6 +35,7 @@ mod amend;
 mod cached;
 mod client;
 mod clock;
+mod closes;
 mod doubt;
 mod exchange;
 mod follow;

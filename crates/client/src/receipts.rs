@@ -1,7 +1,7 @@
 //! Finality receipts. [`Receipt::verify`] needs no client, and no network.
 
 use api::v1;
-use ledger::{Code, Offset, Problem};
+use ledger::{Offset, Problem};
 use seal::{ConsortiumKeys, Receipt};
 
 use crate::client::rpc;
@@ -43,19 +43,5 @@ impl Client {
     /// The offset at which the ledger was founded, which tells it from any other.
     pub async fn founded_at(&self) -> Result<Offset, Problem> {
         Ok(self.keys_without_names().await?.eras.into_keys().next().unwrap_or_default())
-    }
-
-    /// The offset at which to read how things stood at a time. The ledger stood still in any time that it has given up.
-    pub async fn offset_at(&self, time: Offset) -> Result<Offset, Problem> {
-        let (abandoned, mut offset) = (self.keys_without_names().await?.abandoned, time);
-        while let Some(range) = abandoned.iter().find(|it| it.contains(offset)) {
-            offset = range.after;
-        }
-        if abandoned.iter().any(|it| it.doubts(offset) || it.doubts(time)) {
-            let why =
-                format!("The log and a history that was given up may both have used offset {time}");
-            return Err(Problem::new(Code::InvalidTime, why));
-        }
-        Ok(offset)
     }
 }

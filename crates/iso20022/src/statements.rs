@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use client::{ConsortiumKeys, Holdings, ReadAt, Show};
+use client::{ConsortiumKeys, Show};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use jiff::civil::Date;
@@ -85,14 +85,9 @@ impl<'a> Run<'a> {
     }
 
     async fn balances(&self, at: Offset) -> Result<Vec<(Asset, u128)>, Problem> {
-        let at = self.session.client.offset_at(at).await?;
-        let holdings = Holdings::of(&self.owner.party).at(ReadAt::Exactly(at));
-        let (mut pages, mut balances) = (self.session.client.balance_pages(&holdings), Vec::new());
-        while let Some(page) = pages.try_next().await? {
-            for it in page.value {
-                let units = u128::from(it.amount) + u128::from(it.amount_in_lots);
-                balances.push((self.session.asset(&it.instrument).await?, units));
-            }
+        let mut balances = Vec::new();
+        for (instrument, units) in self.session.client.balances_at(&self.owner.party, None, at).await? {
+            balances.push((self.session.asset(&instrument).await?, units));
         }
         Ok(balances)
     }
@@ -125,7 +120,7 @@ impl<'a> Run<'a> {
             let batch = batches.try_next().await?.expect("the stream ends only with a problem");
             reached = batch.offset;
             let postings = self.session.postings(party, &batch, calendar).await?;
-            for posting in postings.into_iter().filter(|it| it.at <= closing) {
+            for posting in postings.into_iter().filter(|it| opening < it.at && it.at <= closing) {
                 let asset = &posting.asset;
                 let pages = match asset.kind == InstrumentKind::Cash {
                     true => cash

@@ -8,7 +8,7 @@ mod printer;
 
 use std::process::ExitCode;
 
-use client::{Client, Holdings, ReadAt, UpdateBatch};
+use client::{Client, UpdateBatch};
 use futures::{Stream, TryStreamExt, stream};
 use jiff::civil::Date;
 use ledger::{Code, Instrument, Leg, Offset, Outcome, Party, Problem, TradeKey};
@@ -52,10 +52,11 @@ struct Statement<'a> {
     connection: &'a Connection,
     party: &'a Party,
     instrument: Option<Instrument>,
-    /// It has the commits after the first of these offsets, up to and including the second.
+    /// Where its stream begins.
     opening: Offset,
     closing: Offset,
-    /// The last offset of the day before, which may be one that the ledger has given up.
+    /// The last offset of the day before, which may have been given up or be in doubt. It has the commits after
+    /// this, up to and including `closing`.
     day_before: Offset,
     /// A deadline at a close belongs to the day that closes, though its expiry is written after that.
     last_deadline: Offset,
@@ -100,20 +101,9 @@ impl Statement<'_> {
         at: Offset,
         printer: &mut Printer<'_>,
     ) -> Result<(), Failure> {
-        let holdings = Holdings { instrument: self.instrument.clone(), ..Holdings::of(self.party) };
-        let holdings = holdings.at(ReadAt::Exactly(self.client().offset_at(at).await?));
-        let mut pages = self.client().balance_pages(&holdings);
-        while let Some(page) = pages.try_next().await? {
-            let entries = page.value.into_iter().map(|it| {
-                Entry::balance(
-                    at,
-                    it.instrument,
-                    i128::from(it.amount) + i128::from(it.amount_in_lots),
-                )
-            });
-            printer.add(section, entries).await?;
-        }
-        Ok(())
+        let balances = self.client().balances_at(self.party, self.instrument.as_ref(), at).await?;
+        let entries = balances.into_iter().map(|(it, units)| Entry::balance(at, it, units.cast_signed()));
+        printer.add(section, entries).await
     }
 
     async fn movements(&self, printer: &mut Printer<'_>) -> Result<(), Failure> {
@@ -140,7 +130,8 @@ impl Statement<'_> {
             }
             let next = tokio::time::timeout(self.connection.timeout, batches.try_next()).await;
             let stopped = || Problem::new(Code::Unavailable, "The updates stopped coming");
-            let batch = next.map_err(|_| stopped())??.ok_or_else(stopped)?;
+            let mut batch = next.map_err(|_| stopped())??.ok_or_else(stopped)?;
+            batch.updates.retain(|it| self.day_before < it.offset);
             let reached = batch.offset;
             Ok(Some((batch, (batches, reached))))
         })
