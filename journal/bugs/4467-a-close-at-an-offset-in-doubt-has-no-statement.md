@@ -4,6 +4,9 @@
 
 **How it showed.** After a fork with a slow clock, a day whose close both histories may have used has no statement.
 
-**Why it stays.** The node refuses an exact read there. Adding the stream's movements to the balances at the last shared offset should give the close, so a fix probably exists. No fix has been attempted.
+**The cause.** The node refuses an exact read there, since it cannot tell which history the client has the offset from.
 
-**Which test shows it.** Its script, which is expected to fail.
+**The fix.** A statement asks about a time, in the history that was kept. So `Client::balances_at` reads the last shared offset, and adds the stream's movements up to that time. The command line and the gateway both use it.
+A new kind of read at the node was not built: pages of it would have had to carry the exemption too.
+
+**Which test shows it.** Its script, which now checks the balances and movements of that day and the next. It does not run a gateway.

@@ -306,10 +306,10 @@ impl Clients {
         let ticket = env.witness.log.roster.ticket();
         if std::mem::replace(&mut self.ticket, ticket) != ticket {
             self.mandates.thaw(env);
+            self.desks.thaw(env, self.is_written_off);
             if !self.is_written_off {
                 self.back_offices.thaw(env);
                 self.treasuries.thaw(env);
-                self.desks.thaw(env);
             }
         }
     }

@@ -227,9 +227,17 @@ impl Desks {
         }
     }
 
-    /// After a resumption that has lost nothing.
-    pub fn thaw(&mut self, env: &mut Environment) {
-        for (desk, task) in std::mem::take(&mut self.thaws) {
+    /// If the log may have lost a hold or a cancellation, they give again only what they have not stopped.
+    pub fn thaw(&mut self, env: &mut Environment, has_lost_history: bool) {
+        let mut thaws = std::mem::take(&mut self.thaws);
+        thaws.retain(|(_, task)| match task {
+            Task::MakeAgain(it) if has_lost_history && !self.record.is_unstopped(&it.reference) => {
+                self.record.left_frozen.insert(it.reference.clone());
+                false
+            }
+            _ => true,
+        });
+        for (desk, task) in thaws {
             env.tally.count(Group::Recovery, "desks' calls that were made again");
             self.begin(env, desk, [(task, Duration::ZERO)].into(), millis(1));
         }
@@ -286,7 +294,7 @@ impl Desks {
                 answer => {
                     narrate!(env, "{task:?} is answered with {answer:?}");
                     match answer {
-                        Ok(_) if matches!(task, Task::MakeAgain(_)) => {}
+                        Ok(_) if matches!(task, Task::MakeAgain(_)) => self.thaws.push((script.desk, task.clone())),
                         Ok(status) => {
                             self.thaws.extend(task.thaw().map(|it| (script.desk, it)));
                             if let Some(status) = status.flatten() {
@@ -404,7 +412,7 @@ impl Task {
             Self::Instruct(_) | Self::Coordinate(_) => code == Code::Cancelled,
             Self::Make(_) => code == Code::Expired,
             // Only what is still open may be given again with another hold.
-            Self::MakeAgain(_) => code == Code::IdConflict,
+            Self::MakeAgain(_) => matches!(code, Code::IdConflict | Code::Expired),
             Self::Amend(_, it) if it.settle_by.is_some() && code == Code::InvalidRequest => true,
             Self::Amend(..) | Self::Cancel(_) => code == Code::TooLate,
         }

@@ -29,6 +29,8 @@ pub struct Record {
     requests: BTreeMap<TradeKey, Offset>,
     /// The offers of which a change has come too late. It may have taken a revision all the same.
     pub too_late: BTreeSet<Reference>,
+    /// The offers that their desks had stopped, and have not given again after a loss.
+    pub left_frozen: BTreeSet<Reference>,
     /// The settlement date that the offers of each quantity were given.
     dates: BTreeMap<u64, Offset>,
 }
@@ -51,6 +53,11 @@ impl Record {
     pub fn note(&mut self, desk: Desk, status: OfferStatus) {
         self.answers.retain(|(_, it)| it.reference != status.reference);
         self.answers.push((desk, status));
+    }
+
+    pub fn is_unstopped(&self, reference: &Reference) -> bool {
+        let told = self.answers.iter().find(|(_, it)| it.reference.as_ref() == Some(reference));
+        told.is_some_and(|(_, it)| !it.controls.is_held && !it.is_cancel_requested && !it.state.is_final())
     }
 
     /// A change has been given up, so the desk no longer knows how the offer stands.
@@ -335,6 +342,12 @@ pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<O
         open.extend(offers);
         book.balances.extend(balances.into_iter().map(|it| ((it.owner, it.instrument), it.amount)));
     }
+    // What a desk has not given again holds up the offers that were planned with it.
+    let is_left_frozen = |it: &&OfferStatus| {
+        it.waiting_for.contains(&ledger::Obstacle::Frozen) && record.left_frozen.iter().any(|left| Some(left) == it.reference.as_ref())
+    };
+    let held_up = Vec::from_iter(open.iter().filter(is_left_frozen).map(|it| it.terms.quantity));
+    open.retain(|it| !held_up.contains(&it.terms.quantity));
     let is_due = |it: &OfferStatus| {
         env.witness.comes_within_the_run(record.date_of(it), it.terms.cash.is_some())
     };

@@ -18,8 +18,8 @@ use crate::state::change_log::Changeable;
 use crate::state::schema::{EXPIRIES, FREEZE_SHOWN_TO, INSTRUCTION_RECORDS, Timer};
 use crate::{Topic, freeze};
 
-/// Of the timers, of which each open instruction and offer has one.
-const PAGE: Bound = Bound::window(512, 2);
+/// Of the timers, of which each open instruction and offer has one. The offsets in the streams depend on it.
+const PAGE: Bound = Bound::allowance(512, 2);
 
 /// What a party gives again. A mandate is simply granted again.
 #[derive(Clone, Serialize, Deserialize)]
