@@ -9,7 +9,7 @@ from harness import Broken, Cluster, leg
 NODE = "bank-a"
 
 
-def fill_a_members_disk(retention="", is_released=True, fills=True):
+def fill_a_members_disk(retention="", fills=True):
     c = Cluster({"central-bank": 1, NODE: 1}, "backup_interval_ms = 2000\n[retention]\nsegment_ms = 2000\narchive_ms = 4000\nlocal_bytes = 50000\n" + retention)
     data = f"{c.dir}/nodes/{NODE}/data"
     os.makedirs(data, exist_ok=True)
@@ -17,8 +17,7 @@ def fill_a_members_disk(retention="", is_released=True, fills=True):
     try:
         c.up()
         c.fund(NODE, 1000)
-        if is_released:
-            c.cli("govern", "release-archive", NODE)
+        refusal = c.cli("govern", "release-archive", NODE, check=False)
         end = time.time() + 45
         while time.time() < end:
             if fills:
@@ -35,7 +34,8 @@ def fill_a_members_disk(retention="", is_released=True, fills=True):
         if not c.becomes_ready(NODE, 40):
             raise Broken(f"the node has kept running and has room again, but waits for {c.health(NODE)['waiting_for']}, with {list(c.health(NODE)['alarms'])}")
         assert c.balance(NODE) >= 1000
-        return "the released member serves"
+        assert "only a suspended" in refusal, refusal
+        return "the member could not be released, and serves"
     finally:
         c.kill(*list(c.processes))
         subprocess.run(["umount", data], check=False)

@@ -109,10 +109,12 @@ def a_member_holds_up_pruning_until_it_is_released(f):
         return re.findall(r"member-\d+", said) == [cluster.backup_folder("beta").parent.name]
 
     f.expects("S7", "the leader raises PRUNING_HELD, and names beta alone", named, HELD_S + HEALING_S)
+    f.govern("suspend", "--member", "beta")
     error = f.govern("release-archive", "beta")[1]
     f.expects("S7", f"the archive is pruned again. `govern` said: {error}", archive_is_pruned(f), HEALING_S)
     f.expects("S7", "the alarm ends", lambda: not f.alarmed(None, "PRUNING_HELD")())
     f.govern("release-archive", "beta", "--undo")
+    f.govern("restore", "--member", "beta")
     f.kill("beta")
     file.write_text(original)
     f.start("beta")

@@ -239,9 +239,9 @@ def alarms_about_a_member_are_cleared():
         with repeating(lambda: c.traffic(1, legs=2)):
             named = re.search(r"member-\d+", raises(c, SEQUENCERS, "PRUNING_HELD", 60))[0]
             if remedy == "a release":
-                c.cli("govern", "release-archive", named), clears(c, "PRUNING_HELD")
+                c.cli("govern", "suspend", "--member", named), c.cli("govern", "release-archive", named), clears(c, "PRUNING_HELD")
             edit(c, "bank-b", "interval_ms = 3600000", "interval_ms = 500"), c.kill("bank-b"), c.up("bank-b"), clears(c, "PRUNING_HELD")
-    c.cli("govern", "release-archive", named, "--undo")
+    c.cli("govern", "release-archive", named, "--undo"), c.cli("govern", "restore", "--member", named)
     c.cli("govern", "set-quota", "central-bank", "--bytes-per-s", "10000", "--burst-bytes", "6194304")
     legs = [leg("central-bank", "central-bank", 1, kind="KIND_ISSUE", memo="x" * 4000)] * 16
     must(until(lambda: outcome(cash.pay(*legs)) == "error QUOTA_EXCEEDED", 60), "no QUOTA_EXCEEDED")

@@ -18,6 +18,7 @@ mod orders;
 mod proposal;
 mod quotas;
 mod rekeying;
+mod releases;
 mod rotation;
 mod upgrade;
 
@@ -341,6 +342,7 @@ impl Governance {
 
     /// Returns once the registry has the change.
     async fn make(&mut self, change: &Change, approve: Approve<'_>) -> Result<Made, ClusterError> {
+        releases::check(change, self.governor.roster())?;
         let (mut offset, mut has_sent) = (self.changed_at, false);
         for piece in change.pieces() {
             let was_sent;

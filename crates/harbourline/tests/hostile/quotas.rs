@@ -154,7 +154,12 @@ async fn the_archive_is_released_from_a_member_that_never_reports_and_its_node_s
     assert!(!is_pruned(sent_at));
 
     assert_eq!(failure(&mut govern(&market, "release-archive mediator")).0, "INVALID_REQUEST");
-    success(&mut govern(&market, &format!("release-archive {hostile}")));
+    let release = format!("release-archive {hostile}");
+    assert!(failure(&mut govern(&market, &release)).1.contains("only a suspended"));
+    success(&mut govern(&market, &format!("suspend --member {hostile}")));
+    success(&mut govern(&market, &release));
+    let restore = format!("restore --member {hostile}");
+    assert!(failure(&mut govern(&market, &restore)).1.contains("is released"));
     let is_over = async || (is_pruned(sent_at) && held().await.is_none()).then_some(());
     eventually("the archive is pruned", is_over).await;
 

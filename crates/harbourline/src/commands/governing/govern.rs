@@ -223,7 +223,7 @@ enum Action {
         #[command(flatten)]
         governed: Governed,
     },
-    /// Prune the archive without waiting for a participant's backups, from now on
+    /// Prune the archive without waiting for a suspended participant's backups, from now on
     ///
     /// If the participant has not read what is pruned, or loses its disk and has no backup that covers
     /// it, its node can never serve again. Read docs/operate/recovery.md first.
