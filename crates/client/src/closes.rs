@@ -18,7 +18,8 @@ impl Client {
     async fn last_shared(&self, time: Offset) -> Result<(Offset, bool), Problem> {
         let abandoned = self.keys_without_names().await?.abandoned;
         let (mut offset, mut is_in_doubt) = (time, false);
-        while let Some(range) = abandoned.iter().find(|it| it.contains(offset) || it.doubts(offset)) {
+        while let Some(range) = abandoned.iter().find(|it| it.contains(offset) || it.doubts(offset))
+        {
             is_in_doubt |= abandoned.iter().any(|it| it.doubts(offset));
             offset = range.after;
         }
@@ -38,15 +39,22 @@ impl Client {
         let mut balances = BTreeMap::new();
         while let Some(page) = pages.try_next().await? {
             for it in page.value {
-                balances.insert(it.instrument, u128::from(it.amount) + u128::from(it.amount_in_lots));
+                balances
+                    .insert(it.instrument, u128::from(it.amount) + u128::from(it.amount_in_lots));
             }
         }
         let mut batches = self.follow(party, reached);
         while is_in_doubt && reached < time {
             let batch = batches.try_next().await?.expect("the stream ends only with a problem");
             reached = batch.offset;
-            let commits = batch.updates.iter().filter(|it| it.offset <= time && it.outcome == Outcome::Committed);
-            for leg in commits.flat_map(|it| &it.legs).filter(|it| instrument.is_none_or(|only| *only == it.instrument)) {
+            let commits = batch
+                .updates
+                .iter()
+                .filter(|it| it.offset <= time && it.outcome == Outcome::Committed);
+            for leg in commits
+                .flat_map(|it| &it.legs)
+                .filter(|it| instrument.is_none_or(|only| *only == it.instrument))
+            {
                 for (is_credit, _) in leg.postings_of(party) {
                     // A debit may come before the credit that funds it.
                     let units = i128::from(leg.amount.get()) * if is_credit { 1 } else { -1 };

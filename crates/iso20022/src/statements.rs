@@ -86,7 +86,9 @@ impl<'a> Run<'a> {
 
     async fn balances(&self, at: Offset) -> Result<Vec<(Asset, u128)>, Problem> {
         let mut balances = Vec::new();
-        for (instrument, units) in self.session.client.balances_at(&self.owner.party, None, at).await? {
+        for (instrument, units) in
+            self.session.client.balances_at(&self.owner.party, None, at).await?
+        {
             balances.push((self.session.asset(&instrument).await?, units));
         }
         Ok(balances)

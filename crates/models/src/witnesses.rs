@@ -129,10 +129,14 @@ impl Model for Witnesses {
                 (state.read[member], state.told[member]) = (copy, 0);
                 state.synced[member] = state.synced[member].min(copy);
             }
-            Action::Sync(member) => state.synced[member] = state.synced[member].max(state.read[member]),
+            Action::Sync(member) => {
+                state.synced[member] = state.synced[member].max(state.read[member])
+            }
             Action::Tell(member) => {
-                let may_tell = state.read[member] <= state.synced[member] || self.0 == Some(Weakening::TellsUnsynced);
-                state.told[member] = may_tell.then_some(state.read[member].max(state.told[member]))?;
+                let may_tell = state.read[member] <= state.synced[member]
+                    || self.0 == Some(Weakening::TellsUnsynced);
+                state.told[member] =
+                    may_tell.then_some(state.read[member].max(state.told[member]))?;
             }
             Action::Kill(member) => state.read[member] = 0,
             Action::Start(start) => state.start = Some(start),

@@ -236,7 +236,8 @@ impl Shared {
             None => self.told.wanted(),
         };
         let Err(error) = self.told.cover(changed_at).await else { return answer };
-        let what = format!("The answer was dropped, as the node cannot write to its disk ({error})");
+        let what =
+            format!("The answer was dropped, as the node cannot write to its disk ({error})");
         self.serving.read().iter().for_each(|serving| serving.fail(error.clone()));
         Err(Problem::new(Code::Unavailable, what).retry_after(NOT_READY_DELAY))
     }

@@ -74,7 +74,9 @@ impl Told {
     /// What it had told is of a history that has been given up.
     pub fn forget(&self) -> Result<(), StoreError> {
         let mut file = self.inner.file.lock();
-        file.as_mut().map_or(Ok(()), |it| it.save(&Mark::default())).map_err(StoreError::unavailable)
+        file.as_mut()
+            .map_or(Ok(()), |it| it.save(&Mark::default()))
+            .map_err(StoreError::unavailable)
     }
 
     /// Before the core is given the batch that ends there.

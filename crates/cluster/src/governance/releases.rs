@@ -12,7 +12,9 @@ pub(super) fn check(change: &Change, roster: &Roster) -> Result<(), ClusterError
         Change::ReleaseArchive { name, is_released: true }
             if terms(name).is_some_and(|it| !it.is_suspended) =>
         {
-            format!("only a suspended participant can be released. Run `govern suspend --member {name}` first.")
+            format!(
+                "only a suspended participant can be released. Run `govern suspend --member {name}` first."
+            )
         }
         Change::Suspend { subject: Subject::Member(name), is_suspended: false }
             if terms(name).is_some_and(|it| it.is_archive_released) =>

@@ -294,7 +294,9 @@ impl Desks {
                 answer => {
                     narrate!(env, "{task:?} is answered with {answer:?}");
                     match answer {
-                        Ok(_) if matches!(task, Task::MakeAgain(_)) => self.thaws.push((script.desk, task.clone())),
+                        Ok(_) if matches!(task, Task::MakeAgain(_)) => {
+                            self.thaws.push((script.desk, task.clone()))
+                        }
                         Ok(status) => {
                             self.thaws.extend(task.thaw().map(|it| (script.desk, it)));
                             if let Some(status) = status.flatten() {

@@ -57,7 +57,9 @@ impl Record {
 
     pub fn is_unstopped(&self, reference: &Reference) -> bool {
         let told = self.answers.iter().find(|(_, it)| it.reference.as_ref() == Some(reference));
-        told.is_some_and(|(_, it)| !it.controls.is_held && !it.is_cancel_requested && !it.state.is_final())
+        told.is_some_and(|(_, it)| {
+            !it.controls.is_held && !it.is_cancel_requested && !it.state.is_final()
+        })
     }
 
     /// A change has been given up, so the desk no longer knows how the offer stands.
@@ -344,7 +346,8 @@ pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<O
     }
     // What a desk has not given again holds up the offers that were planned with it.
     let is_left_frozen = |it: &&OfferStatus| {
-        it.waiting_for.contains(&ledger::Obstacle::Frozen) && record.left_frozen.iter().any(|left| Some(left) == it.reference.as_ref())
+        it.waiting_for.contains(&ledger::Obstacle::Frozen)
+            && record.left_frozen.iter().any(|left| Some(left) == it.reference.as_ref())
     };
     let held_up = Vec::from_iter(open.iter().filter(is_left_frozen).map(|it| it.terms.quantity));
     open.retain(|it| !held_up.contains(&it.terms.quantity));

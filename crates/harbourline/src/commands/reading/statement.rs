@@ -102,7 +102,8 @@ impl Statement<'_> {
         printer: &mut Printer<'_>,
     ) -> Result<(), Failure> {
         let balances = self.client().balances_at(self.party, self.instrument.as_ref(), at).await?;
-        let entries = balances.into_iter().map(|(it, units)| Entry::balance(at, it, units.cast_signed()));
+        let entries =
+            balances.into_iter().map(|(it, units)| Entry::balance(at, it, units.cast_signed()));
         printer.add(section, entries).await
     }
 
