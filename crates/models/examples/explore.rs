@@ -10,10 +10,12 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use models::{batch, check, commit, prefix, preview, quorum, restart, sides};
+use models::{ballots, batch, check, commit, prefix, preview, quorum, restart, sides};
 
 #[derive(Parser)]
 enum Command {
+    /// Cold starts, and what may be served after an election.
+    Ballots(ballots::Ballots),
     /// Netting batches beside gross attempts.
     Batch(batch::Batches),
     /// The commit of a trade.
@@ -52,6 +54,7 @@ enum Command {
 fn main() -> ExitCode {
     let started = Instant::now();
     let report = match Command::parse() {
+        Command::Ballots(model) => check(model),
         Command::Batch(model) => check(model),
         Command::Commit { bounds, weakening } => check(commit::Commit::new(bounds, &weakening)),
         Command::Prefix(model) => check(model),
