@@ -18,3 +18,5 @@ It now allows an end whenever that entry is on the disk. The operator empties th
 
 **One of those two narrow points did fail a sound run.** In seed 159001463128, three of four replicas restarted, and began a new run without a wiped leader's last three entries. A copy of its disk later brought them back, and the replica ended.
 The product begins a run whenever most replicas have started, so the rule now counts that as a cold start too. Its other conditions are unchanged.
+
+**The exemption is deleted,** since [no such disk is turned away any more](../a-cold-start-is-one-election.md).

@@ -16,8 +16,7 @@ The answers are then the same. The store's last note vouches for the old log, th
 So each answer, and a leader that is being audited, names the term of such an election after its last stamp. A replica with an earlier tail counts as willing, and lets that be replaced. It is still set aside first. The test of two real disks passes as it was.
 A later election can still commit such a tail, which was [bug 1381](1381-a-tail-was-passed-over-and-then-committed.md).
 
-**What is left.** The halt stays if the election that passed the tails over was itself in doubt, since that does look like old disks. `govern resume-log` ends it.
-`two_tails_that_an_election_in_doubt_has_passed_over_do_not_halt_the_log` is expected to fail.
+**What that left.** The halt stays if the election that passed the tails over was itself in doubt, since that does look like old disks. `govern resume-log` ends it.
 
 ## A doubt that has been answered
 
@@ -27,4 +26,8 @@ A later election can still commit such a tail, which was [bug 1381](1381-a-tail-
 
 **Which test shows it.** The former expected failure is now the second case of `two_uncommitted_tails_beside_a_retired_replica_do_not_halt_the_log`.
 
-**What is still open.** A candidate that has restarted since, or never heard that leader, cannot know that the doubt was answered. The expected failure now has the others restart in turn.
+**What that left.** A candidate that has restarted since, or never heard that leader, cannot know that the doubt was answered.
+
+## The fix of the rest
+
+A cold start is now [one unanimous election](../a-cold-start-is-one-election.md), which goes on from the tails in both histories. The guess that halted is deleted, and a stamp in the log answers a doubt. `two_tails_that_an_election_in_doubt_has_passed_over_do_not_halt_the_log` failed without that.

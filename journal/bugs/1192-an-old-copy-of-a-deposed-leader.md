@@ -18,8 +18,10 @@ A copy that ends no later in the same epoch holds nothing that the seat has not 
 
 Beginning no run for a follower's stale doubt was the other option. It would not have covered a cold start that passes a tail over, and runs are how a fork is traced.
 
-**What is left.** The peers keep that in memory, and only for the latest tail. After they have all restarted, or if the tail went with a wiped disk, the copy is still turned away, as any disk is that may have missed a cold start.
-`an_old_copy_of_a_deposed_leaders_disk_is_refilled_after_all_have_restarted` is expected to fail.
+**What that left.** The peers keep that in memory, and only for the latest tail. After they have all restarted, or if the tail went with a wiped disk, the copy is still turned away, as any disk is that may have missed a cold start.
 
 **A narrowing.** A follower's [doubt that has been answered](1190-deposed-tails-beside-a-retired-replica.md#a-doubt-that-has-been-answered) no longer begins a run, so the history of seed 119 turns no copy away, whoever restarts.
-`a_doubt_that_an_audit_has_answered_begins_no_run_and_has_no_old_copy_turned_away` has the former expected failure's history. The tests above now begin their run in another way: most replicas restart under a leader that has yet to sync its tail. That case is still open.
+`a_doubt_that_an_audit_has_answered_begins_no_run_and_has_no_old_copy_turned_away` has the former expected failure's history. The tests above now begin their run in another way: most replicas restart under a leader that has yet to sync its tail.
+
+**The fix of the rest.** No disk is turned away for an unmarked tail any more. The tail is copied aside, and the disk refilled. That came with the cold start as [one unanimous election](../a-cold-start-is-one-election.md).
+`an_old_copy_of_a_deposed_leaders_disk_is_refilled_although_a_cold_start_has_missed_its_tail` failed without it.

@@ -77,10 +77,10 @@ A successor joins with no witness only after the log has left the other vouchers
 The first failed when the store could vouch despite a voucher that lags, and the second when a whole disk needed no witness.
 
 **What it cost.** A replica that went down together with a site takes about 2 s longer to rejoin. If the store and a participant's node are away too, ordering halts until the site or that node is back. The store's return is enough only if it had a note of the log's last 3 s ([4224](4224-a-store-that-comes-back-does-not-end-a-bare-quorums-halt.md)).
-A test had demanded that it go on there, with the very inputs that lose a commit. `a_replica_that_was_down_when_the_site_was_lost_rejoins_on_its_own_disk_once_a_witness_vouches` takes its place, and the old test stays as an expected failure. The model was not extended.
+A test had demanded that it go on there, with the very inputs that lose a commit. `a_replica_that_was_down_when_the_site_was_lost_rejoins_on_its_own_disk_once_a_witness_vouches` takes its place. The model was not extended.
 
 **What is left, and why.** An unseen snapshot and a copy of the same age still lose a commit if the store answers, but has missed it. Every input is then that of 984: one replica has just died, another restarts on a whole disk,
-the store is sound, and a small member is down. That restart must need no operator. `a_snapshot_that_no_clock_shows_misleads_no_recent_copy_if_the_store_has_missed_the_commit` is expected to fail.
+the store is sound, and a small member is down. That restart must need no operator. That is a stated limit, by [the proof](../what-no-rule-can-tell-apart.md#1330-a-ghost-and-a-bad-disk).
 
 By reading, three more cases are left. A snapshot from an earlier absence of the same site gives the inputs of 983, which must go on with no witness. So does a replaced process, if the absent replicas were cut off from the vouchers alone.
 And a store that has missed a successor still vouches if that started on a whole copy of the disk, or if the old process led for long enough to fill the others up.

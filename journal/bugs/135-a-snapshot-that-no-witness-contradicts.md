@@ -74,7 +74,7 @@ Another judged the change to `a_majority_goes_on_whenever_the_others_die`. It as
 
 The argument above takes V and B for a majority. With four replicas they are not, and any third voter has the commit. So the ledger now has four or six by default, with [the prefix rule](../prefix-rule.md),
 and an older one [can grow](../growing-the-sequencers.md). The two tests pass with four and six, in `sequencer/src/tests/unseen.rs`: ordering waits for the absent replicas, and then goes on with the commit.
-`three_or_five_replicas_lose_no_commit_to_an_unseen_snapshot` has the same runs, and is expected to fail, and `status` tells such a ledger of it.
+For three and five it is a stated limit, by [the proof](../what-no-rule-can-tell-apart.md#135-a-ghost-among-three-or-five), and those are now [only for tests](../odd-counts-only-for-tests.md).
 
 ## A second reading of the argument
 

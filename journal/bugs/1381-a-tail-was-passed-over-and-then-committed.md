@@ -30,8 +30,8 @@ It found one in 1,350 further seeds: the tail's holder had run on through the ot
 
 **What it cost.** Such a start takes a second longer. No format changes.
 
-**What is left.** A replica drops nothing if it has kept running, or has rejoined before most had started. So the tail still gives way if one with the first election's entry has run on, cut off, while most were put back, or if a replica answers with a write open.
-The tail is copied aside first. `so_it_does_if_the_first_elections_winner_has_kept_running` is expected to fail.
+**What that left.** A replica drops nothing if it has kept running, or has rejoined before most had started. So the tail still gives way if one with the first election's entry has run on, cut off, while most were put back, or if a replica answers with a write open.
+The tail is copied aside first.
 
 **Three attempts at the rest,** by a model that had written none of the above. Each made the expected failure pass, broke something else, and was taken back.
 
@@ -40,3 +40,7 @@ The tail is copied aside first. `so_it_does_if_the_first_elections_winner_has_ke
 | The tail's holder halts the log if most have started, and a replica that kept running has passed the tail over | Restarts on whole disks raised `LOG_LOST`, in seed 9 of `restarts_soon_after_an_election_lose_nothing_and_need_no_operator` |
 | A running replica whose log ends in such an election goes through the restart rule whenever it is asked a question | `so_it_does_if_it_is_put_back_after_the_old_disks_have_held_an_election` went on where it must halt |
 | It first asks all the others, and does so only if most have started and one has the tail | Two storms in `tests/faults.rs` ended with replicas that never became ready. That was not traced |
+
+## The fix of the rest
+
+A cold start is now [one unanimous election](../a-cold-start-is-one-election.md), for which a replica that has kept running stops too. It replaces all of the rules above. `so_it_does_if_the_first_elections_winner_has_kept_running` failed without it.

@@ -13,3 +13,5 @@ Entries without submissions do not count. A leader that dies just as a cold star
 The seed had already come to draw another run, so it proves nothing.
 
 **What it cost.** By reading, whole disks now halt in one case, with nothing lost: a follower has heard no leader since a cold start, the leader dies with submissions that nobody else has, and most replicas restart before its successor has stamped anything. No format changes.
+
+**Since then** this rule has given way to a cold start as [one unanimous election](../a-cold-start-is-one-election.md), which keeps the commit with no halt.

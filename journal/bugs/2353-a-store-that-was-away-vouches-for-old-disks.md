@@ -1,6 +1,6 @@
 # Bug 2353: a store that was away vouches for old disks
 
-**This bug is open.** It was found by an independent, model-run test of clients' records against the promises, at `85bf3a9d`. The store went away as the sequencers' disks were copied, and the ledger traded on for 15 s.
+**This is a stated limit,** by [the proof](../what-no-rule-can-tell-apart.md#2353-a-store-that-was-away-vouches-for-old-disks). It was found by an independent, model-run test of clients' records against the promises, at `85bf3a9d`. The store went away as the sequencers' disks were copied, and the ledger traded on for 15 s.
 The copies were put back while the members that had traded were down. The store vouched, and the log forked.
 
 **Why no rule serves.** Take two histories that are the same until the copy. In one, every machine loses power at that moment. The other is the case above.
@@ -12,4 +12,4 @@ The only other way is to confirm nothing while the store is away, and the ledger
 **What was tried.** The store was made to vouch only once most participants had connected. The staged case then held, though it would not if most had been off all along. But one absent member of two then halted an ordinary restart,
 and 14 of the sequencer's tests of cold starts and old disks failed, among them `only_the_start_of_a_majority_waits_for_a_dead_member_and_not_for_long`. It was taken back.
 
-**Which test shows it.** `a_store_that_went_away_as_the_disks_were_copied_does_not_vouch_for_them` is expected to fail.
+**Which test shows it.** `old_disks_that_a_stale_store_has_vouched_for_halt_once_the_member_that_knows_is_back` demands the halt that follows, and so does its script.

@@ -15,3 +15,5 @@ Entries without submissions keep their single sync. They only move time on, whic
 
 The marks of the other disks now outlive a loss of power more often too. In `two_survivors_that_run_on_from_snapshots_lose_no_commit_if_the_clocks_of_one_show_it` they show that two replicas of three are old,
 so the log halts, as the manual says. That test had relied on their loss. It now requires the halt, and still that the commit is kept.
+
+That halt is a stated limit, by [the proof](../what-no-rule-can-tell-apart.md#3340-two-ghosts-among-three).

@@ -1,6 +1,6 @@
 # 3342: a restart waits for a node that has lost its disk
 
-**This bug is open.** It is [2358](2358-the-ledger-waited-for-a-wiped-twin.md) again, whose fixes were taken back for [3441](3441-others-spoke-for-a-wiped-nodes-backup.md).
+**This is a stated limit,** by [the proof](../what-no-rule-can-tell-apart.md#3342-a-stale-store-and-a-wiped-node). It is [2358](2358-the-ledger-waited-for-a-wiped-twin.md) again, whose fixes were taken back for [3441](3441-others-spoke-for-a-wiped-nodes-backup.md).
 
 **How it shows.** The store's notes are stale, most sequencers restart, and a participant's node has an empty disk. Every node is up, but the ledger waits for `govern resume-log`. Nothing is lost.
 
@@ -10,7 +10,7 @@ If the payment of 3441 came after it, the inputs would be those of this halt, an
 **The simulator's seed 155023350056** is this bug, at `85bf3a9d`. Its store is lost after 0.4 s, and labelled afresh at 4 s. At 4.5 s, before the next note, all four sequencers die, and `member-4` loses its only disk.
 The sequencers' real disks are put back. The store has no note, and `member-4` no position, so the leader names `govern resume-log`, which the simulated operator does not give once the disks are back. Nothing is lost.
 
-**Which tests show it.** `a_twin_that_has_lost_its_disk_holds_no_restart_up` and `a_member_that_has_lost_every_disk_holds_no_restart_up` are expected to fail.
+**Which tests show it.** `a_restart_beside_a_wiped_node_and_a_stale_store_loses_nothing_once_it_is_ordered_to_go_on` and its script demand the wait, its words and the way on.
 
 **A second reading,** by a model that had not written the argument. **It stands.** Either twin confirms a commit to its client without the other, so the lost disk may have been the only one to have read it.
 The store was away, so no backup or note can be later than the copies. The wait is the only way in which anybody learns that a commit may be gone.

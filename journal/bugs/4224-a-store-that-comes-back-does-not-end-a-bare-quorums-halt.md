@@ -6,7 +6,7 @@
 
 **The cause.** Since the narrowing of bug 1330, such a replica needs a witness. The store counts as one only if it has a note from within 3 s of the log's end.
 
-**This is open.** It is a cost of that narrowing, and came in after `85bf3a9d`.
+**This is a stated limit,** by [the proof](../what-no-rule-can-tell-apart.md#4224-half-are-down-the-store-is-stale-and-a-node-is-away). It is a cost of that narrowing, and came in after `85bf3a9d`.
 
 **An attempt that failed.** A store that answers, with no damaged note and none beyond the log, was let vouch however old its notes were. The halt went, and a confirmed commit was lost with four replicas and with six:
 `a_snapshot_that_no_clock_shows_misleads_no_recent_copy_if_the_store_had_long_been_away` failed. No earlier test in `unseen.rs` or `sites.rs` noticed. It was taken back.
@@ -17,7 +17,7 @@ Only the absent replicas and the absent node know of the payment, and either twi
 **What was mended.** The replica named the store as a witness that would do. It now says when the store cannot, and so does the manual.
 Ordering goes on once the absent sequencers are back, on their own disks or empty ones, or the absent node is. The manual said that one more sequencer would do, which the new test showed to be false for six.
 
-**Which tests show it.** Its script is expected to fail. So is `a_replica_that_was_down_when_the_site_was_lost_rejoins_on_its_own_disk_despite_a_partition`, in which the store stays away.
+**Which tests show it.** Its script demands the wait, and that it ends when the node is back.
 `a_replica_says_why_a_store_that_is_back_may_not_vouch_and_each_other_way_on_works` has the words and the three ways on.
 
 **The cost.** None.

@@ -81,8 +81,8 @@ The damaged segment itself is copied and then cut. Renaming it and writing its s
 
 **What it cost.** A failover under load can leave one such file at each replica that had the deposed leader's tail.
 
-**What is still open.** A real disk in whose seat no other has marked anything is refilled, where another would be turned away. The log has forked before that disk is back, so no rule for it could keep the commit in the log.
-Its entries are copied first. `a_real_disk_is_turned_away_although_no_other_has_marked_anything_in_its_seat` is expected to fail. Turning all such disks away would also end a deposed leader after an ordinary loss of power.
+**What that left.** A real disk in whose seat no other has marked anything is refilled, where another would be turned away. The log has forked before that disk is back, so no rule for it could keep the commit in the log.
+Its entries are copied first. Turning all such disks away would also end a deposed leader after an ordinary loss of power.
 
 **An attempt at the rest.** A disk was also turned away if the election that replaces its tail had skipped terms and begun a run, as one among old disks does. The expected failure then passed.
 But a replica ended with `LOG_ABANDONED` in seed 5 of `nothing_is_lost_while_replicas_that_still_run_are_retired_and_reinstated`, and in a history with no harmed disk: both followers restart, their leader answers before it has synced its last submission, and it is then cut off and restarts.
@@ -90,3 +90,7 @@ But a replica ended with `LOG_ABANDONED` in seed 5 of `nothing_is_lost_while_rep
 The attempt was taken back. It would have saved no entry: both ways keep the last copy on the disk, and raise an alarm.
 
 **A second reading,** by a model that had not written that. **It stands.** The old disks have served a fork before the real one is back, so no rule for that disk can keep the commit in the log. The choice is only between a refill with a copy and a refusal.
+
+## A limit
+
+The rule for the last 24 entries is deleted, since it was bug 1192. Every such disk is now refilled, keeps the copy, and raises `LOG_DAMAGED`. See [the proof](../what-no-rule-can-tell-apart.md#628-a-real-disk-turns-up-after-a-fork).

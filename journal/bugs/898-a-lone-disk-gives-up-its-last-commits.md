@@ -49,4 +49,4 @@ The tests on real processes no longer let a second or two pass before they kill 
 
 A model that had not written the argument checked it, by reading. **It stands.** The lone disk, the store and the members that are up are the same whether its tail was committed or passed over, so a rule keeps both or cuts both.
 To cut loses a confirmed commit that a disk still has, and to keep revives a trade after the named offset. A second sync does not help: the disk that is left may be one that had the entry and not yet the mark.
-Only a successor that waits for the object store before it decides anything would leave a trace, and the ledger promises to trade without the store. `what_a_successor_passed_over_stays_out_of_a_resumed_log` is expected to fail.
+Only a successor that waits for the object store before it decides anything would leave a trace, and the ledger promises to trade without the store. It is a stated limit, by [the proof](../what-no-rule-can-tell-apart.md#898-a-tail-that-a-traceless-successor-passed-over).

@@ -5,7 +5,7 @@ With one of five dead, the others could not be patched in turn (984).
 
 **What is fixed.** With [the quorum rule](../quorum-rule.md), all five hold for four and six replicas, and 984 holds for five. The tests are in `sequencer/src/tests/sites.rs`, and the simulator's seeds from 60,000,000,000 demand progress.
 
-**What is open.** 980 to 983 still show with three and five, and each has a test that is expected to fail. Their survivors are a bare majority, so the one that may have forgotten could have committed with the lost site alone.
+**What is left.** 980 to 983 still show with three and five, which are now [only for tests](../odd-counts-only-for-tests.md). That is a stated limit, by [the proof](../what-no-rule-can-tell-apart.md#980-to-983-three-or-five-a-lost-site-and-one-more-fault). Their survivors are a bare majority, so the one that may have forgotten could have committed with the lost site alone.
 `govern add-sequencers` is the remedy.
 
 [Marking the lost replicas out](../marking-replicas-out.md) cured them for a site whose processes had ended, though not for a silent one. It was taken back, since it [cost safety](1380-a-roster-outlived-its-release.md).

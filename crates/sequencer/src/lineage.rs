@@ -196,12 +196,6 @@ pub fn lacks_epoch(epochs: &[Epoch], position: Position) -> bool {
     epochs.iter().all(|epoch| epoch.id != position.epoch)
 }
 
-/// Whether a new run follows this epoch. `None` if the log lacks the epoch.
-pub fn ends_a_run(epochs: &[Epoch], id: [u8; 8]) -> Option<bool> {
-    let own = epochs.iter().rposition(|epoch| epoch.id == id)?;
-    Some(epochs.get(own + 1).is_some_and(|next| next.begins_run))
-}
-
 /// Whether a leader of that log was stamping at `offset`.
 pub fn was_running_at(epochs: &[Epoch], head: &Stamp, offset: Timestamp) -> bool {
     offset <= head.position.offset && covering(epochs, offset).is_some_and(|it| it.first <= offset)

@@ -1,7 +1,6 @@
 //! What replicas say to each other. Raft's messages are spelt out here and built field by field on
 //! arrival, so that its protobuf code never parses a byte and its local commands cannot be sent.
 
-use base::version::{Feature, Protocol};
 use bytes::Bytes;
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{self, MessageType};
@@ -13,8 +12,8 @@ use super::fail_slow::Probe;
 use super::lease::{Grant, LeaseRequest};
 use crate::consensus::rollback::contact::{Digest, Stretch};
 use crate::consensus::rollback::doubt::Assurance;
-use crate::consensus::rollback::marks::{Marks, PassedOver};
-use crate::consensus::rollback::quorum::{ClockLeads, Company, Corroboration, CrashVector};
+use crate::consensus::rollback::marks::Marks;
+use crate::consensus::rollback::quorum::{ClockLeads, Corroboration, CrashVector};
 use crate::consensus::rollback::restart::Claim;
 use crate::consensus::rollback::retirement::{Consultation, Retirement};
 use crate::consensus::rollback::survey::{Loss, Report};
@@ -111,21 +110,9 @@ impl PeerMessage {
         matches!(&self.body, Body::Answer { report, .. } if report.vouches_as.is_some())
     }
 
-    /// Puts an answer in the form in which it travels. Nothing can be added to it afterwards.
-    pub(crate) fn pack_answer(&mut self, protocol: Protocol, corroboration: Corroboration) {
-        if let Body::Answer { nonce, ref mut report } = self.body {
-            let company = std::mem::take(&mut report.company);
-            if protocol.allows(Feature::WitnessedAbsence) {
-                let report = report.clone();
-                self.body = Body::AnswerAmong { nonce, report, company, corroboration };
-            }
-        }
-    }
-
-    pub(crate) fn unpack_answer(&mut self) {
-        if let Body::AnswerAmong { nonce, ref report, company, corroboration } = self.body {
-            let report = Report { company, corroboration, ..**report }.into();
-            self.body = Body::Answer { nonce, report };
+    pub(crate) fn corroborate(&mut self, corroboration: Corroboration) {
+        if let Body::Answer { report, .. } = &mut self.body {
+            report.corroboration = corroboration;
         }
     }
 
@@ -174,6 +161,8 @@ pub(super) enum Body {
         loss: Option<Loss>,
         /// When the asker's own log was last resumed.
         resumed_at: Timestamp,
+        /// See [`super::Consensus::call_to_cold_start`].
+        cold_start: Option<u64>,
     },
     Answer {
         nonce: u64,
@@ -197,7 +186,7 @@ pub(super) enum Body {
         message: Box<PeerMessage>,
     },
     Probe(Box<Probe>),
-    Marks(Box<Marks>, PassedOver),
+    Marks(Box<Marks>),
     /// For the replica, and not for consensus.
     MembersSynced(Synced),
     /// For the replica too: the leader leaves the archive to it for a while.
@@ -208,13 +197,6 @@ pub(super) enum Body {
     Consultation(Box<Consultation>),
     /// From the leader: the lapse with this nonce is over.
     Readmitted(u64),
-    /// The form in which an answer travels from format 6 on.
-    AnswerAmong {
-        nonce: u64,
-        report: Box<Report>,
-        company: Company,
-        corroboration: Corroboration,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

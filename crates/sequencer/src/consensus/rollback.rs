@@ -1,5 +1,6 @@
 //! The rules that keep a replica with an old or empty disk from undoing a commit.
 
+pub(crate) mod cold_start;
 pub(crate) mod contact;
 pub(crate) mod doubt;
 pub(crate) mod marks;

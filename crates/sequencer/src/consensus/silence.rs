@@ -11,6 +11,7 @@ use raft::{INVALID_ID, StateRole};
 use super::fail_slow::PROBE_EVERY;
 use super::{Consensus, ELECTION_TICKS, ELECTION_TICKS_PER_REPLICA, raft_id};
 use crate::TICK;
+use crate::config::MAX_REPLICAS;
 
 /// In ticks. Followers lose patience at slightly different moments, so one that nearly has seconds
 /// one that has. Otherwise the first would be refused, and not try again for a whole timeout.
@@ -77,6 +78,12 @@ impl Consensus {
     pub(super) fn stand_again(&mut self) {
         self.step_down();
         self.node.raft.election_elapsed = self.node.raft.randomized_election_timeout();
+    }
+
+    /// It has kept running through a cold start, and so knows the log's time and what members have reported. Whatever its
+    /// seat, it campaigns before those that have started.
+    pub(super) fn stand_first(&mut self) {
+        self.node.raft.election_elapsed = ELECTION_TICKS_PER_REPLICA * MAX_REPLICAS;
     }
 
     /// A leader that asks for a later term has stepped down, so there is no silence to wait out.

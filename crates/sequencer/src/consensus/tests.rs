@@ -20,6 +20,7 @@ fn question(nonce: u64) -> Body {
         is_halt_confirmed: false,
         loss: None,
         resumed_at: Timestamp::ZERO,
+        cold_start: None,
     }
 }
 
@@ -83,7 +84,7 @@ impl Subject {
         let mut subject = Self::started_among(4);
         (0..2).for_each(|_| subject.answer_round(1, LAST));
         subject.is_readmitted();
-        subject.consensus.doubt.assure(true);
+        subject.consensus.doubt.assure();
         subject
     }
 
@@ -143,12 +144,15 @@ impl Subject {
 
     fn answer_round(&mut self, term: u64, synced: LogId) {
         self.settle();
-        let (nonce, report) = (self.nonce, Report { term, synced, ..Report::default() });
+        let (nonce, report) =
+            (self.nonce, Report { term, synced, is_confirmed: true, ..Report::default() });
         let mut report = Box::new(report);
         report.runs[1..4].copy_from_slice(&[Some(1), Some(2), Some(3)]);
         for peer in self.consensus.seat.others() {
             self.hear(peer, 0, Body::Answer { nonce, report: report.clone() });
         }
+        // As after a cold start, so that it needs no witness to vote.
+        self.consensus.doubt.raise(term);
     }
 
     /// Until then it heeds no leader.
@@ -324,7 +328,7 @@ fn holds_an_entry_that_was_made_twice(at: u64, again_at: u64) -> (Subject, Stamp
         [at, again_at].map(|at| Draft::new(previous, Timestamp(at)).finish(false));
     let mut subject = Subject::rejoined(1);
     subject.is_readmitted();
-    subject.consensus.doubt.assure(true);
+    subject.consensus.doubt.assure();
     let entries = vec![Entry { id: NEXT, data: data.into() }];
     let call = Call::Append { after: LAST, digest: None, commit: LAST.index, entries };
     subject.hear(1, subject.passes[1], Body::Raft { term: 2, call });

@@ -39,7 +39,7 @@ impl Consensus {
                 self.pace.end_term_sync(now.monotonic);
             }
             self.detector.note_sync(now.monotonic - write.began);
-            self.synced = write.last;
+            (self.synced, self.synced_term) = (write.last, write.term);
             self.node.on_persist_ready(write.ready);
             self.outputs.extend(write.held);
         }
@@ -75,12 +75,6 @@ impl Consensus {
         let snapshot = snapshot.or_else(|| replaces_all.then(Base::default));
         let overwritten = self.overwritten_by(snapshot.as_ref(), &entries);
         let may_be_last_copy = self.may_be_last_copy(&overwritten, snapshot.as_ref(), &entries);
-        if snapshot.is_some()
-            || entries.first().is_some_and(|it| it.id.index <= self.stamped_at(u64::MAX).0.index)
-        {
-            let end = self.last_stamp().position;
-            self.note_passed_over(self.seat.replica, Some((end.offset, end.epoch)));
-        }
         let store = self.node.mut_store();
         snapshot.iter().for_each(|base| store.restart_at(base.checkpoint));
         store.append(&entries);

@@ -73,6 +73,8 @@ pub enum Backlog {
 pub struct Duties {
     /// Until its log has been held against the object store, it neither uploads nor prunes.
     pub may_archive: bool,
+    /// What it has applied beyond this may yet be replaced.
+    pub decided_through: Timestamp,
     /// The leader prunes, and looks for each segment as soon as it is closed.
     pub is_leader: bool,
     /// See [`crate::replica::delivery::delegation`].
@@ -423,9 +425,11 @@ impl Archiving {
             }));
         }
 
+        let may_prune =
+            duties.is_leader && duties.may_archive && history.offset() <= duties.decided_through;
         let tasks = [
             duties.may_archive.then(|| self.store(now, duties, history)).flatten(),
-            self.review(now, duties.is_leader && duties.may_archive, history),
+            self.review(now, may_prune, history),
             self.refill.next_read(now, self.retention.spare_bytes, history),
         ];
         for task in tasks.into_iter().flatten() {
@@ -466,7 +470,9 @@ impl Archiving {
             is_leader || is_uploader || is_excess || segment.through().offset <= self.replaced_at
         });
         let serial = self.serial.filter(|_| self.store_at.is_some_and(|at| now >= at))?;
-        let mut segments = Vec::from_iter(due.cloned());
+        let mut segments = Vec::from_iter(
+            due.take_while(|it| it.through().offset <= duties.decided_through).cloned(),
+        );
         if segments.is_empty() {
             self.store_problem = None;
             return None;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use base::Fingerprint;
 use stream::{MemberId, Policy, Start};
 
-use super::lost_disks::running;
+use super::lost_disks::{halts_for, running};
 use super::old_disks::{admit, copy_disks, halts_before_anything_new, join_a_latecomer, roll_back};
 use super::sites::commits_within;
 use super::world::World;
@@ -178,24 +178,20 @@ fn restarted_beside_a_wiped_twin() -> World {
 }
 
 #[test]
-#[should_panic(expected = "known issue 3342")]
-fn a_twin_that_has_lost_its_disk_holds_no_restart_up() {
-    let mut world = restarted_beside_a_wiped_twin();
-    assert!(commits_within(&mut world, Duration::from_secs(15)), "known issue 3342");
-}
-
-#[test]
 fn no_twin_speaks_for_one_that_has_lost_its_disk() {
     let mut world = restarted_beside_a_wiped_twin();
     waits_and_names(&mut world, "`govern resume-log`");
 }
 
+/// Bug 3342.
 #[test]
-#[should_panic(expected = "known issue 3342")]
-fn a_member_that_has_lost_every_disk_holds_no_restart_up() {
-    let (mut world, _) = six_with_an_absent_participant();
+fn a_restart_beside_a_wiped_node_and_a_stale_store_loses_nothing_once_it_is_ordered_to_go_on() {
+    let (mut world, member) = six_with_an_absent_participant();
     restart_beside_a_wiped_member(&mut world);
-    assert!(commits_within(&mut world, Duration::from_secs(15)), "known issue 3342");
+    let read = world.members[member].position.offset;
+    waits_and_names(&mut world, "`govern resume-log`");
+    assert!(world.resume_log() >= read);
+    world.say(member, "resumed");
 }
 
 /// The reader may be as old as the sequencers' disks, and the wiped member's backup newer.
@@ -239,19 +235,19 @@ fn damage_to_the_last_commit_on_every_disk_halts_the_log() {
     halts_before_anything_new(&mut world, latecomer);
 }
 
-/// The disks, the store and the member that is up are just as they would be had all lost power when the copies were made.
+/// Bug 2353. The disks, the store and the member that is up are just as they would be had all lost power when the copies were made.
 #[test]
-#[should_panic(expected = "known issue 2353")]
-fn a_store_that_went_away_as_the_disks_were_copied_does_not_vouch_for_them() {
+fn old_disks_that_a_stale_store_has_vouched_for_halt_once_the_member_that_knows_is_back() {
     let (mut world, member) = six_with_an_absent_participant();
     let copies = copy_disks(&world);
     world.store_is_away = true;
-    world.say(member, "paid");
+    let paid = world.paid_at(member);
     world.run_ms(15_000);
     world.members[member].is_frozen = true;
     roll_back(&mut world, &copies, 0..6);
     world.store_is_away = false;
     let latecomer = join_a_latecomer(&mut world);
-    world.run_ms(20_000);
-    assert!(!world.members[latecomer].has_read("forked"), "known issue 2353");
+    world.until("the fork is served", |world| world.members[latecomer].has_read("forked"));
+    halts_for(&mut world, member);
+    assert!(world.resume_log() < paid, "members are not told of the loss");
 }

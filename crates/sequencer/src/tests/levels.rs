@@ -420,6 +420,8 @@ fn a_hiccup_below_capacity_delays_trades_and_refuses_none() {
 fn a_sudden_overload_is_under_control_in_two_seconds_and_its_level_goes_within_one_of_its_end() {
     let ends = [2, 4].map(|times| {
         let mut market = Market::new(2000);
+        // So that the workload does not change with the number of messages that a start takes.
+        market.world.rng.set_word_pos(8192);
         market.offer(1000 * 12, 0..12_000, false);
         market.offer((times * 2000 - 1000) * 6, 2000..8000, false);
         market.run_until(13_000);

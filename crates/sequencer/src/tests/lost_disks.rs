@@ -44,6 +44,18 @@ pub fn stays_halted(world: &mut World) {
     }
 }
 
+/// The member has read what the log has gone on without, and comes back. So do the replicas that are down.
+pub fn halts_for(world: &mut World, member: usize) {
+    world.members[member].is_frozen = false;
+    world.until("it is told of the fork", |world| world.members[member].broken.is_some());
+    assert!(matches!(world.members[member].broken, Some(StreamError::Fork { .. })));
+    world.members.iter_mut().for_each(|it| it.is_frozen = true);
+    for replica in Vec::from_iter((0..world.machines.len()).filter(|it| !world.is_up(*it))) {
+        world.start(replica);
+    }
+    stays_halted(world);
+}
+
 #[test]
 fn a_majority_of_empty_or_damaged_disks_halts_the_log_until_one_is_put_back() {
     for (count, harm) in REPLICA_COUNTS.flat_map(|it| [wipe, cut_in_half].map(|harm| (it, harm))) {

@@ -12,6 +12,7 @@ use super::lost_disks::{running, stays_halted};
 use super::world::World;
 use super::{SMALL, submission};
 use crate::Retention;
+use crate::storage::files_set_aside;
 
 pub fn copy_disks(world: &World) -> Vec<FakeDisk> {
     world.machines.iter().map(|machine| machine.disk.copy()).collect()
@@ -309,41 +310,48 @@ fn real_disks_that_are_put_back_are_preferred_to_old_ones_that_have_held_an_elec
             world.run_ms(2000);
         }
         world.store_is_away = false;
-        stays_halted(&mut world);
-
-        assert!(world.resume_log() >= paid, "members are told to undo what is kept");
+        // Otherwise no loss has been proved, and most disks are whole.
+        if !store_is_away || put_back == 1 {
+            stays_halted(&mut world);
+            assert!(world.resume_log() >= paid, "members are told to undo what is kept");
+        }
         world.members[member].is_frozen = false;
         assert_eq!(world.whole_log(), ["founding", "ready", "admission", "paid", "end"]);
         world.all_ready();
     }
 }
 
-/// No mark on that disk says yet that its last entry was committed, so only a witness can.
+/// No mark on that disk says yet that its last entry was committed.
 #[test]
-fn a_disk_that_is_put_back_keeps_its_last_commit_until_the_leaders_log_has_been_checked() {
+fn a_disk_that_is_put_back_while_the_leader_waits_for_a_witness_keeps_its_last_commit() {
     let (mut world, member) = running_with_two_members();
     let follower = (world.leader() + 1) % 3;
     world.run_ms(1500);
     let copies = copy_disks(&world);
     world.say(member, "paid");
     world.run_ms(10);
-    let (real, paid) = (copy_disks(&world), world.members[member].position.offset);
+    let real = copy_disks(&world);
     (world.members[member].is_frozen, world.store_is_away) = (true, true);
     roll_back(&mut world, &copies, 0..3);
     world.run_ms(3000);
     roll_back(&mut world, &real, follower..follower + 1);
     world.run_ms(3000);
-
-    world.members[member].cannot_subscribe = true;
     (world.members[member].is_frozen, world.store_is_away) = (false, false);
-    stays_halted(&mut world);
-    assert!(world.resume_log() >= paid, "a commit is given up that a disk had");
-    world.members[member].cannot_subscribe = false;
-    assert!(
-        world
-            .whole_log()
-            .starts_with(&["founding", "ready", "admission", "paid"].map(String::from))
-    );
+    goes_on_unaided_with(&mut world, "paid");
+}
+
+/// No operator is needed, and no disk has had to set anything aside.
+#[track_caller]
+pub fn goes_on_unaided_with(world: &mut World, text: &str) {
+    assert!(world.whole_log().contains(&text.to_owned()), "`{text}` is lost");
+    assert_no_alarm(world);
+}
+
+#[track_caller]
+pub fn assert_no_alarm(world: &mut World) {
+    for machine in &mut world.machines {
+        assert_eq!(files_set_aside(&mut machine.disk).unwrap(), [""; 0]);
+    }
 }
 
 /// It lists members 2 and 3 for the replicas, which wait only for members that they know.
@@ -616,7 +624,8 @@ fn a_note_that_turns_up_under_a_running_leader_halts_the_log() {
 }
 
 /// The commit is newer than that disk's mark and the store's note, and no member remembers it.
-fn is_paid_kept_by_a_real_disk(count: usize, turn: usize, after_ms: u64) -> bool {
+fn keeps_paid_with_a_real_disk(count: usize, turn: usize, after_ms: u64) {
+    println!("{count} replicas, turn {turn}, after {after_ms} ms");
     let (mut world, member) = running(count, Retention::default());
     admit(&mut world, member, Policy::default());
     let put_back = (world.leader() + turn) % count;
@@ -631,24 +640,20 @@ fn is_paid_kept_by_a_real_disk(count: usize, turn: usize, after_ms: u64) -> bool
     roll_back(&mut world, &real, put_back..put_back + 1);
     world.run_ms(3000);
     world.store_is_away = false;
-    world.run_ms(5000);
-    if world.health(put_back).alarms.contains_key("LOG_LOST") {
-        world.resume_log();
-    }
-    world.whole_log().contains(&"paid".to_owned())
+    goes_on_unaided_with(&mut world, "paid");
 }
 
 #[test]
 fn a_real_disk_that_is_put_back_among_old_ones_keeps_its_commits() {
     for (count, turn) in (3..=6).flat_map(|count| [(count, 0), (count, 1)]) {
-        assert!(is_paid_kept_by_a_real_disk(count, turn, 3000), "{count}, {turn}");
+        keeps_paid_with_a_real_disk(count, turn, 3000);
     }
 }
 
+/// Bug 4441. The first delays fall within the ballot, and the others around the election.
 #[test]
-#[should_panic(expected = "known issue 4441")]
 fn so_does_one_that_is_put_back_just_before_the_old_ones_elect_a_leader() {
-    let delays = (0..1000).step_by(50);
-    let lost = Vec::from_iter(delays.filter(|ms| !is_paid_kept_by_a_real_disk(4, 1, *ms)));
-    assert!(lost.is_empty(), "known issue 4441: {lost:?}");
+    for after_ms in (0..50).step_by(3).chain((50..1000).step_by(50)) {
+        keeps_paid_with_a_real_disk(4, 1, after_ms);
+    }
 }

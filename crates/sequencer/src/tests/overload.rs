@@ -200,6 +200,8 @@ fn nothing_is_turned_away_below_capacity_even_if_the_reader_stalls_now_and_then(
 #[test]
 fn a_burst_of_most_of_two_seconds_work_is_read_within_five() {
     let mut market = Market::new();
+    // So that the workload does not change with the number of messages that a start takes.
+    market.world.rng.set_word_pos(8138);
     market.offer(CAPACITY_PER_S / 3 * 8, 0..8000, SENDERS, true);
     // A node takes some time to work through its calls.
     market.offer(CAPACITY_PER_S * 5 / 3, 2000..2500, SENDERS, true);

@@ -1,5 +1,5 @@
-//! A follower whose log ends later than that of a leader in doubt may be a real disk that has been put back, or
-//! may only have a deposed leader's last entries. It keeps them until a witness says which.
+//! A log that ends later than the others may be a real disk that has been put back, or may only have a deposed leader's
+//! last entries. A cold start goes on from it in both cases. Once a leader has stamped, those entries are set aside.
 
 use std::time::Duration;
 
@@ -10,7 +10,9 @@ use stream::{Class, Policy, Submission};
 
 use super::disk::FakeDisk;
 use super::lost_disks::{running, stays_halted};
-use super::old_disks::{admit, copy_disks, roll_back, running_with_two_members};
+use super::old_disks::{
+    admit, assert_no_alarm, copy_disks, goes_on_unaided_with, roll_back, running_with_two_members,
+};
 use super::world::World;
 use super::{SMALL, replica_count, submission, sweep};
 use crate::storage::files_set_aside;
@@ -25,7 +27,7 @@ fn a_disk_that_is_put_back_at_a_start_of_all_keeps_its_last_commit() {
     let copies = copy_disks(&world);
     world.say(member, "paid");
     world.run_ms(10);
-    let (real, paid) = (copy_disks(&world), world.members[member].position.offset);
+    let real = copy_disks(&world);
     (world.members[member].is_frozen, world.store_is_away) = (true, true);
     roll_back(&mut world, &copies, 0..3);
     world.run_ms(3000);
@@ -33,19 +35,17 @@ fn a_disk_that_is_put_back_at_a_start_of_all_keeps_its_last_commit() {
     disks[follower] = real[follower].copy();
     roll_back(&mut world, &disks, 0..3);
     world.run_ms(3000);
-    world.members[member].cannot_subscribe = true;
     (world.members[member].is_frozen, world.store_is_away) = (false, false);
-    stays_halted(&mut world);
-    assert!(world.resume_log() >= paid, "a commit is given up that a disk had");
+    goes_on_unaided_with(&mut world, "paid");
 }
 
-/// Bug 127. The real disks are too many for the old one to commit anything, and have no mark to halt it with.
+/// Bug 127. The real disks have no mark of the commit.
 #[test]
-fn real_disks_that_outnumber_an_old_leader_halt_the_log_and_keep_their_last_commit() {
+fn real_disks_that_outnumber_an_old_leader_keep_their_last_commit() {
     let (mut world, member) = running_with_two_members();
     world.run_ms(1500);
     let copies = copy_disks(&world);
-    let paid = world.paid_at(member);
+    world.say(member, "paid");
     world.run_ms(10);
     let real = copy_disks(&world);
     (world.members[member].is_frozen, world.store_is_away) = (true, true);
@@ -53,9 +53,7 @@ fn real_disks_that_outnumber_an_old_leader_halt_the_log_and_keep_their_last_comm
     world.run_ms(3000);
     roll_back(&mut world, &real, 1..3);
     world.store_is_away = false;
-    stays_halted(&mut world);
-    assert!(world.resume_log() >= paid);
-    assert!(world.whole_log().contains(&"paid".to_owned()));
+    goes_on_unaided_with(&mut world, "paid");
 }
 
 /// Bug 127. All lose power, and the leader dies for good while it waits for a witness. The deposed leader's
@@ -201,13 +199,6 @@ fn fork_without_a_replica(retention: Retention) -> (World, usize, FakeDisk) {
 }
 
 #[test]
-#[should_panic(expected = "known issue 628")]
-fn a_real_disk_is_turned_away_although_no_other_has_marked_anything_in_its_seat() {
-    let (mut world, turns_up, real) = fork_without_a_replica(Retention::default());
-    assert!(turn_up(&mut world, turns_up, real).is_some(), "known issue 628");
-}
-
-#[test]
 fn a_commit_that_a_real_disk_has_yet_to_mark_is_set_aside_before_it_is_overwritten() {
     for (retention, is_full) in
         [Retention::default(), SMALL].map(|it| [(it, false), (it, true)]).concat()
@@ -311,16 +302,10 @@ fn a_replica_that_has_kept_running_also_copies_a_tail_before_it_is_overwritten()
     }
 }
 
-fn assert_no_alarm(world: &mut World) {
-    for machine in &mut world.machines {
-        assert_eq!(files_set_aside(&mut machine.disk).unwrap(), [""; 0]);
-    }
-}
-
-/// A cold start would have gone on from that entry, had the disk been there. With the small segments, the leader
-/// sends a snapshot. The old disks may have been started again since.
+/// Bug 628. With the small segments, the leader sends a snapshot. The old disks may have been started again since.
 #[test]
-fn a_real_disk_is_turned_away_for_a_commit_that_it_has_yet_to_mark() {
+fn a_commit_that_a_real_disk_has_yet_to_mark_is_set_aside_with_an_alarm_after_old_disks_have_gone_on()
+ {
     let cases = [Retention::default(), SMALL].map(|it| [(it, false), (it, true)]).concat();
     for (count, &(retention, is_restarted)) in
         (3..=6).flat_map(|count| cases.iter().map(move |it| (count, it)))
@@ -332,21 +317,23 @@ fn a_real_disk_is_turned_away_for_a_commit_that_it_has_yet_to_mark() {
             (0..count).for_each(|replica| world.restart(replica, |_, _| {}));
             world.run_ms(15_000);
         }
-        let log_on = |disk: &FakeDisk| {
-            let seat = Seat::new(turns_up as u8, count).unwrap();
-            Log::open(disk.copy(), seat).unwrap().1.entries
-        };
-        let before = log_on(&real);
-        for _start in 0..2 {
-            let ended_with = turn_up(&mut world, turns_up, real.clone());
-            assert_eq!(ended_with.as_deref(), Some("LOG_ABANDONED"), "it is refilled");
-            assert_eq!(log_on(&real), before);
-        }
+        is_refilled_with_an_alarm(&mut world, turns_up, real, "lost");
+    }
+}
+
+/// The copy of `text` and its alarm outlast a restart.
+#[track_caller]
+fn is_refilled_with_an_alarm(world: &mut World, replica: usize, mut disk: FakeDisk, text: &str) {
+    for _start in 0..2 {
+        assert_eq!(turn_up(world, replica, disk.clone()), None);
+        world.all_ready();
+        assert_eq!(set_aside(&mut disk), [text]);
+        assert_eq!(files_set_aside(&mut disk).unwrap().len(), 1, "no alarm is raised");
     }
 }
 
 /// Returns the leader, which has stamped a submission that reaches nobody.
-fn cut_off_with_a_tail(world: &mut World, member: usize) -> usize {
+pub fn cut_off_with_a_tail(world: &mut World, member: usize) -> usize {
     let deposed = world.leader();
     world.say(member, "before the tail");
     world.machines[deposed].is_cut_off = true;
@@ -382,63 +369,61 @@ fn a_doubt_that_an_audit_has_answered_begins_no_run_and_has_no_old_copy_turned_a
     assert_no_alarm(&mut world);
 }
 
-/// Both followers restart. Their leader answers them before it has synced its last submission, and is cut off. No disk is harmed.
-fn with_a_tail_from_before_a_run() -> (World, usize) {
+/// Both followers restart. Their leader answers them before it has synced its last submission. No disk is harmed.
+#[test]
+fn a_cold_start_waits_for_the_last_write_of_a_leader_that_has_kept_running() {
     let (mut world, member) = running(3, Retention::default());
-    let (deposed, run) = (world.leader(), world.members[member].position.run);
-    let others = [1, 2].map(|turn| (deposed + turn) % 3);
-    (world.machines[deposed].sync_ms, world.machines[deposed].hears_late_ms) = (200, 10);
-    others.iter().for_each(|it| world.restart(*it, |_, _| {}));
-    world.send(member, submission(Class::NewWork, "tail", &[2]));
-    world.until("both have joined", |world| {
-        others.iter().all(|it| !world.is_waiting_for(*it, "sequencer-"))
-    });
-    world.machines[deposed].is_cut_off = true;
-    (world.machines[deposed].sync_ms, world.machines[deposed].hears_late_ms) = (0, 0);
-    world.say(member, "later");
+    let (leader, run) = (world.leader(), world.members[member].position.run);
+    (world.machines[leader].sync_ms, world.machines[leader].hears_late_ms) = (200, 10);
+    [1, 2].into_iter().for_each(|turn| world.restart((leader + turn) % 3, |_, _| {}));
+    world.say(member, "tail");
     assert_ne!(world.members[member].position.run, run);
-    (world, deposed)
+    goes_on_unaided_with(&mut world, "tail");
+    assert_eq!(overwritten_count(&mut world.machines[leader].disk), 0);
 }
 
+/// The leader's is the only bad disk. It is wiped with a tail that reached nobody, and comes back as a copy during the audit.
 #[test]
-fn a_deposed_leader_is_refilled_although_its_successor_has_begun_a_run() {
-    let (mut world, deposed) = with_a_tail_from_before_a_run();
-    world.restart(deposed, |_, _| {});
+fn a_tail_that_turns_up_during_a_cold_start_does_not_halt_the_log() {
+    let (mut world, member) = running(4, Retention::default());
+    admit(&mut world, member, Policy::default());
+    let deposed = cut_off_with_a_tail(&mut world, member);
+    let mut disks = copy_disks(&world);
+    let copy = std::mem::take(&mut disks[deposed]);
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
     world.machines[deposed].is_cut_off = false;
-    world.all_ready();
-    assert_eq!(set_aside(&mut world.machines[deposed].disk), ["tail"]);
-}
-
-/// The copy ends beyond where a run began, and is behind its seat's mark, just as a real disk with a lost commit is.
-fn with_an_old_copy_of_a_deposed_leaders_disk() -> (World, usize, FakeDisk) {
-    let (mut world, deposed) = with_a_tail_from_before_a_run();
-    let copy = world.machines[deposed].disk.copy();
-    world.machines[deposed].is_cut_off = false;
-    world.all_ready();
-    world.run_ms(2000);
-    (world, deposed, copy)
-}
-
-#[test]
-fn an_old_copy_of_a_deposed_leaders_disk_is_refilled_although_its_successor_has_begun_a_run() {
-    let (mut world, deposed, copy) = with_an_old_copy_of_a_deposed_leaders_disk();
+    roll_back(&mut world, &disks, 0..4);
+    world.run_ms(1000);
     assert_eq!(turn_up(&mut world, deposed, copy), None);
-    world.all_ready();
+    world.store_is_away = false;
+    goes_on_unaided_with(&mut world, "tail");
 }
 
+/// Bug 1192. The copy ends beyond where a run began, and is behind its seat's mark, just as a real disk with a lost commit is.
 #[test]
-#[should_panic(expected = "known issue 1192")]
-fn an_old_copy_of_a_deposed_leaders_disk_is_refilled_after_all_have_restarted() {
-    let (mut world, deposed, copy) = with_an_old_copy_of_a_deposed_leaders_disk();
-    let disks = copy_disks(&world);
-    roll_back(&mut world, &disks, 0..3);
-    world.all_ready();
-    assert_eq!(turn_up(&mut world, deposed, copy), None, "known issue 1192");
+fn an_old_copy_of_a_deposed_leaders_disk_is_refilled_although_a_cold_start_has_missed_its_tail() {
+    for (count, have_all_restarted) in [3, 4].map(|it| [(it, false), (it, true)]).concat() {
+        let (mut world, member) = running(count, Retention::default());
+        let mut disks = copy_disks(&world);
+        let deposed = cut_off_with_a_tail(&mut world, member);
+        world.members[member].is_frozen = true;
+        let (mut later, earlier) = (copy_disks(&world), disks.swap_remove(deposed));
+        let copy = std::mem::replace(&mut later[deposed], earlier);
+        world.machines[deposed].is_cut_off = false;
+        roll_back(&mut world, &later, 0..count);
+        world.all_ready();
+        world.run_ms(2000);
+        if have_all_restarted {
+            (0..count).for_each(|replica| world.restart(replica, |_, _| {}));
+            world.all_ready();
+        }
+        is_refilled_with_an_alarm(&mut world, deposed, copy, "tail");
+    }
 }
 
-/// All lose power when a successor has been elected, and has stamped nothing. The cold start goes on from its log.
+/// All lose power when a successor has been elected, and has stamped nothing. The cold start goes on from the latest stamp.
 #[test]
-fn so_it_is_if_a_cold_start_has_passed_over_its_tail() {
+fn a_deposed_leader_is_refilled_with_no_alarm_if_a_cold_start_has_passed_over_its_tail() {
     let mut passed_over = 0;
     for ms in (100..500).step_by(20) {
         let (mut world, member) = running(3, Retention::default());
@@ -501,10 +486,7 @@ fn real_disks_keep_a_tail_that_one_election_passed_over_and_the_next_committed()
     world.run_ms(3000);
     roll_back(&mut world, &real, [author, voter].into_iter());
     world.store_is_away = false;
-    world.run_ms(10_000);
-    assert!(has_halted(&world), "it has gone on with {:?}", world.whole_log());
-    world.resume_log();
-    assert!(world.whole_log().contains(&"tail".to_owned()));
+    goes_on_unaided_with(&mut world, "tail");
 }
 
 /// The same with five, where the only real disk got the tail from its author, and was then cut off.
@@ -558,26 +540,17 @@ fn so_it_does_if_it_is_put_back_after_the_old_disks_have_held_an_election() {
     world.restart(holder, |disk, _| *disk = real);
     world.run_ms(1000);
     world.store_is_away = false;
-    stays_halted(&mut world);
-    world.resume_log();
-    assert!(world.whole_log().contains(&"tail".to_owned()));
+    goes_on_unaided_with(&mut world, "tail");
 }
 
 #[test]
-#[should_panic(expected = "known issue 1381")]
 fn so_it_does_if_the_first_elections_winner_has_kept_running() {
     let (mut world, mut disks, holder, real) = with_a_tail_that_was_committed_without_its_holder();
     disks[holder] = real;
     let winner = world.machines.iter().position(|it| it.is_cut_off).unwrap();
     roll_back(&mut world, &disks, (0..5).filter(|it| *it != winner));
     (world.machines[winner].is_cut_off, world.store_is_away) = (false, false);
-    world.run_ms(10_000);
-    if has_halted(&world) {
-        world.resume_log();
-    }
-    let is_kept = world.whole_log().contains(&"tail".to_owned());
-    assert!(is_kept || set_aside(&mut world.machines[holder].disk) == ["tail"]);
-    assert!(is_kept, "known issue 1381");
+    goes_on_unaided_with(&mut world, "tail");
 }
 
 /// It has taken its own election for committed, and Raft would never let that be replaced.
@@ -680,11 +653,10 @@ fn two_uncommitted_tails_beside_a_retired_replica_do_not_halt_the_log() {
     }
 }
 
-/// The others have restarted in turn, and so have forgotten that the voter's doubt was answered.
+/// Bug 1190. The others have restarted in turn, so only their logs show that the voter's doubt was answered.
 #[test]
-#[should_panic(expected = "known issue 1190")]
 fn two_tails_that_an_election_in_doubt_has_passed_over_do_not_halt_the_log() {
-    let (world, _) = with_two_tails_beside_a_retired_replica(|world| {
+    let (mut world, member) = with_two_tails_beside_a_retired_replica(|world| {
         leave_one_in_doubt(world);
         for replica in 0..4 {
             world.run_ms(3000);
@@ -692,12 +664,13 @@ fn two_tails_that_an_election_in_doubt_has_passed_over_do_not_halt_the_log() {
         }
         world.run_ms(3000);
     });
-    assert!(!has_halted(&world), "known issue 1190");
+    assert!(!has_halted(&world));
+    world.say(member, "end");
+    goes_on_unaided_with(&mut world, "paid");
 }
 
-/// Only the terms that the old disks have skipped tell this from two uncommitted tails.
 #[test]
-fn two_real_disks_beside_a_retired_replica_halt_the_log_and_keep_their_last_commit() {
+fn two_real_disks_beside_a_retired_replica_keep_their_last_commit() {
     let (mut world, member) = running(5, Retention::default());
     admit(&mut world, member, Policy::default());
     world.run_ms(1500);
@@ -713,9 +686,7 @@ fn two_real_disks_beside_a_retired_replica_halt_the_log_and_keep_their_last_comm
     }
     world.store_is_away = false;
     start_all_but(&mut world, leader);
-    assert!(has_halted(&world), "it has gone on with {:?}", world.whole_log());
-    world.resume_log();
-    assert!(world.whole_log().contains(&"paid".to_owned()));
+    goes_on_unaided_with(&mut world, "paid");
 }
 
 /// The first append is repeated after a snapshot, while the replica is still behind its mark.
@@ -745,8 +716,7 @@ fn an_empty_disk_is_not_turned_away_for_a_late_append_from_before_its_snapshot()
 
 /// The old disks have elected a leader, which has yet to commit. The real disks end later in the same epoch, and are no second branch.
 #[test]
-fn half_of_an_even_count_put_back_after_an_election_among_old_disks_halt_loudly_and_keep_their_commit()
- {
+fn half_of_an_even_count_put_back_after_an_election_among_old_disks_keep_their_commit() {
     let (mut world, member) = running(4, Retention::default());
     admit(&mut world, member, Policy::default());
     let old = copy_disks(&world);
@@ -760,7 +730,5 @@ fn half_of_an_even_count_put_back_after_an_election_among_old_disks_halt_loudly_
     let leader = leads(&world).unwrap();
     roll_back(&mut world, &real, [1, 2].map(|turn| (leader + turn) % 4).into_iter());
     (world.members[member].is_frozen, world.store_is_away) = (false, false);
-    stays_halted(&mut world);
-    world.resume_log();
-    assert!(world.whole_log().contains(&"paid".to_owned()));
+    goes_on_unaided_with(&mut world, "paid");
 }

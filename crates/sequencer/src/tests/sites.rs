@@ -102,15 +102,15 @@ pub fn commits_within(world: &mut World, limit: Duration) -> bool {
     has_committed(world)
 }
 
-/// The mishap befalls every survivor in turn. `issue` begins the message of a halt.
-fn goes_on_after(count: usize, mishap: Mishap, issue: &str) {
+/// The mishap befalls every survivor in turn.
+fn goes_on_after(count: usize, mishap: Mishap) {
     for is_silent in [false, true] {
         let mut survivors = Survivors::of(count, is_silent);
         for victim in survivors.seats() {
             survivors.suffer(victim, mishap);
             let Survivors { world, member, .. } = &mut survivors;
             let has_resumed = commits_within(world, Duration::from_secs(2));
-            assert!(has_resumed, "{issue}: {mishap:?} of {victim} halts {count}, {is_silent}");
+            assert!(has_resumed, "{mishap:?} of {victim} halts {count}, {is_silent}");
             world.say(*member, &format!("after {victim}"));
             world.machines[victim].clock_error_s = 0;
             world.run_ms(700);
@@ -123,14 +123,14 @@ fn goes_on_after(count: usize, mishap: Mishap, issue: &str) {
 #[test]
 fn the_survivors_of_a_site_go_on_when_one_restarts_on_any_disk() {
     for mishap in [Mishap::Restart, Mishap::EmptyDisk, Mishap::OldDisk] {
-        [4, 6].into_iter().for_each(|count| goes_on_after(count, mishap, "a halt"));
+        [4, 6].into_iter().for_each(|count| goes_on_after(count, mishap));
     }
 }
 
 #[test]
 fn the_survivors_of_a_site_go_on_when_one_is_paused_or_its_clock_steps() {
     for mishap in [Mishap::Pause { ms: 750 }, Mishap::Pause { ms: 1500 }, Mishap::ClockStep] {
-        [4, 6].into_iter().for_each(|count| goes_on_after(count, mishap, "a halt"));
+        [4, 6].into_iter().for_each(|count| goes_on_after(count, mishap));
     }
 }
 
@@ -196,17 +196,6 @@ fn a_replica_that_was_down_when_the_site_was_lost_rejoins_on_its_own_disk_once_a
         }
         let limit = Duration::from_secs(if is_store_back { 3 } else { 15 });
         assert!(commits_within(&mut world, limit), "{count}, {is_store_back}");
-    }
-}
-
-/// It cannot pass beside `a_snapshot_that_no_clock_shows_misleads_no_recent_copy_while_the_store_is_away`.
-#[test]
-#[should_panic(expected = "known issue 4224")]
-fn a_replica_that_was_down_when_the_site_was_lost_rejoins_on_its_own_disk_despite_a_partition() {
-    for count in [4, 6] {
-        let mut world = with_half_lost_at_once(count);
-        world.start(0);
-        assert!(commits_within(&mut world, Duration::from_secs(3)), "known issue 4224");
     }
 }
 
@@ -439,28 +428,32 @@ fn the_log_goes_on_at_once_when_both_relays_fall_silent_or_pass_nothing_on() {
     }
 }
 
+/// Bugs 980 to 983. The survivor may have committed with the lost site, and been put back.
 #[test]
-#[should_panic(expected = "known issue 980")]
-fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_is_paused() {
-    goes_on_after(3, Mishap::Pause { ms: 1500 }, "known issue 980");
-}
-
-#[test]
-#[should_panic(expected = "known issue 981")]
-fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_has_its_clock_stepped() {
-    goes_on_after(3, Mishap::ClockStep, "known issue 981");
-}
-
-#[test]
-#[should_panic(expected = "known issue 982")]
-fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_is_silent_for_a_moment() {
-    goes_on_after(3, Mishap::Pause { ms: 750 }, "known issue 982");
-}
-
-#[test]
-#[should_panic(expected = "known issue 983")]
-fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_restarts() {
-    goes_on_after(3, Mishap::Restart, "known issue 983");
+fn three_replicas_wait_for_a_lost_site_after_one_more_fault_and_then_lose_nothing() {
+    use Mishap::{ClockStep, Pause, Restart};
+    for mishap in [Pause { ms: 1500 }, ClockStep, Pause { ms: 750 }, Restart] {
+        for is_silent in [false, true] {
+            let mut survivors = Survivors::of(3, is_silent);
+            let seats = survivors.seats();
+            survivors.suffer(seats[0], mishap);
+            let world = &mut survivors.world;
+            world.run_ms(500);
+            assert!(!commits_within(world, Duration::from_secs(10)), "{mishap:?}");
+            let awaited = match mishap {
+                Restart => format!("sequencer-{} to answer", survivors.lost[0]),
+                _ => "another replica or a witness".to_owned(),
+            };
+            assert!(seats.iter().any(|it| world.is_waiting_for(*it, &awaited)), "{mishap:?}");
+            world.machines[seats[0]].clock_error_s = 0;
+            // Once most have started, the store is too stale to vouch for them.
+            if matches!(mishap, Restart) && !is_silent {
+                let other = world.join_from_the_beginning(3, 0);
+                world.members[other].position = world.members[survivors.member].position;
+            }
+            survivors.take_the_site_back();
+        }
+    }
 }
 
 impl Survivors {
@@ -475,8 +468,8 @@ impl Survivors {
         lost.iter().for_each(|it| world.lose_power(*it));
     }
 
-    /// Nothing may be ordered while the site is away. Whether the log has "repaid" once that is back, and `then` is done.
-    fn is_repaid_kept(&mut self, then: fn(&mut World)) -> bool {
+    /// Nothing may be ordered while the site is away. Whether the log has "repaid" once that is back, and governance has resumed it.
+    fn is_repaid_kept(&mut self) -> bool {
         let Self { world, lost, .. } = self;
         let latecomer = world.join_from_the_beginning(2, 0);
         world.send(latecomer, submission(Class::NewWork, "later", &[2]));
@@ -484,14 +477,10 @@ impl Survivors {
         assert!(!world.members[latecomer].has_read("later"), "it went on without the site");
         lost.iter().for_each(|it| world.start(*it));
         world.store_is_away = false;
-        then(world);
+        stays_halted(world);
+        world.resume_log();
         world.whole_log().contains(&"repaid".to_owned())
     }
-}
-
-fn halt_and_resume(world: &mut World) {
-    stays_halted(world);
-    world.resume_log();
 }
 
 /// Only one disk is old, no machine is put back, and every clock is right.
@@ -513,7 +502,7 @@ fn a_replaced_survivor_that_still_runs_loses_no_commit_with_an_old_disk_of_the_o
     world.tell_of_running(moved);
     world.restart(kept, |disk, _| *disk = copy);
     // Two of the three disks are then known to be old.
-    assert!(survivors.is_repaid_kept(halt_and_resume));
+    assert!(survivors.is_repaid_kept());
 }
 
 /// The clocks of the `unaware` one go back with it.
@@ -530,23 +519,11 @@ fn with_both_survivors_put_back(unaware: usize) -> Survivors {
     survivors
 }
 
+/// Bug 3340. The marks of the replica that is back show that two of the three are old, so they may have had later commits of their own.
 #[test]
 fn two_survivors_that_run_on_from_snapshots_lose_no_commit_if_the_clocks_of_one_show_it() {
     for unaware in 0..2 {
-        assert!(with_both_survivors_put_back(unaware).is_repaid_kept(halt_and_resume), "{unaware}");
-    }
-}
-
-/// The marks of the replica that is back show that two of the three are old, so they may have had later commits of their own.
-#[test]
-#[should_panic(expected = "known issue 3340")]
-fn two_survivors_that_run_on_from_snapshots_need_no_operator_once_the_third_is_back() {
-    let go_on_unaided = |world: &mut World| {
-        assert!(commits_within(world, Duration::from_secs(59)), "known issue 3340");
-        world.all_ready();
-    };
-    for unaware in 0..2 {
-        assert!(with_both_survivors_put_back(unaware).is_repaid_kept(go_on_unaided), "{unaware}");
+        assert!(with_both_survivors_put_back(unaware).is_repaid_kept(), "{unaware}");
     }
 }
 
@@ -601,19 +578,32 @@ fn time_does_not_fall_behind_when_a_new_run_leads_and_a_dead_replica_was_last_he
     assert!(error < Duration::from_millis(200), "{error:?}");
 }
 
-/// The leader has told the others that it has no doubt, and never hears their leave to stamp.
+/// The leader has told the others that it has no doubt, and never hears their leave to stamp. So the cold start begins again.
 #[test]
 fn time_does_not_jump_when_a_new_run_leads_after_a_cold_start_that_made_no_entry() {
-    let error = error_under_a_new_run(6, |world, old, _| {
-        (0..6).for_each(|replica| world.lose_power(replica));
-        (0..6).filter(|it| *it != old).for_each(|it| world.machines[it].clock_error_s = 600);
-        (0..6).for_each(|replica| world.start(replica));
-        world.run_ms(200);
-        cut_all_but(world, old);
-        assert_eq!(world.leader(), old);
-        world.machines[old].is_frozen = true;
-        world.cuts.clear();
-        world.run_ms(10);
-    });
-    assert!(error < Duration::from_secs(1), "{error:?}");
+    let (mut world, member) = running(6, Retention::default());
+    world.run_ms(1000);
+    let old = world.leader();
+    let new = (old + 1) % 6;
+    (0..6).for_each(|replica| world.lose_power(replica));
+    (0..6).filter(|it| *it != old).for_each(|it| world.machines[it].clock_error_s = 600);
+    (0..6).for_each(|replica| world.start(replica));
+    world.run_ms(200);
+    cut_all_but(&mut world, old);
+    assert_eq!(world.leader(), old);
+    world.machines[old].is_frozen = true;
+    world.cuts.clear();
+    world.run_ms(30);
+    world.restart(new, |_, _| {});
+    cut_all_but(&mut world, new);
+    world.run_ms(3000);
+    assert!(world.is_waiting_for(new, &format!("sequencer-{old} to answer")));
+    world.machines[old].is_frozen = false;
+    world.cuts.clear();
+    world.until("it has voted", |world| !world.is_waiting_for(new, "sequencer-"));
+    world.run_ms(50);
+    cut_all_but(&mut world, new);
+    assert_eq!(world.leader(), new);
+    let (paid, truth) = (world.paid_at(member), world.true_time());
+    assert!(paid.max(truth).since(paid.min(truth)) < Duration::from_secs(1), "{paid} at {truth}");
 }

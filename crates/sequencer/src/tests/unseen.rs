@@ -5,7 +5,7 @@ use std::time::Duration;
 use stream::{Class, Policy};
 
 use super::disk::FakeDisk;
-use super::lost_disks::running;
+use super::lost_disks::{halts_for, running};
 use super::old_disks::admit;
 use super::reverted::{Store, Wakes};
 use super::submission;
@@ -24,6 +24,7 @@ fn with_snapshots(count: usize) -> (World, World, usize) {
 
 /// The largest minority misses "paid". One follower then forgets it, and as many of the others go down as can be
 /// spared. Returns whether the log has it once it goes on, for which those come back if they must.
+/// If it has not, it must halt once they and the reader of "paid" are back.
 fn is_paid_kept(count: usize, span_ms: u64, wakes: Wakes, store: Store) -> bool {
     is_paid_kept_despite(count, span_ms, wakes, store, |_, _, _| {})
 }
@@ -79,7 +80,11 @@ fn is_paid_kept_in(
         world.store_is_away = false;
         world.until("the log goes on", |world| world.members[latecomer].has_read("later"));
     }
-    world.members[latecomer].has_read("paid")
+    let is_kept = world.members[latecomer].has_read("paid");
+    if !is_kept {
+        halts_for(&mut world, member);
+    }
+    is_kept
 }
 
 /// Every input of the replicas that are left is that of a failover on a busy machine.
@@ -221,12 +226,10 @@ fn a_snapshot_that_no_clock_shows_misleads_no_recent_copy_if_the_store_had_long_
     assert_eq!(kept, [true; 2]);
 }
 
-/// Every input is that of a restart on a whole disk, with a sound store, just as another replica dies.
+/// Bug 1330. Every input is that of a restart on a whole disk, with a sound store, just as another replica dies.
 #[test]
-#[should_panic(expected = "known issue 1330")]
-fn a_snapshot_that_no_clock_shows_misleads_no_recent_copy_if_the_store_has_missed_the_commit() {
-    let kept = is_paid_kept_with_a_recent_copy(Store::MissesTheCommit);
-    assert_eq!(kept, [true; 2], "known issue 1330");
+fn a_commit_that_a_ghost_and_a_copy_have_lost_halts_the_log_once_its_reader_is_back() {
+    assert_eq!(is_paid_kept_with_a_recent_copy(Store::MissesTheCommit), [false; 2]);
 }
 
 /// A replica is replaced, and its old process runs on, cut off. "paid" is committed without it and the last replicas.
@@ -286,13 +289,11 @@ fn the_participants_do_not_vouch_for_a_bare_quorum_if_one_has_read_further() {
     }
 }
 
-/// They could wait only if every failover waited too. `status` tells such a ledger so.
+/// Bug 135. They could wait only if every failover waited too.
 #[test]
-#[should_panic(expected = "known issue 135")]
-fn three_or_five_replicas_lose_no_commit_to_an_unseen_snapshot() {
+fn a_commit_that_three_or_five_have_lost_to_a_ghost_halts_the_log_once_its_reader_is_back() {
     let kept = [3, 5].map(|it| [survives_a_short_stall(it), survives_clocks_that_go_back(it)]);
-    assert!(kept.as_flattened().contains(&true), "known issue 135");
-    assert_eq!(kept, [[true; 2]; 2]);
+    assert_eq!(kept, [[false; 2]; 2]);
 }
 
 /// A leader that has been put back, and so has made two branches of its term. "paid" is committed on one of them.

@@ -88,8 +88,6 @@ pub struct TrueLog {
     abandoned: BTreeSet<Key>,
     /// Uncommitted entries that a replica had synced, and may have said so, when its disk was damaged.
     once_synced: BTreeSet<(ProcessId, Key)>,
-    /// Those of them that were in no file of that disk at a cold start.
-    missed_a_cold_start: BTreeSet<(ProcessId, Key)>,
     /// Replicas that have not been ready since they last started.
     pub starting: BTreeSet<ProcessId>,
     /// Uncommitted entries that some disk had at a cold start, but no majority. Copies that are made later prove nothing.
@@ -129,7 +127,6 @@ impl TrueLog {
             lost: BTreeSet::new(),
             abandoned: BTreeSet::new(),
             once_synced: BTreeSet::new(),
-            missed_a_cold_start: BTreeSet::new(),
             starting: BTreeSet::new(),
             unproven: BTreeSet::new(),
             disaster: None,
@@ -262,7 +259,6 @@ impl TrueLog {
 
     pub fn started(&mut self, replica: ProcessId) {
         self.starting.insert(replica);
-        self.note_cold_start();
         self.note_unproven();
     }
 
@@ -387,27 +383,6 @@ impl TrueLog {
         let mut given_up = self.proposed.values().filter(is_given_up);
         given_up.any(|it| self.disks[replica].0.borrow().has_synced(&it.stamp.position.mac))
             && self.strays.remove(&replica)
-    }
-
-    /// A start is cold if most replicas have not been ready since their own.
-    fn note_cold_start(&mut self) {
-        if 2 * self.starting.len() > self.disks.len() {
-            let taken = self.once_synced.iter().filter(|it| !self.is_on_disk(it));
-            self.missed_a_cold_start.extend(Vec::from_iter(taken.copied()));
-        }
-    }
-
-    fn is_on_disk(&self, (replica, entry): &(ProcessId, Key)) -> bool {
-        self.disks[*replica].0.borrow().has_synced(&self.proposed[entry].stamp.position.mac)
-    }
-
-    /// Whether a copy of the replica's disk has brought back a submission that a cold start went on without. No replica
-    /// can tell that from the last copy of a commit, so it may end each time that such a copy is put back.
-    pub fn has_brought_back_an_entry(&self, replica: ProcessId) -> bool {
-        self.missed_a_cold_start
-            .iter()
-            .filter(|it| it.0 == replica && !self.proposed[&it.1].submissions.is_empty())
-            .any(|it| self.is_on_disk(it) && !self.contains(self.proposed[&it.1].stamp.position))
     }
 
     pub fn has_had_a_disaster(&self) -> bool {
@@ -750,28 +725,6 @@ mod tests {
         log.strays.insert(0);
         log.give_up_after(Timestamp(10));
         assert!(!log.turns_away(0));
-    }
-
-    /// Without a cold start, this is an old copy of a deposed leader's disk, which must be refilled.
-    #[test]
-    fn a_tail_that_comes_back_may_end_a_replica_only_if_it_missed_a_cold_start() {
-        use sequencer::Disk;
-        let sequenced = crate::stage::Stage::default().log;
-        for (started, submissions, may_end) in
-            [(1, 1, false), (2, 1, true), (3, 1, true), (3, 0, false)]
-        {
-            let mut log = forked();
-            let entry = log.proposed.get_mut(&key(at(30, 1))).expect("it was proposed");
-            entry.submissions = sequenced[..submissions].to_vec();
-            log.once_synced.insert((0, key(at(30, 1))));
-            (0..started).for_each(|replica| log.started(replica));
-            let disk = &mut log.disks[0];
-            disk.append("copy", &at(30, 1).mac).expect("it has room");
-            disk.sync("copy").and_then(|()| disk.sync_directory()).expect("it works");
-            assert_eq!(log.has_brought_back_an_entry(0), may_end);
-            log.disks[0].0.take();
-            assert!(!log.has_brought_back_an_entry(0));
-        }
     }
 
     /// Bug 2060.

@@ -23,7 +23,6 @@ use crate::config::MAX_REPLICAS;
 use crate::consensus::Consensus;
 use crate::consensus::entries::{from_raft, to_raft};
 use crate::consensus::message::{Body, Call, PeerMessage};
-use crate::consensus::rollback::doubt::OVERTAKES_FOR;
 use crate::consensus::rollback::quorum::Company;
 use crate::entry::{Entry, LogId, Stamp};
 use crate::{Now, lineage};
@@ -34,6 +33,8 @@ pub const LAPSES_AFTER: Duration = Duration::from_millis(600);
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// Ten probes missed.
 pub const LEFT_BEHIND_AFTER: Duration = Duration::from_millis(200);
+/// A replica whose clock has gone back seems to send late messages too, and is heard again after this long.
+const OVERTAKES_FOR: Duration = Duration::from_secs(10);
 /// No leader has it.
 const FOUNDING_TERM: u64 = 1;
 
@@ -225,7 +226,7 @@ impl Consensus {
             && !self.is_author_of(id.index)
     }
 
-    fn is_author_of(&self, index: u64) -> bool {
+    pub(super) fn is_author_of(&self, index: u64) -> bool {
         lineage::author(self.node.store().stamp_at(index).position) == self.seat.replica
     }
 
@@ -335,7 +336,7 @@ impl Consensus {
     }
 
     pub(crate) fn company(&self) -> Company {
-        let committed = self.commit_position().offset;
+        let committed = self.stamped_at(self.node.raft.raft_log.committed).1.position.offset;
         let is_recent = |(_, index)| {
             committed.since(self.stamped_at(index).1.position.offset) < LEFT_BEHIND_AFTER
         };

@@ -1,7 +1,7 @@
 //! Rollback detection by gossiped high-water marks: the replicas remember how far each other's disks
 //! have reached, so that one which survives can tell an old disk from one that is merely behind.
 //!
-//! **Invariant.** A mark names a stamped entry that was committed in a log beyond doubt, and that the disk had synced. Raft never
+//! **Invariant.** A mark names a stamp that was decided in a log beyond doubt, and that the disk had synced. Raft never
 //! takes such an entry away, so a log that ends before its mark has been rolled back. Answers carry
 //! all the marks, so a replica learns its own before it rejoins. Only it can compare the two, since to
 //! any other a mark may be newer than the answer.
@@ -9,7 +9,6 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stream::Timestamp;
 
 use crate::config::MAX_REPLICAS;
 use crate::consensus::Consensus;
@@ -20,10 +19,6 @@ use crate::entry::LogId;
 use crate::{Now, Write};
 
 const GOSSIP_EVERY: Duration = Duration::from_millis(100);
-
-/// The offset and the epoch at which the latest tail ended that a leader has replaced in one seat,
-/// or that a cold start has found passed over there. It is kept in memory alone.
-pub type PassedOver = Option<(Timestamp, [u8; 8])>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
@@ -74,13 +69,8 @@ impl Consensus {
             return;
         }
         self.gossip_marks_at = now.monotonic + GOSSIP_EVERY;
-        let body = Body::Marks(self.marks.into(), self.passed_over[usize::from(self.seat.replica)]);
+        let body = Body::Marks(self.marks.into());
         self.seat.others().for_each(|peer| self.send(now, peer, body.clone()));
-    }
-
-    pub(crate) fn note_passed_over(&mut self, replica: u8, tail: PassedOver) {
-        let known = &mut self.passed_over[usize::from(replica)];
-        *known = tail.max(*known);
     }
 
     /// A replica that finds itself behind its mark as it runs is a snapshot of one that had gone further.
@@ -98,7 +88,7 @@ impl Consensus {
     /// For a replica that may have forgotten the entry at `index`, or what followed it.
     pub fn start_over(&mut self, now: Now, index: u64) {
         self.restart.start_over(now.wall.0 ^ index);
-        self.doubt = Doubt::new(self.seat);
+        (self.doubt, self.ballot) = (Doubt::default(), None);
         self.step_down();
     }
 
@@ -127,8 +117,8 @@ mod tests {
         let mut restart = Restart::new(Seat::new(0, 3).unwrap(), Default::default(), 0);
         let marks =
             Marks { by_replica: [LogId { term: 1, index: 1 }; MAX_REPLICAS], ..Marks::default() };
-        let aware = Report { is_suspect: true, is_restarting: true, marks, ..Report::default() };
-        let unaware = Report { is_restarting: true, ..Report::default() };
+        let aware = Report { is_suspect: true, stop: Some(0), marks, ..Report::default() };
+        let unaware = Report { stop: Some(0), ..Report::default() };
         let survivor = Report { marks, ..Report::default() };
         let [_, second, third] = [unaware, unaware, aware].map(|other| {
             let (_, nonce) = restart.questions(Duration::ZERO, false)[0];

@@ -22,8 +22,9 @@ use raft::StateRole;
 use crate::config::MAX_REPLICAS;
 use crate::consensus::message::{Body, Call, PeerMessage};
 use crate::consensus::rollback::contact::Digest;
+use crate::consensus::rollback::survey::{Report, Survey};
 use crate::consensus::{Consensus, raft_id};
-use crate::entry::LogId;
+use crate::entry::{LogId, Stamp};
 use crate::{Now, Write, lineage};
 
 #[derive(Default)]
@@ -111,16 +112,40 @@ impl Consensus {
         }
     }
 
-    /// The disk keeps the entries until a leader overwrites them, and a copy of them after that.
     fn drop_ruled_out_entries(&mut self, now: Duration) {
-        let diverging_end = |peer: u8| {
+        let first = self.first_ruled_out(|peer| {
             let end = self.prefix_rule.ends[usize::from(peer)]?;
             (self.contact.hears(now, peer) && self.diverges(end)).then_some(end.0)
-        };
-        let ruled_out = self.seat.others().filter_map(diverging_end).filter(|id| {
-            self.is_ruled_out_by(|peer| diverging_end(peer).is_some_and(|end| end <= *id))
         });
-        let Some(first) = ruled_out.min() else { return };
+        first.into_iter().for_each(|first| self.drop_from(now, first));
+    }
+
+    /// The same in a cold start, which would otherwise go on from the longer branch. The author of both may not drop either.
+    pub(super) fn drop_ruled_out_stamps(&mut self, now: Duration, survey: &Survey) {
+        let own = self.stamped_at(u64::MAX).0;
+        let first = self.first_ruled_out(|peer| {
+            let Report { stamped, end, .. } = survey.0[usize::from(peer)];
+            let (id, Stamp { position, .. }) = self.stamped_at(stamped.index);
+            let is_rival = position.epoch == end.epoch && position != end;
+            (stamped.term == own.term && id == stamped && is_rival).then_some(stamped)
+        });
+        match first.filter(|_| self.seat.is_count_even()) {
+            Some(first) if self.is_author_of(first.index) => self.forked_at = Some(first),
+            Some(first) => self.drop_from(now, first),
+            None => {}
+        }
+    }
+
+    /// Takes the end of each peer's log that has another branch of this replica's last term.
+    fn first_ruled_out(&self, diverging_end: impl Fn(u8) -> Option<LogId>) -> Option<LogId> {
+        let is_ruled_out = |id: &LogId| {
+            self.is_ruled_out_by(|peer| diverging_end(peer).is_some_and(|end| end <= *id))
+        };
+        self.seat.others().filter_map(&diverging_end).filter(is_ruled_out).min()
+    }
+
+    /// The disk keeps the entries until a leader overwrites them, and a copy of them after that.
+    fn drop_from(&mut self, now: Duration, first: LogId) {
         if !self.may_overwrite(first) || !self.is_settled() {
             return;
         }

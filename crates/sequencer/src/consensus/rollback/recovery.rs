@@ -15,30 +15,26 @@ use std::time::Duration;
 
 use base::NodeError;
 use raft::INVALID_ID;
-use raft::eraftpb::MessageType::MsgRequestVote;
-use raft::eraftpb::{Message, Snapshot};
+use raft::eraftpb::Snapshot;
 use stream::Timestamp;
 
 use crate::consensus::entries::{Entries, to_raft};
 use crate::consensus::message::{Body, Call, PeerMessage};
-use crate::consensus::rollback::doubt::Assurance;
+use crate::consensus::rollback::cold_start::LEAST_TERMS_SKIPPED;
 use crate::consensus::rollback::marks::Marks;
 use crate::consensus::rollback::restart::{Answered, Claim};
 use crate::consensus::rollback::survey::{Loss, Report, Runs, Survey, Unproven};
 use crate::consensus::{Consensus, raft_id, raft_node};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Origin, Resumed, Stamp};
 use crate::lineage::{self, Placement};
-use crate::replica::MAX_ENTRIES_IN_FLIGHT;
-use crate::{Now, Output, TICK, Write};
+use crate::{Now, Output, Write};
 
 /// In a peer's silence. One that has halted asks three times as often.
 const ANSWER_LASTS: Duration = Duration::from_millis(300);
-/// In case the clocks are slow.
-pub(super) const LEAST_TERMS_SKIPPED: u64 = 64;
 
 impl Consensus {
     fn report(&self, now: Now) -> Report {
-        let is_restarting = self.restart.waiting_for().is_some();
+        let stop = self.restart.stop();
         // The entry that resumes the log may take the place of one that is synced, and is not yet itself.
         let unsynced = self.chosen().filter(|entry| self.synced < *entry);
         let through = unsynced.map_or(u64::MAX, |entry| entry.index - 1).min(self.synced.index);
@@ -46,13 +42,14 @@ impl Consensus {
         Report {
             runs: self.restart.runs(),
             term: self.node.raft.term,
+            synced_term: self.synced_term,
+            ballot: self.ballot,
             synced: self.synced,
             stamped,
             end: stamp.position,
-            settled_term: self.settled_term(through),
             resumed: stamp.resumed,
             missed: Resumed::default(),
-            is_suspect: self.is_suspect || (is_restarting && self.is_behind_its_mark()),
+            is_suspect: self.is_suspect || (stop.is_some() && self.is_behind_its_mark()),
             is_confirmed: self.doubt.is_confirmed(),
             vouches_as: self.vouches_as(),
             time: None,
@@ -62,8 +59,7 @@ impl Consensus {
             usual_leads: Default::default(),
             clock_origin: now.wall.minus(now.monotonic),
             marks: self.marks,
-            passed_over: None,
-            is_restarting,
+            stop,
             loss: self.loss,
             lease: self.lease.latest(now.monotonic),
             is_settled: self.is_settled(),
@@ -131,7 +127,8 @@ impl Consensus {
     }
 
     /// Raft must have nothing ready, and the disk nothing to write.
-    fn rewind(&mut self, commit_at_start: u64) {
+    pub(crate) fn rewind(&mut self, commit_at_start: u64) {
+        self.decided = self.decided.min(self.stamped_at(commit_at_start).0);
         let (term_at_start, entries) = (self.term(), std::mem::take(self.node.mut_store()));
         self.node = raft_node(self.seat, Entries { term_at_start, commit_at_start, ..entries });
         self.rewound_to = Some(commit_at_start);
@@ -147,23 +144,7 @@ impl Consensus {
         !is_due || self.forget_last_elections()
     }
 
-    /// An election that has passed over a tail, and stamped nothing, has decided nothing that a member can see. But a later
-    /// one may have committed that tail, on disks that are now old. So a cold start goes on [with it](Survey::has_tail_to_revive).
-    /// Returns false if that must wait for its disk.
-    fn give_way_to_a_tail(&mut self) -> bool {
-        if self.restart.survey().is_some_and(|it| it.has_tail_to_revive(self.seat.replica)) {
-            return self.forget_last_elections();
-        }
-        // It may have run on through such a start, in retirement, and Raft replaces nothing that it holds to be committed.
-        let committed = self.node.raft.raft_log.committed;
-        let decided = self.stamped_at(committed).0.index;
-        if decided < committed && self.can_rewind() {
-            self.rewind(decided);
-        }
-        self.node.raft.raft_log.committed <= decided
-    }
-
-    fn can_rewind(&self) -> bool {
+    pub(crate) fn can_rewind(&self) -> bool {
         self.unsynced.is_empty() && !self.node.has_ready()
     }
 
@@ -181,23 +162,6 @@ impl Consensus {
         true
     }
 
-    /// Whether its log ends later than that of a leader which is still in doubt. Its entries must then stay,
-    /// since this may be a disk that has been put back, and a witness may yet show that they were committed.
-    /// If too few others are left to make a majority, [the log halts](Survey::loss_among_old_disks).
-    pub(crate) fn would_lose_stamps_to(&self, leader: Assurance) -> bool {
-        let Assurance::Auditing(end, settled_term) = leader else { return false };
-        end < self.last_stamp().position.offset && self.node.store().last().term >= settled_term
-    }
-
-    /// The term of the election that follows the last stamp up to `index`, if that was an ordinary one, and otherwise zero.
-    /// Old disks [skip terms](Self::skip_lost_terms), so this one belongs to the true history, and what it passed over had not been committed.
-    /// A later election may still commit that, so only a log that *ends* in an earlier term gives way.
-    pub(crate) fn settled_term(&self, index: u64) -> u64 {
-        let last = self.stamped_at(index).0;
-        let next = self.node.store().get(last.index + 1).filter(|it| it.id.index <= index);
-        next.map(|it| it.id.term).filter(|it| *it < last.term + LEAST_TERMS_SKIPPED).unwrap_or(0)
-    }
-
     pub(crate) fn ask(&mut self, now: Now, peer: u8, nonce: u64) {
         self.send(now, peer, self.question(nonce));
     }
@@ -205,8 +169,9 @@ impl Consensus {
     fn question(&self, nonce: u64) -> Body {
         let (is_halted, loss) = (self.halt().is_some(), self.loss.filter(|it| self.stands(*it)));
         let (claim, resumed_at) = (self.restart.own_claim(), self.last_stamp().resumed.at);
-        let is_halt_confirmed = self.confirmed_halt().is_some();
-        Body::Question { nonce, claim, is_halted, is_halt_confirmed, loss, resumed_at }
+        let (is_halt_confirmed, cold_start) =
+            (self.confirmed_halt().is_some(), self.call_to_cold_start());
+        Body::Question { nonce, claim, is_halted, is_halt_confirmed, loss, resumed_at, cold_start }
     }
 
     /// Returns whether `message` may be read. If not, its sender is told what it lacks.
@@ -261,8 +226,7 @@ impl Consensus {
             self.step_down();
         }
         let missed = self.first_resumption_after(resumed_at).unwrap_or_default();
-        let passed_over = self.passed_over[usize::from(from)];
-        let report = Report { missed, passed_over, ..self.report(now) }.into();
+        let report = Report { missed, ..self.report(now) }.into();
         self.send(now, from, Body::Answer { nonce, report });
     }
 
@@ -282,23 +246,27 @@ impl Consensus {
 
     pub(crate) fn on_answer(&mut self, now: Now, from: u8, nonce: u64, report: Report) {
         self.marks.merge(report.marks);
-        self.note_passed_over(self.seat.replica, report.passed_over);
         self.inherit_lease(now.monotonic, report.lease);
         match self.restart.answer(now.monotonic, from, nonce, report, self.report(now)) {
             Some(Answered::GoOn { adopt }) => {
                 if let Some(term) = adopt {
                     self.check_not_abandoned();
-                    if !(self.prepare_for_resumed_log() && self.give_way_to_a_tail()) {
+                    if !(self.prepare_for_resumed_log() && self.forget_undecided()) {
                         return self.restart.suspend();
                     }
                     self.rejoin(now.monotonic, term);
                 }
-                // Old disks that have held an election would win, and overwrite one that is put back.
-                if let Some(loss) = self.loss_among_old_disks() {
+                if let Some(loss) = self.loss_of_a_marked_commit() {
                     return self.declare_loss(now.monotonic, loss);
                 }
                 self.check_floor(now.monotonic);
                 self.seat.others().for_each(|peer| self.send(now, peer, Body::Greeting));
+            }
+            Some(Answered::Stop) => {
+                self.step_down();
+                if let Some(loss) = self.loss_of_a_marked_commit() {
+                    self.declare_loss(now.monotonic, loss);
+                }
             }
             Some(Answered::Halt) => {
                 self.step_down();
@@ -312,24 +280,13 @@ impl Consensus {
         }
     }
 
-    fn loss_among_old_disks(&self) -> Option<Loss> {
-        let has_submissions_after = |offset| {
-            let is_later = |it: &&Entry| it.stamp().is_none_or(|it| it.position.offset > offset);
-            self.node
-                .store()
-                .entries
-                .iter()
-                .rev()
-                .take_while(is_later)
-                .any(Entry::holds_submissions)
-        };
-        let (committed, own) = (self.committed_before_start, self.seat.replica);
-        self.restart.survey()?.loss_among_old_disks(committed, own, has_submissions_after)
+    fn loss_of_a_marked_commit(&self) -> Option<Loss> {
+        self.restart.survey()?.loss_of(self.committed_before_start)
     }
 
     fn rejoin(&mut self, now: Duration, term: u64) {
         self.adopt(term);
-        self.doubt.rejoin_in(self.node.raft.term);
+        self.follow_ballot();
         // The floor goes by ids, which a leader that has been put back would use again.
         self.contact.lapse = Some(self.restart.fresh());
         self.mark_at_rejoining = self.marks.of(self.seat.replica);
@@ -344,10 +301,11 @@ impl Consensus {
         }
         if let Some(survey) = self.restart.survey().filter(|it| it.is_doubtful()) {
             self.marks.unproven = self.marks.unproven.max(survey.unproven());
-            for (replica, end) in survey.tails_passed_over() {
-                self.note_passed_over(replica, Some((end.offset, end.epoch)));
+            let term = self.ballot.map_or(survey.floor().term, |it| it.term);
+            if std::mem::take(&mut self.doubt).is_confirmed() {
+                self.stand_first();
             }
-            self.doubt.raise();
+            self.doubt.raise(term);
         }
     }
 
@@ -373,50 +331,8 @@ impl Consensus {
         if self.doubt.is_confirmed() || self.last_stamp().resumed.at < self.resumed_at() {
             return false;
         }
-        let marks = [self.marks_at_start.of(self.seat.replica), self.last_known_from_log()];
+        let marks = [self.marks_at_start.of(self.seat.replica), self.known_from_log(u64::MAX)];
         marks.into_iter().any(|mark| !self.marks.is_void(mark) && self.rules_out(call, mark))
-            || self.was_absent_from_a_cold_start(call)
-    }
-
-    /// A cold start goes on from the greatest log of all, committed or not. So a disk was not there if it has
-    /// submissions beyond the point where a run began. A leader that kept running may have gone beyond its own
-    /// answer too. But no other disk has then made a mark in this one's seat, or else that disk
-    /// has had the same entries, and has [said so](super::marks::PassedOver).
-    fn was_absent_from_a_cold_start(&self, call: &Call) -> bool {
-        let (log, (last, own)) = (self.node.store(), self.stamped_at(u64::MAX));
-        let was_passed_over = self.passed_over[usize::from(self.seat.replica)]
-            .is_some_and(|(end, epoch)| epoch == own.position.epoch && own.position.offset <= end);
-        if !self.is_behind_its_mark() || self.marks.is_void(last) || was_passed_over {
-            return false;
-        }
-        let has = |id: LogId| self.node.raft.raft_log.match_term(id.index, id.term);
-        match call {
-            // Every log has the empty id, but cannot compare the entries that follow it and precede its base.
-            Call::Append { after, entries, .. } if after.index >= log.base.index && has(*after) => {
-                let new = &entries[entries.iter().take_while(|it| has(it.id)).count()..];
-                let Some(next) = new.iter().find_map(Entry::stamp) else { return false };
-                next.position.run != log.stamp_at(new[0].id.index - 1).position.run
-                    && !self.overwritten_by(None, new).is_empty()
-            }
-            Call::Snapshot(base) => {
-                let earlier = log.stamp_at(self.last_known_from_log().index);
-                let ends_a_run = |it: &Stamp| lineage::ends_a_run(&base.epochs, it.position.epoch);
-                [own, earlier].iter().find_map(ends_a_run) == Some(true)
-                    && !self.overwritten_by(Some(base), &[]).is_empty()
-            }
-            _ => false,
-        }
-    }
-
-    /// The last entry that its log alone shows to be committed. A leader begins its epoch only once all before is,
-    /// and then has only so many entries in flight.
-    fn last_known_from_log(&self) -> LogId {
-        let (last, Stamp { epoch_count, .. }) = self.stamped_at(u64::MAX);
-        let in_flight = self.node.store().entries.iter().rev().filter(|it| it.id <= last);
-        let in_flight = in_flight
-            .take(MAX_ENTRIES_IN_FLIGHT)
-            .take_while(|entry| entry.stamp().is_some_and(|it| it.epoch_count == epoch_count));
-        self.stamped_at(last.index - in_flight.count() as u64).0
     }
 
     fn rules_out(&self, call: &Call, mark: LogId) -> bool {
@@ -449,13 +365,13 @@ impl Consensus {
             }),
             None => entries.first().is_some_and(|first| first.id.index <= entry.id.index),
         };
-        let known = self.last_known_from_log().index - log.base.index;
+        let known = self.known_from_log(u64::MAX).index - log.base.index;
         let tail = log.entries.range(known as usize..).filter(is_lost);
         tail.filter(|entry| entry.holds_submissions()).cloned().collect()
     }
 
     /// Whether what replaces the `overwritten` entries may be the work of old disks, which no order has accepted.
-    /// An election in doubt [skips terms](Self::skip_lost_terms), and an ordinary one does not.
+    /// A cold start skips terms, and an ordinary election does not.
     pub(crate) fn may_be_last_copy(
         &self,
         overwritten: &[Entry],
@@ -516,23 +432,7 @@ impl Consensus {
         Err(NodeError::permanent("LOG_ABANDONED", message))
     }
 
-    /// For a candidate that has yet to canvass. If most disks may be old, a lost history may have used the
-    /// next terms, and Raft would take its entries for the same as new ones, or prefer them. So the term
-    /// moves on by more than that history can have, which is one for each tick from the log's end until `time`.
-    pub fn skip_lost_terms(&mut self, time: impl FnOnce() -> Timestamp) {
-        let next = self.term();
-        let is_canvass = |it: &Message| it.msg_type == MsgRequestVote && it.term == next;
-        if !self.doubt.is_shared_by_any() || !self.node.raft.msgs.iter().any(is_canvass) {
-            return;
-        }
-        let (last, stamp) = self.stamped_at(u64::MAX);
-        let ticks = time().since(stamp.position.offset).as_micros() / TICK.as_micros();
-        let term = next.max(last.term + LEAST_TERMS_SKIPPED + ticks as u64);
-        self.node.raft.term = term;
-        self.node.raft.msgs.iter_mut().filter(|it| is_canvass(it)).for_each(|it| it.term = term);
-    }
-
-    fn adopt(&mut self, heard: u64) {
+    pub(super) fn adopt(&mut self, heard: u64) {
         let raft = &mut self.node.raft;
         raft.become_follower(heard.max(raft.term), INVALID_ID);
         raft.vote = raft.id;
@@ -548,7 +448,6 @@ impl Consensus {
     pub(crate) fn forget_progress(&mut self, peer: u8) {
         self.shortcut.forget(peer);
         self.lease.forget(peer);
-        self.doubt.asked_by(peer);
         let next_index = self.last_index() + 1;
         self.node.raft.msgs.retain(|message| message.to != raft_id(peer));
         if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(peer)) {

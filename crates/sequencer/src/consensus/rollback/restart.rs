@@ -15,6 +15,7 @@
 //! 5. If a round shows that entries may have been lost ([`crate::consensus::rollback::survey`]), it *halts*: it takes no
 //!    floor, ignores Raft, and keeps asking. A round in which a replica answered before it had learned
 //!    that its disk is [old](crate::consensus::rollback::marks) is repeated.
+//! 6. If a round shows that most replicas have started, it goes on only under the ballot of a [cold start](super::cold_start).
 //!
 //! While enough of the others have kept running, [the quorum rule](crate::consensus::rollback::quorum) lets a round do without the rest.
 //! Of four or more replicas, one that an operator has [retired](crate::consensus::rollback::retirement) is not asked.
@@ -47,6 +48,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Seat;
+use crate::consensus::rollback::cold_start::Ballot;
 use crate::consensus::rollback::quorum::{CrashVector, Incarnations};
 use crate::consensus::rollback::retirement::Retirement;
 use crate::consensus::rollback::survey::{Report, Runs, Survey};
@@ -58,6 +60,8 @@ const WAIT_FOR_ALL: Duration = Duration::from_millis(150);
 /// Long enough for an election to finish, which new lines would interrupt.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 const ASK_AGAIN_WHILE_HALTED: Duration = Duration::from_millis(100);
+/// A cold start takes three rounds, and nothing is ordered meanwhile.
+const ASK_AGAIN_IN_COLD_START: Duration = Duration::from_millis(5);
 /// A run ends once it has been told for this long that another has its seat. A peer that runs on from
 /// a snapshot may say so wrongly, until it finds that out.
 const UNHEARD_FOR: Duration = Duration::from_secs(1);
@@ -110,6 +114,8 @@ pub enum Answered {
         adopt: Option<u64>,
     },
     Halt,
+    /// For a cold start.
+    Stop,
 }
 
 pub struct Restart {
@@ -119,6 +125,8 @@ pub struct Restart {
     drawn: u64,
     /// Tells this process from any other that has had the seat.
     run: u64,
+    /// Changes whenever it goes on, or starts over.
+    stop: u64,
     /// The one that it took after its last first round.
     incarnation: u64,
     known: Incarnations,
@@ -154,6 +162,7 @@ impl Restart {
             seed,
             drawn: 0,
             run: 0,
+            stop: 0,
             incarnation: 0,
             known: Incarnations::default(),
             has_joined: false,
@@ -172,11 +181,17 @@ impl Restart {
         restart.issue_passes();
         restart.begin(Purpose::DrawLines);
         restart.run = restart.fresh();
+        restart.stop = restart.run;
         restart
     }
 
     pub fn run(&self) -> u64 {
         self.run
+    }
+
+    /// Tells the present spell in which it ignores Raft from any other.
+    pub fn stop(&self) -> Option<u64> {
+        self.waiting_for().map(|_| self.stop)
     }
 
     pub fn incarnation(&self) -> u64 {
@@ -316,6 +331,7 @@ impl Restart {
     /// would draw the numbers that the original has used.
     pub fn start_over(&mut self, entropy: u64) {
         self.seed ^= entropy;
+        self.stop = self.stop.wrapping_add(entropy);
         self.issue_passes();
         self.set_retirement(self.retirement, true);
         self.claim = Claim::Never;
@@ -393,6 +409,14 @@ impl Restart {
     /// The round for which it has halted, if it has.
     pub fn halt(&self) -> Option<&Survey> {
         self.survey().filter(|survey| survey.must_halt())
+    }
+
+    /// The round for which it has stopped for a cold start, if it has.
+    pub fn cold_start(&self) -> Option<&Survey> {
+        let is_due = |it: &&Survey| !it.must_halt() && it.needs_cold_start();
+        self.survey()
+            .filter(|_| self.waiting_for().is_some() && !self.is_in_first_round())
+            .filter(is_due)
     }
 
     /// A halt that is worth an operator's time. A round's answers can be far apart, so its suspect disks
@@ -517,8 +541,15 @@ impl Restart {
             self.ask_at = now + ASK_AGAIN_WHILE_HALTED;
             return Some(Answered::Halt);
         }
+        if survey.needs_cold_start() {
+            self.begin(Purpose::Rejoin);
+            self.ask_at = now + ASK_AGAIN_IN_COLD_START;
+            return Some(Answered::Stop);
+        }
         let adopt = (round.purpose == Purpose::Rejoin).then_some(self.term);
-        (self.floor, self.ask_at) = (Some(survey.floor()), now + ASK_AGAIN);
+        let floor = survey.floor().max(survey.won_ballot().map(Ballot::entry).unwrap_or_default());
+        (self.floor, self.ask_at) = (Some(floor), now + ASK_AGAIN);
+        self.stop = self.stop.wrapping_add(1);
         self.issue_passes();
         if let Some(retired) = self.retirement.retired().filter(|_| self.claim == Claim::Always) {
             self.lines[usize::from(retired)].skipped_under = Some(self.retirement);

@@ -14,9 +14,9 @@ use stream::{Position, Timestamp};
 
 use crate::config::MAX_REPLICAS;
 use crate::consensus::lease::Grant;
-use crate::consensus::rollback::marks::{Marks, PassedOver};
+use crate::consensus::rollback::cold_start::Ballot;
+use crate::consensus::rollback::marks::Marks;
 use crate::consensus::rollback::quorum::{ClockLeads, Company, Corroboration};
-use crate::consensus::rollback::recovery::LEAST_TERMS_SKIPPED;
 use crate::entry::{LogId, Resumed};
 use crate::lineage;
 use crate::replica::MAX_ENTRIES_IN_FLIGHT;
@@ -61,13 +61,13 @@ pub struct Report {
     /// Its own, and those that it hears.
     pub runs: Runs,
     pub term: u64,
+    pub synced_term: u64,
+    pub ballot: Option<Ballot>,
     pub synced: LogId,
     /// The last entry of that log that has a stamp, and its position. Raft's own entries have none, and
     /// say nothing of a log's age, since old disks can hold an election too.
     pub stamped: LogId,
     pub end: Position,
-    /// That log has every entry that was committed before this term.
-    pub settled_term: u64,
     /// Of its synced log.
     pub resumed: Resumed,
     /// The first resumption in its log that is later than the asker's last.
@@ -82,24 +82,20 @@ pub struct Report {
     pub time: Option<Timestamp>,
     /// Its process has stood still for long enough to be put back, since it last had every commit.
     pub has_stalled: bool,
-    /// Without one that is retired. It travels beside the report, and not at all before format 6.
-    #[serde(skip)]
+    /// Without one that is retired.
     pub company: Company,
-    /// It travels in the same way. The replica fills it in.
-    #[serde(skip)]
+    /// The replica fills it in.
     pub corroboration: Corroboration,
     /// How the clocks stood when it last had every commit. The replica fills it in.
     pub usual_leads: ClockLeads,
     /// Its wall clock, less the asker's monotonic clock when the answer came. The asker fills it in.
     pub clock_origin: Timestamp,
     pub marks: Marks,
-    /// What it remembers of the asker's seat.
-    pub passed_over: PassedOver,
     pub loss: Option<Loss>,
     /// The latest [lease](crate::consensus::lease) that it knows of.
     pub lease: Grant,
-    /// It ignores Raft.
-    pub is_restarting: bool,
+    /// Names the present spell in which it ignores Raft, if it does.
+    pub stop: Option<u64>,
     /// It has nothing left to sync.
     pub is_settled: bool,
     /// An operator has chosen its log to go on from, and it has yet to campaign.
@@ -109,10 +105,6 @@ pub struct Report {
 }
 
 impl Report {
-    fn has_passed_over(&self, tail: &Self) -> bool {
-        self.settled_term > 0 && tail.end.epoch == self.end.epoch && tail.stamped > self.stamped
-    }
-
     /// Whether an order to resume the log has held it, or would.
     fn is_held(&self) -> bool {
         self.loss.is_some_and(|loss| loss.through >= self.resumed.at)
@@ -145,6 +137,29 @@ pub struct Survey(pub Vec<Report>);
 impl Survey {
     fn greatest<T: Ord + Default>(&self, of: impl Fn(&Report) -> T) -> T {
         self.0.iter().map(of).max().unwrap_or_default()
+    }
+
+    pub(super) fn present(&self) -> impl Iterator<Item = &Report> {
+        self.0.iter().filter(|it| !it.is_absent)
+    }
+
+    pub(super) fn is_majority(&self, count: usize) -> bool {
+        2 * count > self.0.len()
+    }
+
+    /// A log with the latest stamp.
+    pub(super) fn latest(&self) -> &Report {
+        self.0.iter().max_by_key(|it| it.stamped).expect("the asker's own report is there")
+    }
+
+    pub fn latest_stamp(&self) -> LogId {
+        self.latest().stamped
+    }
+
+    /// The log that the replicas go on from: by stamps in a cold start, and otherwise as Raft chooses.
+    fn leading_log(&self) -> &Report {
+        let greatest = self.0.iter().max_by_key(|it| it.synced);
+        greatest.filter(|_| !self.is_doubtful()).unwrap_or(self.latest())
     }
 
     pub fn term(&self) -> u64 {
@@ -188,7 +203,7 @@ impl Survey {
         let backers = lacking.filter(|it| {
             !it.is_held() && it.end.offset > kept_through && it.stamped.term == rival.stamped.term
         });
-        let is_outvoted = split.is_stray() && 2 * backers.count() > self.0.len();
+        let is_outvoted = split.is_stray() && self.is_majority(backers.count());
         (rival.end.offset > resumed.end.offset || is_outvoted).then_some(split)
     }
 
@@ -214,12 +229,12 @@ impl Survey {
     pub fn has_majority_for(&self, entry: LogId, author: u8) -> bool {
         let holds = |it: &Report| it.stamped.term == entry.term && it.stamped >= entry;
         let holders = (0..).zip(&self.0).filter(|(replica, it)| *replica == author || holds(it));
-        2 * holders.count() > self.0.len()
+        self.is_majority(holders.count())
     }
 
-    /// Of the log that Raft would go on from.
+    /// Of the log that the replicas go on from.
     pub(crate) fn unproven(&self) -> Option<Unproven> {
-        let Report { stamped: last, end, .. } = *self.0.iter().max_by_key(|it| it.synced)?;
+        let Report { stamped: last, end, .. } = *self.leading_log();
         let latest = (1..=last.index).rev().take(MAX_ENTRIES_IN_FLIGHT);
         let lacks_majority = |index: &u64| {
             !self.has_majority_for(LogId { index: *index, ..last }, lineage::author(end))
@@ -228,58 +243,11 @@ impl Survey {
         (count > 0).then_some(Unproven { last, count })
     }
 
-    /// The loss, if the log that Raft would go on from lacks an entry that was `committed` before the round,
-    /// or is in doubt and would overwrite a log that ends later. One such log is enough if it is the `asker`'s,
-    /// and has submissions after that end. Otherwise there must be so many that they leave no majority.
-    pub fn loss_among_old_disks(
-        &self,
-        committed: LogId,
-        asker: u8,
-        has_submissions_after: impl Fn(Timestamp) -> bool,
-    ) -> Option<Loss> {
-        let floor = self.0.iter().max_by_key(|it| it.synced)?;
-        // With an even count, the prefix rule settles which of two branches of one epoch goes on, until one has been elected.
-        let may_settle = self.0.len().is_multiple_of(2) && floor.synced == floor.stamped;
-        let is_branch = |it: &Report| may_settle && it.end.epoch == floor.end.epoch;
-        let is_willing = |it: &Report| {
-            it.end.offset <= floor.end.offset
-                || it.synced.term < floor.settled_term
-                || is_branch(it)
-        };
-        let willing = self.0.iter().filter(|it| !it.is_absent && is_willing(it));
-        let is_outvoted = 2 * willing.count() <= self.0.len();
-        // A cold start has gone on without seeing this tail, so the disk has been put back since.
-        let knows_the_tail = |it: &Report| it.passed_over.is_some_and(|it| it.0 > floor.end.offset);
-        let has_missed_a_start = !floor.is_restarting
-            && floor.synced.term >= floor.stamped.term + LEAST_TERMS_SKIPPED
-            && !self.0.iter().any(|it| it.is_confirmed || knows_the_tail(it))
-            && self.has_passed_over_a_tail(floor);
-        let may_be_last_copy = || {
-            (has_missed_a_start || !is_willing(&self.0[usize::from(asker)]))
-                && has_submissions_after(floor.end.offset)
-        };
-        let is_contested = self.is_doubtful() && (is_outvoted || may_be_last_copy());
-        let loss = Loss { through: self.end(), after: Some(floor.end.offset), proof: None };
-        (floor.stamped < committed || is_contested).then_some(loss)
-    }
-
-    /// Whether that log ends in an ordinary election which has passed over another's tail.
-    fn has_passed_over_a_tail(&self, log: &Report) -> bool {
-        log.has_passed_over(&self.0[usize::from(self.best())])
-    }
-
-    /// Each replica that has such a tail, and where that ends.
-    pub fn tails_passed_over(&self) -> Vec<(u8, Position)> {
-        let is_passed_over = |tail| self.0.iter().any(|it| it.has_passed_over(tail));
-        let tails = (0..).zip(&self.0).filter(|(_, it)| is_passed_over(it));
-        tails.map(|(replica, it)| (replica, it.end)).collect()
-    }
-
-    /// One that runs may hold that election to be committed. The floor covers it only if it has nothing left to sync.
-    pub fn has_tail_to_revive(&self, replica: u8) -> bool {
-        self.is_doubtful()
-            && self.0.iter().all(|it| it.is_absent || it.is_settled)
-            && self.has_passed_over_a_tail(&self.0[usize::from(replica)])
+    /// The loss, if the log that the replicas go on from lacks an entry that was `committed` before the round.
+    pub fn loss_of(&self, committed: LogId) -> Option<Loss> {
+        let log = self.leading_log();
+        let loss = Loss { through: self.end(), after: Some(log.end.offset), proof: None };
+        (log.stamped < committed).then_some(loss)
     }
 
     pub fn suspects(&self) -> Vec<u8> {
@@ -291,8 +259,8 @@ impl Survey {
     }
 
     /// The run in which each replica has answered.
-    pub fn runs(&self) -> Vec<Option<u64>> {
-        self.0.iter().enumerate().map(|(replica, it)| it.runs[replica]).collect()
+    pub fn runs(&self) -> Runs {
+        std::array::from_fn(|replica| self.0.get(replica)?.runs[replica])
     }
 
     /// Whether no replica hears another run of a peer than the one that has answered.
@@ -308,13 +276,13 @@ impl Survey {
     pub fn is_outdated(&self, marks: Marks) -> bool {
         let mut reports = (0..).zip(&self.0);
         reports.any(|(replica, it)| {
-            it.is_restarting && !it.is_suspect && it.stamped < marks.of(replica)
+            it.stop.is_some() && !it.is_suspect && it.stamped < marks.of(replica)
         })
     }
 
     /// Whether a majority has started since the log was last known to be whole.
     pub fn is_doubtful(&self) -> bool {
-        2 * self.0.iter().filter(|it| !it.is_confirmed).count() > self.0.len()
+        self.is_majority(self.0.iter().filter(|it| !it.is_confirmed).count())
     }
 
     pub fn has_chosen(&self) -> bool {
@@ -322,7 +290,7 @@ impl Survey {
     }
 
     fn is_majority_suspect(&self) -> bool {
-        2 * self.suspects().len() > self.0.len()
+        self.is_majority(self.suspects().len())
     }
 
     pub fn must_halt(&self) -> bool {
@@ -335,7 +303,7 @@ impl Survey {
     pub fn is_frozen(&self) -> bool {
         let is_held = |loss: Loss| loss.through >= self.resumed_at();
         self.0.iter().all(|it| {
-            it.is_absent || (it.is_restarting && it.is_settled && it.loss.is_some_and(is_held))
+            it.is_absent || (it.stop.is_some() && it.is_settled && it.loss.is_some_and(is_held))
         })
     }
 

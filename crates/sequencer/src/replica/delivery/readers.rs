@@ -146,23 +146,22 @@ impl Readers {
 
     /// Starts those who were waiting for `history` to reach a confirmed head. Returns the losses that
     /// their positions prove.
-    /// Until the log `is_assured`, it only turns away those whose positions the log lacks.
+    /// Until it `may_show` the log, it only turns away those whose positions the log lacks.
     pub fn admit(
         &mut self,
         reached: u64,
-        is_assured: bool,
+        may_show: bool,
         helpers: &[u8],
         history: &History,
         connections: &mut Connections,
     ) -> Vec<Loss> {
         let mut losses = Vec::new();
-        if std::mem::replace(&mut self.admitted_through, (reached, is_assured))
-            == (reached, is_assured)
+        if std::mem::replace(&mut self.admitted_through, (reached, may_show)) == (reached, may_show)
         {
             return losses;
         }
         let admitted = self.arrivals.extract_if(.., |_, it| {
-            it.question <= reached && (is_assured || !(it.reads_sent || history.contains(it.after)))
+            it.question <= reached && (may_show || !(it.reads_sent || history.contains(it.after)))
         });
         for (connection, Arrival { after, epochs, recent, reads_sent, .. }) in admitted {
             let Some(member) = connections.member(connection) else { continue };

@@ -258,8 +258,6 @@ impl Replica {
         }
         if self.history.applied_index == self.consensus.last_index() {
             self.hear_the_members(now);
-        } else if self.is_vouched_for_without_a_commit(now) {
-            self.consensus.doubt.let_overwrite();
         }
     }
 
@@ -276,20 +274,6 @@ impl Replica {
         if let (None, Some(note)) = (self.audit.claim, notes.iter().find(is_missing)) {
             self.audit.claim = Some((*note, self.heads.want()));
         }
-    }
-
-    /// An audit needs a commit, and that may need a follower which keeps a later end of the log until the
-    /// audit is over. It can let that go if the store vouches for this log, and nobody has read further.
-    fn is_vouched_for_without_a_commit(&self, now: Duration) -> bool {
-        let (Some(hearing), Some(Ok(found))) = (&self.audit.hearing, &self.audit.found) else {
-            return false;
-        };
-        let last = self.consensus.last_stamp();
-        let read = self.pending_sessions.connections().map(|it| self.connections.basis(it));
-        let mut witnessed = found.positions().chain(read.filter(|it| last.authenticates(*it)));
-        now >= hearing.began + WAIT_FOR_STORE
-            && witnessed.all(|it| it.offset <= last.position.offset)
-            && self.store_vouches()
     }
 
     /// A log that has forked must not be archived among the segments of the history that it lacks,
@@ -334,6 +318,7 @@ impl Replica {
     fn ask_the_store(&mut self, now: Duration, time: Timestamp) {
         let awaits_resumption = self.has_unchecked_resumption();
         let (awaits_note, is_asking) = (self.awaits_first_note(), self.is_asking_witnesses());
+        let has_stamped = self.leader.is_some() && self.is_head_decided();
         let audit = &mut self.audit;
         let is_found = matches!(audit.found, Some(Ok(_)));
         let must_look = !is_found
@@ -344,7 +329,7 @@ impl Replica {
             || self.archiving.problem().is_some();
         // A note of the run that is ending would only hold up the one that is awaited.
         let is_early = awaits_note && audit.has_doubted(self.history.head.position.run);
-        let may_note = is_found && audit.check_at.is_none() && self.leader.is_some() && !is_early;
+        let may_note = is_found && audit.check_at.is_none() && has_stamped && !is_early;
         let sooner = if awaits_note { NOTE_EVERY - RETRY_FIRST_NOTE } else { Duration::ZERO };
         let task = if must_look && audit.look_at.take_if(|at| now >= *at).is_some() {
             audit.was_store_present = self.archiving.is_store_present();

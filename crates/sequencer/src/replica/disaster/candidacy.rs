@@ -141,7 +141,7 @@ impl Replica {
                 candidacy.surveyed.1 += ASK_ALL_AFTER;
                 if end < candidacy.witnessed {
                     // No replica has it, which the next leader's audit will prove.
-                    self.consensus.doubt.raise();
+                    self.consensus.doubt.raise(self.consensus.term());
                 }
             }
         }

@@ -6,8 +6,6 @@
 
 use std::time::Duration;
 
-use base::version::Feature;
-
 use crate::consensus::rollback::quorum::{Corroboration, Witness};
 use crate::consensus::rollback::survey::Runs;
 use crate::replica::Replica;
@@ -23,10 +21,7 @@ pub struct Appeal {
 impl Replica {
     /// For an answer that vouches. While there is a leader, the log is about to go on without the absent replicas.
     pub(crate) fn corroborate(&mut self, now: Duration) -> Corroboration {
-        if !self.consensus.is_leaderless()
-            || !self.consensus.seat().is_count_even()
-            || !self.history.protocol().allows(Feature::WitnessedAbsence)
-        {
+        if !self.consensus.is_leaderless() || !self.consensus.seat().is_count_even() {
             return Corroboration::default();
         }
         let runs = self.consensus.runs();

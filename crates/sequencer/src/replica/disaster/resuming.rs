@@ -26,6 +26,7 @@ use stream::{Approval, EpochHistory, ONCE_WINDOW, Order, Position, Timestamp};
 use crate::Now;
 use crate::archive::End;
 use crate::branches::Branches;
+use crate::consensus::rollback::survey::Runs;
 use crate::consensus::{Consultation, Loss, Survey};
 use crate::entry::{Base, LogId, Resumed, Stamp};
 use crate::lineage::{self, Epoch, Placement};
@@ -40,7 +41,7 @@ const SHARE_BRANCHES_EVERY: Duration = Duration::from_millis(500);
 /// An operator's request, for which the replica has begun a fresh look at the archive.
 pub struct Inquiry {
     /// A replica that has started since may have uploaded more, and then lost its disk.
-    runs: Vec<Option<u64>>,
+    runs: Runs,
     repeated_at: Duration,
 }
 
@@ -398,10 +399,10 @@ impl Replica {
         (id, stamp)
     }
 
-    /// The last position that it has applied, unless its log is in doubt.
+    /// The last position that is decided, unless its log is in doubt.
     #[cfg(test)]
     pub(crate) fn assured_position(&self) -> Option<Position> {
-        self.consensus.doubt.is_assured().then_some(self.history.head.position)
+        self.consensus.doubt.is_assured().then_some(self.position())
     }
 
     /// What its whole log is made of, and where that ends.
