@@ -4,7 +4,7 @@
 Three of four sequencers are moved, and no member's file is updated. The fourth is down, and the mediators' machine restarts. The log has a leader, but no
 mediator finds it, so no trade settles. Six sequencers are in the same state once two sites have been replaced.
 
-Cause: a mediator has no disk, and a move updates no member's file. Its one right address is a single point of failure.
+Cause: a mediator kept nothing on disk, and a move updates no member's file.
 
 With CONTROL=1 only two are moved."""
 from estate import Estate

@@ -6,6 +6,7 @@
 mod decide;
 mod lookahead;
 mod metrics;
+mod moves;
 mod node;
 mod request;
 mod stall;

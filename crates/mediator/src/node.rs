@@ -1,4 +1,4 @@
-//! The mediator's shell: a link to the sequencer, and nothing else.
+//! The mediator's shell: a link to the sequencer, and the addresses at which to find that.
 
 use std::future::poll_fn;
 use std::path::PathBuf;
@@ -17,7 +17,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Mediator;
 use crate::metrics::Vitals;
+use crate::moves::Moves;
 
+/// Beside `node.toml`, as for every other node. A node runs in that folder.
+const DATA_DIR: &str = "data";
 /// A few milliseconds of work. Larger batches would hold back the first verdicts in them.
 const MAX_MERGED_DELIVERIES: usize = 4096;
 /// So many threads sign over 200,000 verdicts a second. Each further one would only spin while it looks for work.
@@ -57,12 +60,20 @@ pub async fn run(
             Some(Stop::StartAfresh(error)) => tracing::warn!(%error, "starting afresh"),
             Some(Stop::Stalled) => tracing::warn!("starting afresh, as its stream is stuck"),
             Some(Stop::Failed(error)) if error.code == MissingKey::CODE => {
+                let mut sequencers = config.sequencers.clone();
+                for (replica, address) in (0..).zip(&mut sequencers) {
+                    node.moves
+                        .addresses
+                        .get(&replica)
+                        .into_iter()
+                        .for_each(|it| address.clone_from(it));
+                }
                 drop(node);
                 health.send_modify(|health| {
                     _ = health.set_state(0, Some("the registry, as it lacks announced keys"))
                 });
                 let reading = link::read_lost_keys(
-                    &config.sequencers,
+                    &sequencers,
                     &config.tls,
                     &config.seed,
                     &config.governance,
@@ -92,6 +103,7 @@ struct Node<'a> {
     core: Mediator,
     sender: Sender,
     driver: Driver,
+    moves: Moves,
     is_connected: bool,
     has_caught_up: bool,
     vitals: Vitals,
@@ -108,8 +120,18 @@ impl<'a> Node<'a> {
             link::passes_in(&config.seed),
             Mediator::START,
         )?;
-        let vitals = Vitals::new();
-        Ok(Self { config, core, sender, driver, is_connected: false, has_caught_up: false, vitals })
+        let (moves, vitals) = (Moves::load(DATA_DIR.as_ref()), Vitals::new());
+        sender.learn_addresses(&moves.addresses);
+        Ok(Self {
+            config,
+            core,
+            sender,
+            driver,
+            moves,
+            is_connected: false,
+            has_caught_up: false,
+            vitals,
+        })
     }
 
     fn turn(&mut self, context: &mut Context) -> Result<(), Stop> {
@@ -144,7 +166,8 @@ impl<'a> Node<'a> {
         }
         self.sender.has_read(batch);
         if batch.is_governed() {
-            self.sender.learn_addresses(&self.core.roster().moved_sequencers);
+            self.moves.learn(&self.core.roster().moved_sequencers);
+            self.sender.learn_addresses(&self.moves.addresses);
         }
         Ok(())
     }
