@@ -3,7 +3,7 @@
 
 A member is away, and a segment with a notice for it is damaged beyond its directory. No alarm is raised while nobody reads it.
 
-Cause: the leader compares only the segments' names and sizes. CONTROL=1 deletes those segments instead."""
+Cause: the leader compared only the segments' names and sizes. CONTROL=1 deletes those segments instead."""
 import os
 from pathlib import Path
 

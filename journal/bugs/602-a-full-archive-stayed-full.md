@@ -1,6 +1,6 @@
 # Bug 602: a full archive stayed full
 
-**The case that was seen is fixed. [What is left](#what-is-left) is known issue 3735, which has a script.**
+**[What this fix left](#what-is-left) was [bug 3735](3735-a-backlog-exceeds-the-stores-room.md).**
 
 **How it showed.** A harsh run of the outside check broke promise S11 at `69a560d`, with seed 11204, on a starved machine. The archive filled its disk while a member was down, whose keys were rotated twice meanwhile.
 The member came back, the archive was pruned once, and trades went on. Within two seconds the archive was full again. For the next 80 s every upload failed for lack of room, and by the count of the leader's warnings so did every pruning.

@@ -7,7 +7,7 @@
 //!
 //! **Invariant.** No envelope is deleted before a backup of its recipient covers it that
 //! lies within the archive, unless governance has
-//! released the archive from that member. Either way a reader is told rather than served a gap.
+//! released the archive from that member. Nor is one [skipped](skipping) sooner. Either way a reader is told rather than served a gap.
 //! Nothing counts as stored until a guard has seen it in the ledger's own store. Every segment is a
 //! function of the committed log and never changes, so replicas that race, or a deposed leader, can
 //! only repeat each other's work. Nothing is believed that is not [authentic](key), or that belongs to a
@@ -26,6 +26,8 @@ mod records;
 mod registries;
 mod rekeying;
 mod reserve;
+mod scrub;
+mod skipping;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -40,6 +40,8 @@ pub enum Task {
     /// Segments that follow one another, and the base at the end of the last. Unless it may
     /// upload, it only looks for them, and stops at the first that is missing.
     Store { serial: u64, segments: Vec<Arc<Segment>>, end: Box<Base>, may_upload: bool },
+    /// [Passes over](super::skipping) all segments up to `boundary`. If one more follows before `end`, it stores that.
+    Skip { serial: u64, boundary: Arc<Boundary>, uncovered: Option<Arc<Segment>>, end: Box<Base> },
     /// How far the archive reaches.
     FindEnd,
     /// Records that the log of these `epochs` is committed up to `head`, unless a note says that it lacks something.
@@ -68,12 +70,8 @@ pub enum Outcome {
         problem: String,
         end: PartialEnd,
     },
-    /// Whether or not it worked. A store that fails is reported by the reviews.
-    HeadNoted {
-        /// That of the head, if the note is stored.
-        run: Option<Run>,
-        is_disputed: bool,
-    },
+    /// The run of the head that is noted, or `None` if a note disputes that head.
+    HeadNoted(Result<Option<Run>, String>),
 }
 
 pub struct Stored {
@@ -104,9 +102,9 @@ impl Job {
     /// The outcome if the store cannot be reached.
     pub fn failed(&self, problem: String) -> Outcome {
         match self.task {
-            Task::Store { .. } => Outcome::Stored(Err(problem)),
+            Task::Store { .. } | Task::Skip { .. } => Outcome::Stored(Err(problem)),
             Task::FindEnd => Outcome::End(Err(problem)),
-            Task::NoteHead { .. } => Outcome::HeadNoted { run: None, is_disputed: false },
+            Task::NoteHead { .. } => Outcome::HeadNoted(Err(problem)),
             Task::Read { connection, .. } | Task::ReadSent { connection, .. } => {
                 Outcome::Read(connection, Err(problem))
             }
@@ -170,7 +168,7 @@ impl Session {
         };
         let archive = under(found);
         match &job.task {
-            Task::Store { serial, .. } if *serial != found => {
+            Task::Store { serial, .. } | Task::Skip { serial, .. } if *serial != found => {
                 Err(Error::Store(WrongStore::Changed.into()))
             }
             Task::Store { segments, end, may_upload, .. } => {
@@ -185,6 +183,12 @@ impl Session {
                 // It follows the mark, or a log that went on from it would take the store for an older copy.
                 let has_checkpoint = count == segments.len() && archive.store_end(end).await?;
                 Ok(Outcome::Stored(Ok(Stored { serial: found, through, has_checkpoint })))
+            }
+            Task::Skip { boundary, uncovered, end, .. } => {
+                archive.skip_to(boundary, uncovered.as_deref(), end).await?;
+                tracing::warn!(through = %boundary.at, "the archive has skipped what backups cover");
+                let through = Some(end.checkpoint.offset());
+                Ok(Outcome::Stored(Ok(Stored { serial: found, through, has_checkpoint: true })))
             }
             Task::FindEnd => {
                 let end = match archive.end().await {
@@ -201,9 +205,8 @@ impl Session {
                 Ok(Outcome::End(Ok(end.into())))
             }
             Task::NoteHead { replica, at, head, epochs } => {
-                let is_disputed = !archive.note_head(*replica, *at, head, epochs).await?;
-                let run = (!is_disputed).then_some(head.position.run);
-                Ok(Outcome::HeadNoted { run, is_disputed })
+                let is_noted = archive.note_head(*replica, *at, head, epochs).await?;
+                Ok(Outcome::HeadNoted(Ok(is_noted.then_some(head.position.run))))
             }
             Task::Read { connection, member, from } => {
                 let stretch = archive.read_for(*member, Direction::Received, *from).await?;

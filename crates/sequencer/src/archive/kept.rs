@@ -38,11 +38,11 @@ pub(super) struct Kept {
     pub member: MemberId,
     pub after: Timestamp,
     pub through: Timestamp,
-    bytes: u64,
+    pub bytes: u64,
 }
 
 impl Kept {
-    fn path(&self) -> Path {
+    pub fn path(&self) -> Path {
         format!("{KEPT}/{}-{:020}-{:020}", self.member.0, self.after.0, self.through.0).into()
     }
 
@@ -109,6 +109,11 @@ impl Archive<'_> {
         };
         beginnings().extend(found.map(|previous| (first.member, (first.after, previous))));
         Ok(found)
+    }
+
+    /// One that has been absorbed since it was listed counts as sound.
+    pub(super) async fn is_sound(&self, kept: Kept) -> Result<bool, Error> {
+        Ok(!matches!(if_found(self.get_value::<KeptEnvelopes>(&kept.path()).await)?, Some(None)))
     }
 
     pub(super) async fn list_kept(&self) -> Result<Vec<Kept>, Error> {

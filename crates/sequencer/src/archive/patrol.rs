@@ -9,6 +9,8 @@ use std::sync::{Mutex, MutexGuard};
 
 use stream::{MemberId, Position, Timestamp};
 
+use super::kept::Kept;
+use super::scrub::Scrub;
 use super::{Archive, Error, Findings, Pruning, SEGMENTS, is_covered};
 
 /// So that a long archive holds up no pruning.
@@ -23,6 +25,7 @@ struct Seen {
     whole: BTreeMap<Timestamp, (u64, Position)>,
     /// Where a hole began in the last round. By the second, members have told a new leader of their backups.
     holes: BTreeSet<Timestamp>,
+    scrub: Scrub,
 }
 
 impl Patrol {
@@ -32,22 +35,26 @@ impl Patrol {
 }
 
 impl Archive<'_> {
-    /// Adds those whose backups lack what is missing after `from`, and the first missing segment that this replica has.
+    /// Adds those whose backups lack what is missing or damaged after `from`, or damaged in `kept`, and the first missing segment that this replica has.
     pub(super) async fn patrol(
         &self,
         from: Timestamp,
+        kept: &[Kept],
         pruning: &Pruning,
         findings: &mut Findings,
     ) -> Result<(), Error> {
         let mut seen = std::mem::take(&mut *self.patrol.lock());
         let walked = self.walk(&mut seen, from, pruning, findings).await;
+        let segments = Vec::from_iter(seen.whole.range(from..).map(|(after, _)| *after));
+        let scrubbed = self.scrub(&mut seen.scrub, segments, kept, &pruning.backups).await;
+        findings.exposed.extend(seen.scrub.exposed(&pruning.backups));
         *self.patrol.lock() = seen;
         findings.exposed.sort_unstable();
         findings.exposed.dedup();
         walked?;
         match &pruning.replacement {
             Some(it) if findings.missing == Some(it.after().offset()) => self.upload(it).await,
-            _ => Ok(()),
+            _ => scrubbed,
         }
     }
 

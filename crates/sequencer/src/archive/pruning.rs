@@ -161,7 +161,7 @@ impl Archive<'_> {
         findings.is_overdue = findings.has_more && pruned.at < *overdue_before;
         // An object that cannot be read has an alarm of its own, and so has a store that takes nothing.
         if !findings.has_more
-            && let Err(error) = self.patrol(pruned.at, pruning, &mut findings).await
+            && let Err(error) = self.patrol(pruned.at, &kept, pruning, &mut findings).await
         {
             tracing::debug!(%error, "cannot look for holes in the archive");
         }
@@ -273,7 +273,11 @@ impl Archive<'_> {
     }
 
     /// By listing, so that what an interrupted pruning left behind goes too.
-    async fn delete_all(&self, folder: &str, times: Range<Timestamp>) -> Result<(), Error> {
+    pub(super) async fn delete_all(
+        &self,
+        folder: &str,
+        times: Range<Timestamp>,
+    ) -> Result<(), Error> {
         let listed = self.list(folder).await?.into_iter().filter(|time| times.contains(time));
         self.delete_each(Vec::from_iter(listed.map(|time| path(folder, time)))).await
     }

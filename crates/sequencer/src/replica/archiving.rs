@@ -132,6 +132,9 @@ pub struct Archiving {
     promises: BTreeMap<MemberId, Promise>,
     /// Backups cover every envelope up to here. The leader works it out, and tells the others.
     pub covered_through: Timestamp,
+    /// Where the last closed segment ends, and how far a [skip](Task::Skip) could have gone when it closed. The backups
+    /// that allowed that lie within the log up to that end, which later ones may not.
+    last_end: (Timestamp, Option<Timestamp>),
     pub refill: Refill,
     /// On the log's disk.
     pub free_bytes: u64,
@@ -165,6 +168,7 @@ impl Archiving {
             marked_through: Timestamp::ZERO,
             promises: BTreeMap::new(),
             covered_through: Timestamp::ZERO,
+            last_end: Default::default(),
             refill: Refill::default(),
             free_bytes: 0,
         }
@@ -393,6 +397,10 @@ impl Archiving {
             self.has_caught_up = true;
         }
 
+        if self.last_end.0 != history.open.boundary().at {
+            self.last_end = (history.open.boundary().at, self.covered_end(history));
+        }
+
         let mut moved = None;
         while self.may_forget_oldest(duties, history) {
             self.archived_weight -= history.closed[0].weight();
@@ -458,6 +466,44 @@ impl Archiving {
         })
     }
 
+    /// A member from which governance has released the archive counts as covered for ever.
+    fn promises(&self, history: &History) -> BTreeMap<MemberId, Promise> {
+        let mut promises = self.promises.clone();
+        promises.extend(history.policy.released().map(|it| (it, Timestamp::MAX.into())));
+        promises
+    }
+
+    /// The end of the last closed segment or of the one before, if backups cover every envelope up to there.
+    /// The archive's reserve has room for one segment that they do not cover.
+    fn covered_end(&self, history: &History) -> Option<Timestamp> {
+        let promises = self.promises(history).into_iter();
+        let backups = Backups::from_iter(promises.map(|(id, it)| (id, it.through)));
+        let is_all_covered = |end: &&Arc<Boundary>| {
+            end.last_envelopes.iter().all(|(member, last)| is_covered(&backups, *member, *last))
+        };
+        let ends = [history.open.boundary(), history.closed.back()?.boundary()];
+        ends.into_iter().find(is_all_covered).map(|end| end.at)
+    }
+
+    /// It is the last resort: the store is there, and takes no segment, and new work is being refused for that.
+    /// What an order has given up must first be set aside, which only uploads do.
+    fn skip(&self, serial: u64, duties: Duties, history: &History) -> Option<Task> {
+        let is_stuck = self.store_problem.is_some()
+            && self.is_store_present()
+            && self.backlog(history) > Backlog::Clear;
+        let may_skip = duties.is_leader
+            && self.last_end.0 <= duties.decided_through
+            && self.archived_through >= history.head.resumed.at;
+        let to = self.last_end.1.filter(|_| is_stuck && may_skip)?.min(self.covered_end(history)?);
+        let uncovered = history.closed.back().filter(|last| to < last.through().offset);
+        if uncovered.is_some_and(|it| !history.has_whole(it)) {
+            return None;
+        }
+        let boundary = uncovered.map_or(history.open.boundary(), |it| it.boundary()).clone();
+        let end = history.lasting_base_before(history.closed.len()).into();
+        Some(Task::Skip { serial, boundary, uncovered: uncovered.cloned(), end })
+    }
+
     /// A follower waits until it needs the room, and then looks for the uploader's copy.
     fn store(&mut self, now: Duration, duties: Duties, history: &History) -> Option<Task> {
         let Duties { is_leader, is_uploader, .. } = duties;
@@ -470,6 +516,12 @@ impl Archiving {
             is_leader || is_uploader || is_excess || segment.through().offset <= self.replaced_at
         });
         let serial = self.serial.filter(|_| self.store_at.is_some_and(|at| now >= at))?;
+        if let Some(skip) = self.skip(serial, duties, history) {
+            // If it fails, uploads are tried again until the next segment has closed.
+            (self.last_end.1, self.store_at) = (None, None);
+            self.store_began_from = history.start().offset();
+            return Some(skip);
+        }
         let mut segments = Vec::from_iter(
             due.take_while(|it| it.through().offset <= duties.decided_through).cloned(),
         );
@@ -500,8 +552,7 @@ impl Archiving {
         self.review_began = (now, is_leader);
         self.review_began_from = history.start().offset();
         let pruning = is_leader.then(|| {
-            let mut promises = self.promises.clone();
-            promises.extend(history.policy.released().map(|it| (it, Timestamp::MAX.into())));
+            let promises = self.promises(history);
             let backups = Backups::from_iter(promises.iter().map(|(id, it)| (*id, it.through)));
             let anchors = Backups::from_iter(promises.iter().map(|(id, it)| (*id, it.anchor)));
             let covered = history.closed.iter().take_while(|segment| {

@@ -168,6 +168,28 @@ fn a_forged_note_of_the_head_halts_nobody_and_the_store_never_sees_the_key_for_p
     world.say(active, "end");
 }
 
+/// Bug 4500. The object keeps its size, and nobody asks for it.
+#[test]
+fn altered_envelopes_of_a_member_that_is_away_raise_an_alarm_until_they_are_put_back() {
+    for is_kept_apart in [false, true] {
+        let (mut world, active, mut object) = with_a_member_long_stopped();
+        if is_kept_apart {
+            trade(&mut world, active, 125);
+            object = names(&world, "kept").remove(0);
+        }
+        assert_eq!(alarm(&mut world, "ARCHIVE_GAP"), None);
+        let sound = get(&world, &object);
+        let mut altered = sound.to_vec();
+        altered[find(&sound, b"commit").unwrap()] ^= 1;
+        put(&world, &object, altered);
+        trade(&mut world, active, 3);
+        assert!(alarm(&mut world, "ARCHIVE_GAP").unwrap().ends_with("of member-3"));
+        put(&world, &object, sound);
+        trade(&mut world, active, 3);
+        assert_eq!(alarm(&mut world, "ARCHIVE_GAP"), None);
+    }
+}
+
 /// The same, once the segment has left the replicas' disks too.
 pub fn with_a_member_long_stopped() -> (World, usize, Path) {
     let (mut world, active, segment) = with_a_stopped_member();
@@ -534,9 +556,10 @@ impl ObjectStore for Distant {
     }
 }
 
-pub fn perform_with_a_failing_read(world: &World, session: &Session, job: &Job) -> Outcome {
+pub fn perform_with_faults(world: &World, session: &Session, job: &Job) -> Outcome {
     let (inner, unreadable) = (world.store.clone(), world.unreadable.clone());
-    finish(session.perform(&Distant { inner, unreadable, room_bytes: u64::MAX }, job))
+    let room_bytes = world.store_room_bytes.unwrap_or(u64::MAX);
+    finish(session.perform(&Distant { inner, unreadable, room_bytes }, job))
 }
 
 /// Prunes a copy of the archive as if backups covered everything. Returns how many turns that took.

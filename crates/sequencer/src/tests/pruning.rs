@@ -110,6 +110,55 @@ fn a_backup_beyond_the_archives_end_lets_nothing_be_lost_that_its_anchor_lacks()
     reads_from_the_beginning(&mut world, 3, "missed");
 }
 
+/// Bug 3735. The member has no backup from within the outage, and the store no room for all that it was sent meanwhile.
+#[test]
+fn a_backlog_that_the_store_has_no_room_for_is_skipped_once_backups_cover_it() {
+    for is_another_away in [false, true] {
+        let mut world = World::new(3, Retention { backlog_bytes: 512 << 10, ..SMALL }, 0);
+        let active = world.join_from_the_beginning(2, 0);
+        trade(&mut world, active, 2);
+        let anchor = world.members[active].position.offset;
+        world.store_is_away = true;
+        if is_another_away {
+            world.say(active, "for the other");
+        }
+        let is_refused = |world: &World| world.is_waiting_for(0, "the object store to take");
+        for _ in 0..150 {
+            let filler = submission(Class::Completion, vec![0; 4 << 10], &[2]);
+            world.send(active, filler);
+            world.run_ms(10);
+        }
+        world.until("it has read all", |world| world.members[active].outbox.is_empty());
+        world.run_ms(200);
+        assert!(is_refused(&world));
+        (world.store_is_away, world.store_room_bytes) =
+            (false, Some(stored_bytes(&world) + 20_000));
+        let backup = world.members[active].position;
+        for _ in 0..80 {
+            let outbox = &mut world.members[active].outbox;
+            let is_within = outbox.archived_through() >= backup.offset;
+            let anchor = if is_within { backup.offset } else { anchor };
+            outbox.backed_up(Promise { through: backup.offset, anchor });
+            world.run_ms(500);
+        }
+        assert_eq!(is_refused(&world), is_another_away, "{:?}", world.health(0));
+        if is_another_away {
+            world.store_room_bytes = None;
+            world.all_ready();
+            lose_all_disks_and_resume(&mut world);
+            reads_from_the_beginning(&mut world, 3, "for the other");
+            continue;
+        }
+        world.all_ready();
+        assert_eq!(names(&world, "gaps"), []);
+        world.store_room_bytes = None;
+        lose_all_disks_and_resume(&mut world);
+        let restored = world.join(2, Start::After(backup), 0);
+        world.members[restored].position = backup;
+        world.say(restored, "after the disaster");
+    }
+}
+
 /// A new leader cannot know who is down, so for a while its marks of overload go to every participant.
 #[test]
 fn a_new_leaders_marks_for_a_member_that_is_down_hold_pruning_no_longer_than_other_envelopes() {
@@ -283,7 +332,7 @@ pub fn with_something_to_keep_in_every_segment() -> (World, usize) {
     (world, active)
 }
 
-fn delete(world: &World, paths: &[Path]) {
+pub fn delete(world: &World, paths: &[Path]) {
     for path in paths {
         block_on(object_store::ObjectStoreExt::delete(&world.store, path)).unwrap();
     }

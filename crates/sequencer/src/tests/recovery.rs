@@ -474,7 +474,7 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
                 }
                 Outcome::End(_)
                 | Outcome::PartialEnd { .. }
-                | Outcome::HeadNoted { .. }
+                | Outcome::HeadNoted(_)
                 | Outcome::Refilled(_) => {
                     unreachable!("it was not asked for")
                 }

@@ -15,13 +15,23 @@ use super::lost_disks::{running, stays_halted};
 use super::old_disks::{
     copy_disks, halts_before_anything_new, join_a_latecomer, roll_back, running_with_two_members,
 };
-use super::pruning::{reads_from_the_beginning, start_of_newest_segment};
+use super::pruning::{delete, reads_from_the_beginning, start_of_newest_segment, stored_bytes};
 use super::world::World;
 use crate::Retention;
 use crate::archive::{Backups, Pruning};
 
-fn note_of(replica: usize) -> Path {
-    format!("heads/{replica:020}").into()
+/// The oldest is first.
+fn notes_of(world: &World, replica: usize) -> Vec<Path> {
+    let seat = |path: &Path| path.filename().unwrap().parse::<usize>().unwrap() % 8;
+    names(world, "heads").into_iter().filter(|it| seat(it) == replica).collect()
+}
+
+/// The latest. Its earlier ones are deleted, so that they cannot stand in for it.
+fn note_of(world: &World, replica: usize) -> Path {
+    let mut notes = notes_of(world, replica);
+    let latest = notes.pop().unwrap();
+    delete(world, &notes);
+    latest
 }
 
 /// The disks are put back to when the first of two leaders led, and the member that has read more is silent.
@@ -34,7 +44,7 @@ fn old_disks_after_two_leaders(harm: impl FnOnce(&mut World, [Path; 2])) -> (Wor
     world.say(member, "lost");
     world.run_ms(1100);
     world.members[member].is_frozen = true;
-    let notes = [first, world.leader()].map(note_of);
+    let notes = [first, world.leader()].map(|it| note_of(&world, it));
     harm(&mut world, notes);
     roll_back(&mut world, &copies, 0..3);
     let latecomer = join_a_latecomer(&mut world);
@@ -76,7 +86,7 @@ fn a_store_with_a_damaged_note_vouches_again_once_a_leader_has_run() {
     world.run_ms(2000);
     let first = world.leader();
     world.lose_power(first);
-    flip_last_bit(&world, &note_of(first));
+    flip_last_bit(&world, &note_of(&world, first));
     world.say(member, "kept");
     world.run_ms(2000);
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
@@ -91,17 +101,52 @@ fn a_note_that_cannot_be_read_is_named_and_left_alone_and_stops_no_other() {
         let first = world.leader();
         world.lose_power(first);
         world.run_ms(3000);
-        let own = note_of(world.leader());
-        let victim = if is_the_leaders { own.clone() } else { note_of(first) };
-        let before = [&victim, &own].map(|it| get(&world, it));
+        let leader = world.leader();
+        let own = note_of(&world, leader);
+        let victim = if is_the_leaders { own.clone() } else { note_of(&world, first) };
+        let before = get(&world, &victim);
         world.unreadable = Some(victim.clone());
         world.run_ms(3000);
         assert!(alarm(&mut world, "ARCHIVE_FAILING").unwrap().contains(victim.as_ref()));
-        assert_eq!(get(&world, &victim), before[0]);
-        assert_eq!(get(&world, &own) == before[1], is_the_leaders);
+        assert_eq!(get(&world, &victim), before);
+        assert_eq!(notes_of(&world, leader) == [own], is_the_leaders);
         world.unreadable = None;
         world.until("the alarm ends", |world| alarm(world, "ARCHIVE_FAILING").is_none());
     }
+}
+
+/// Bug 5086.
+#[test]
+fn notes_neither_pile_up_nor_use_a_name_twice() {
+    let (mut world, _) = running_with_two_members();
+    let mut seen = std::collections::BTreeMap::new();
+    for round in 0..300 {
+        if round % 50 == 0 {
+            let leader = world.leader();
+            world.restart(leader, |_, _| {});
+        }
+        world.run_ms(100);
+        for name in names(&world, "heads") {
+            let note = get(&world, &name);
+            assert_eq!(*seen.entry(name).or_insert(note.clone()), note);
+        }
+        assert!((0..3).all(|replica| notes_of(&world, replica).len() <= 2));
+    }
+    assert!(seen.len() > 20);
+}
+
+/// Bug 5086. No segment is due meanwhile.
+#[test]
+fn a_store_that_takes_no_notes_raises_an_alarm_until_it_does() {
+    let (mut world, _) = running_with_two_members();
+    world.run_ms(2000);
+    world.store_room_bytes = Some(stored_bytes(&world));
+    world.run_ms(1100);
+    let what = alarm(&mut world, "ARCHIVE_FAILING").unwrap();
+    assert!(what.contains("takes no notes"), "{what}");
+    world.store_room_bytes = None;
+    world.run_ms(1100);
+    assert_eq!(alarm(&mut world, "ARCHIVE_FAILING"), None);
 }
 
 #[test]

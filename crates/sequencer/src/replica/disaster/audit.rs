@@ -128,6 +128,8 @@ pub struct Audit {
     note_at: Option<Duration>,
     /// The run of the last note that this replica has stored.
     noted: Option<Run>,
+    /// Why its last attempt stored none.
+    note_problem: Option<String>,
 }
 
 impl Audit {
@@ -148,6 +150,7 @@ impl Audit {
             claim: None,
             note_at: Some(Duration::ZERO),
             noted: None,
+            note_problem: None,
         }
     }
 
@@ -210,11 +213,15 @@ impl Audit {
         (self.look_at, self.found) = (Some(now + LOOK_AGAIN), Some(end));
     }
 
-    pub fn noted(&mut self, now: Duration, run: Option<Run>, is_disputed: bool) {
-        (self.note_at, self.noted) = (Some(now + NOTE_EVERY), run.or(self.noted));
-        if is_disputed {
-            self.has_passed = false;
-            self.look_afresh(now);
+    pub fn noted(&mut self, now: Duration, noted: Result<Option<Run>, String>) {
+        (self.note_at, self.note_problem) = (Some(now + NOTE_EVERY), None);
+        match noted {
+            Ok(Some(run)) => self.noted = Some(run),
+            Ok(None) => {
+                self.has_passed = false;
+                self.look_afresh(now);
+            }
+            Err(problem) => self.note_problem = Some(problem),
         }
     }
 }
@@ -304,6 +311,16 @@ impl Replica {
         (self.audit.has_look_failed && !self.may_archive()).then(|| {
             (Alarm::ArchiveFailing, format!("the archive's end cannot be read ({problem})"))
         })
+    }
+
+    /// Segments may still be stored meanwhile, and nothing else would show it until the next cold start waits.
+    pub(crate) fn failing_notes(&self) -> Option<(Alarm, String)> {
+        let problem = self.audit.note_problem.as_ref().filter(|_| self.leader.is_some())?;
+        let what = "so it could not vouch for the log after a restart";
+        Some((
+            Alarm::ArchiveFailing,
+            format!("the object store takes no notes ({problem}), {what}"),
+        ))
     }
 
     /// Its order may be void, and the archive that of the disks which went on without it. That would pass
