@@ -15,14 +15,13 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use base::version::{Feature, Protocol};
 use futures::StreamExt;
 use ledger::Offset;
 use shell::Health;
 
 use crate::files::{self, Existing, Readers};
 use crate::governed::Governed;
-use crate::layout::{CLUSTER_FILE, NODE_FILE, OWNER_FILE};
+use crate::layout::{CLUSTER_FILE, OWNER_FILE};
 use crate::{Cluster, ClusterError, Node, NodeFile, Role, RoleConfig};
 
 pub(crate) const UPDATES: &str = "updates";
@@ -99,19 +98,15 @@ pub(crate) fn next_update(cluster: &Cluster) -> Result<Offset, ClusterError> {
     Ok(Offset(offsets.max().map_or(0, |it| it.saturating_add(1))))
 }
 
-/// As [`write_update`], for a change to the `settings` of a node that has run. Under a `protocol` that allows builds
-/// which do not read those, the update must bring the whole `node.toml` too.
+/// As [`write_update`], for a change to the `settings` of a node that has run. It leaves the operator's own file alone.
 pub(crate) fn write_update_with(
     cluster: &Cluster,
     node: &Node,
-    (settings, protocol): (&Governed, Protocol),
-    mut changed: Vec<PathBuf>,
+    settings: &Governed,
+    changed: &[PathBuf],
     offset: Offset,
 ) -> Result<Option<PathBuf>, ClusterError> {
-    let is_whole = !protocol.allows(Feature::GovernedSettings);
-    changed.extend(is_whole.then(|| NODE_FILE.into()));
-    let settings = if is_whole { settings.beside_a_whole_file() } else { settings };
-    let Some(dir) = write_update(cluster, node, &changed, offset)? else { return Ok(None) };
+    let Some(dir) = write_update(cluster, node, changed, offset)? else { return Ok(None) };
     settings.save_in(&dir.join("nodes").join(&node.name))?;
     files::sync_trees(std::slice::from_ref(&dir)).map(|()| Some(dir))
 }

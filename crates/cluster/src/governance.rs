@@ -179,7 +179,6 @@ impl Governance {
             );
             return Err(not_governance(message));
         }
-        this.note_protocol();
         Ok(this)
     }
 
@@ -351,7 +350,6 @@ impl Governance {
             // So no node meets two pieces in one batch, and trades pass between them.
             self.let_participants_catch_up(offset).await?;
         }
-        self.note_protocol();
         let is_exposed = has_sent && self.is_slow_to_be_archived().await;
         let warning = is_exposed.then(|| {
             "the archive was not seen to take this change. Until it has, the change outlasts \

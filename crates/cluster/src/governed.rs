@@ -19,7 +19,7 @@ const PLACE: &str = "place.toml";
 pub(crate) enum Governed {
     /// Where a sequencer has been moved.
     Place { health: String, listen: String, moved_to: String, replicas: Vec<String> },
-    /// Takes back an earlier place, since a whole `node.toml` comes with it.
+    /// Took back an earlier place, when an update under format 4 or 5 brought a whole `node.toml`.
     #[serde(rename = "as_in_node_file")]
     NoPlace {},
     /// The replicas of a member that an object server lets in.
@@ -27,14 +27,6 @@ pub(crate) enum Governed {
 }
 
 impl Governed {
-    /// For an update that has the whole `node.toml`. A place beside it would override the next one too.
-    pub(crate) fn beside_a_whole_file(&self) -> &Self {
-        match self {
-            Self::Place { .. } => &Self::NoPlace {},
-            _ => self,
-        }
-    }
-
     pub(crate) fn has_place(node_dir: &Path) -> bool {
         node_dir.join(FOLDER).join(PLACE).exists()
     }

@@ -31,8 +31,6 @@ pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
 pub(crate) const GOVERNANCE_FOLDER: &str = "governance";
 /// In the governance folder: the public half of the key that signed the first entries of the log.
 pub(crate) const FOUNDER_FILE: &str = "founder.toml";
-/// In the governance folder, or a governor's: the format that was last seen to be in force.
-pub(crate) const FORMAT_FILE: &str = "format-in-force";
 pub(crate) const NODE_FILE: &str = "node.toml";
 /// In a data folder, or governance's: the id of the cluster whose it is.
 pub(crate) const OWNER_FILE: &str = "cluster.id";

@@ -53,8 +53,6 @@ pub enum Feature {
     NettedReceiptVersion,
     /// Signatures on a retirement, or on one name's reference data, go stale as those on other changes do.
     StaleSignatures,
-    /// An update brings a node the settings that governance has changed in a file apart from its operator's.
-    GovernedSettings,
     /// Twins name an offer by what is the same at both.
     StableOffers,
     /// The first expiry that twins log for a coordination stands, unless its call is turned away.
@@ -108,7 +106,6 @@ impl Feature {
             Self::LogEnds => Version(6),
             Self::NettedReceiptVersion => Version(6),
             Self::StaleSignatures => Version(6),
-            Self::GovernedSettings => Version(6),
             Self::StableOffers => Version(6),
             Self::StandingCoordinations => Version(6),
             Self::DigestsOfSides => Version(6),

@@ -304,8 +304,7 @@ impl Governance {
             config.tenants.retain(|it| keys.contains(&it.credentials));
             keys.retain(|key| file.with_file_name("").join(key).exists());
             let tenants = Governed::Admission { member: name.clone(), tenant: config.tenants };
-            let settings = (&tenants, self.governor.roster().protocol());
-            let update = bundle::write_update_with(&cluster, server, settings, keys, made.offset)?;
+            let update = bundle::write_update_with(&cluster, server, &tenants, &keys, made.offset)?;
             made.updates.extend(update.map(|it| (server.name.clone(), it)));
             made.to_start.push(server.name.clone());
         }

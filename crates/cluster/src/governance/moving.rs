@@ -3,16 +3,15 @@
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use base::version::{Protocol, Version};
 use seal::Change;
 use shell::tls::Tls;
-use shell::{Health, Identity};
+use shell::{Identity};
 
 use super::rekeying::HANDSHAKE_PATIENCE;
 use super::{Approve, Credentials, Governance, Made, Motion, PATIENCE, Paperwork, records_of};
 use crate::files::{Existing, Readers};
 use crate::governed::Governed;
-use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, FORMAT_FILE, NODE_FILE};
+use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, NODE_FILE};
 use crate::processes::POLL_INTERVAL;
 use crate::{
     Address, Cluster, ClusterError, Consortium, Endpoint, Machine, Node, NodeFile, Role,
@@ -72,9 +71,8 @@ pub async fn relocate_missing_sequencer(
     let cluster = note_place(cluster, name, &next, &records)?;
     leave_bundle(node, &cluster)?;
     let node = cluster.node(name)?;
-    let settings = (&place, protocol_as_known(&cluster, folder).await);
     let offset = bundle::next_update(&cluster)?;
-    if let Some(update) = bundle::write_update_with(&cluster, node, settings, Vec::new(), offset)? {
+    if let Some(update) = bundle::write_update_with(&cluster, node, &place, &[], offset)? {
         return Ok(Some(Relocated::ToCopy(update)));
     }
     crate::restart(binary, &cluster, name).await?;
@@ -257,37 +255,7 @@ fn place_of(node: &Node, next: &Consortium) -> Governed {
     }
 }
 
-/// For when the log cannot be read. A replica names the protocol only if it has caught up since it started,
-/// so what a governor last saw counts too.
-async fn protocol_as_known(cluster: &Cluster, folder: &Path) -> Protocol {
-    let mut newest = protocol_noted_in(folder).max(protocol_noted_in(&records_of(cluster, folder)));
-    for node in cluster.nodes_with(Role::Sequencer) {
-        if let Ok(Health { protocol_version: Some(it), .. }) =
-            shell::health::probe(&node.health).await
-        {
-            newest = newest.max(Protocol::of(Version(it)));
-        }
-    }
-    newest
-}
-
-fn protocol_noted_in(folder: &Path) -> Protocol {
-    let text = input::read_text(folder.join(FORMAT_FILE)).unwrap_or_default();
-    text.trim().parse().map_or(Protocol::OLDEST, |it| Protocol::of(Version(it)))
-}
-
 impl Governance {
-    /// For a move during a halt. A folder that cannot be written stops no command.
-    pub(super) fn note_protocol(&self) {
-        let protocol = self.governor.roster().protocol();
-        for folder in [&self.credentials.folder, &self.records] {
-            if folder.exists() && protocol_noted_in(folder) != protocol {
-                let text = format!("{}\n", protocol.version());
-                _ = files::replace(&folder.join(FORMAT_FILE), &text, Readers::Anyone);
-            }
-        }
-    }
-
     /// The replica goes on at its old address until it is started again. Nodes try both meanwhile.
     pub fn move_sequencer(&self, name: &str, to: Destination) -> Result<Motion, ClusterError> {
         let node = sequencer(&self.cluster, name)?;
@@ -343,9 +311,8 @@ impl Governance {
         let warning = warnings.reduce(|first, second| format!("{first} Also, {second}"));
         let (before, node) = (node.machine, self.cluster.node(&node.name)?.clone());
         let moved_from = before.filter(|it| Some(it) != node.machine.as_ref());
-        let settings = (&place, self.governor.roster().protocol());
         let update =
-            bundle::write_update_with(&self.cluster, &node, settings, Vec::new(), made.offset)?;
+            bundle::write_update_with(&self.cluster, &node, &place, &[], made.offset)?;
         let updates = update.map(|it| (node.name.clone(), it)).into_iter().collect();
         Ok(Made { to_start, updates, moved_from, warning, ..made })
     }

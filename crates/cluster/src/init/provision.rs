@@ -19,7 +19,7 @@ use stream::{Charter, MemberId, MemberPolicy, Submission, Timestamp};
 use super::founders::{Founders, FoundersKeys};
 use super::secrets::{self, PublicHalf};
 use crate::files::{self, Readers};
-use crate::layout::{CONSORTIUM_FILE, FORMAT_FILE, FOUNDER_FILE, GOVERNANCE_FOLDER, OWNER_FILE};
+use crate::layout::{CONSORTIUM_FILE, FOUNDER_FILE, GOVERNANCE_FOLDER, OWNER_FILE};
 use crate::node_file::{NodeFile, RoleConfig};
 use crate::{Candidate, Cluster, ClusterError, Consortium, Endpoint, Node, ParticipantPlan, Role};
 
@@ -140,7 +140,7 @@ impl<'a> Provisioner<'a> {
             &files::to_toml(&self.consortium.clone().without_instruments())?,
         )?;
         folder.public(OWNER_FILE, &self.cluster.id)?;
-        folder.public(FORMAT_FILE, &format!("{}\n", base::version::Version::newest()))?;
+
         // A newcomer's file must name it, as every other node's does.
         folder.public(FOUNDER_FILE, &files::to_toml(&self.governance)?)?;
         files::create_private_folder(&self.cluster.objects_dir())

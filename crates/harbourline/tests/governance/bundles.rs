@@ -309,25 +309,14 @@ async fn sequencers_that_are_moved_during_one_halt_are_found_by_each_other_and_b
     machines.until(7, |it| it.ready).await;
 }
 
-/// Bug 3488. A build of format 5 moves a replica by its `node.toml` alone.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_move_that_brings_a_whole_file_does_not_override_the_next_such_file() {
-    let machines = Machines::halted().await;
-    fs::write(machines.path("estate/governance/format-in-force"), "5").unwrap();
-    machines.move_in_a_halt(1, 9);
-    let (path, at) = (machines.path("m1/nodes/sequencer-0/node.toml"), |host| {
-        format!("{}.{host}:", machines.network)
-    });
-    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&at(9), &at(10))).unwrap();
-    assert_eq!(NodeFile::load(&path).unwrap().health, at(10) + "9101");
-}
-
 /// Bug 2507.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_move_during_a_halt_leaves_an_operators_own_settings_alone() {
     let machines = Machines::halted().await;
     let (path, threads) = (machines.path("m1/nodes/sequencer-0/node.toml"), 7.try_into().unwrap());
     NodeFile { threads, ..NodeFile::load(&path).unwrap() }.save(&path).unwrap();
+    // An earlier build's note of the format once decided this.
+    fs::write(machines.path("estate/governance/format-in-force"), "5").unwrap();
     machines.move_in_a_halt(1, 9);
     let moved = NodeFile::load(&path).unwrap();
     assert_eq!((moved.threads, moved.health), (threads, format!("{}.9:9101", machines.network)));
