@@ -8,6 +8,8 @@
 use std::time::Duration;
 
 use base::version::{Protocol, Version};
+use commit::Message;
+use commit::codec::decode;
 use harbourline_simulator::stage::{NODES, Stage, key, legs, member, offer, party, trade};
 use ledger::InstructionState::{InFlight, Pending, Settled};
 use ledger::{
@@ -16,6 +18,7 @@ use ledger::{
 };
 use participant::{PendingCommand, Poll, ReadBarrier};
 use seal::Change;
+use sequencer::Sequenced;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -110,13 +113,14 @@ fn the_upgrade_aborts_what_is_undecided_at_every_node_and_an_instruction_tries_a
 }
 
 #[test]
-fn no_attempt_is_made_and_nothing_is_sent_however_long_the_upgrade_is_put_off() {
+fn no_attempt_is_made_and_no_verdict_given_however_long_the_upgrade_is_put_off() {
     for mut stage in [5, 6].map(|format| recorded(IN_FLIGHT, format)) {
         let length = stage.log.len();
         pass(&mut stage, 60 * SECOND);
         assert!(NODES.iter().all(|node| stage.core(node).in_flight() == 0));
         assert!(!stage.instruction("a", "c/instructed").unwrap().state.is_final());
-        assert_eq!(stage.log.len(), length);
+        let is_vote = |it: &Sequenced| matches!(decode(&it.submission.common), Ok(Message::Vote));
+        assert!(stage.log[length..].iter().all(is_vote));
         stage.upgrade();
         pass(&mut stage, 3 * SECOND);
         assert_eq!(stage.instruction("a", "c/instructed").unwrap().state, Settled);

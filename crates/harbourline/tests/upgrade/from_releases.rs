@@ -120,8 +120,11 @@ for_each_format! {
 
 async fn assert_opens_whole(saved: Saved) {
     saved.start().await;
-    for change in ["issue 1 EUR --as central-bank", "mandate revoke bank-a --as bank-b"] {
-        let (code, message) = failure(saved.command(change).args(["--timeout", "2s"]));
+    for change in [
+        "mandate revoke bank-a --as bank-b",
+        "instructions cancel unmatched --coordinator bank-a --as bank-a",
+    ] {
+        let (code, message) = failure(&mut saved.command(change));
         assert_eq!(code, "UPGRADE_PENDING", "{message}");
     }
     saved.assert_answers_as_before();
@@ -220,9 +223,16 @@ async fn assert_late_members_catch_up(saved: Saved) {
     let late = Vec::from_iter(cluster.nodes_with(Role::Participant).map(|it| &it.name));
     diskless.iter().for_each(|node| saved.lose_disk(node));
     let on_time = || cluster.nodes.iter().filter(|it| it.role != Role::Participant);
-    on_time().for_each(|node| saved.test.nodes.start_node(&node.name).unwrap());
-    for node in on_time() {
-        saved.test.nodes.wait_ready(&node.name, PATIENCE).await.unwrap();
+    // Some member must first confirm that years have passed since the cluster was saved.
+    saved.test.nodes.start_node("registrar").unwrap();
+    for _ in 0..2 {
+        on_time().for_each(|node| saved.test.nodes.start_node(&node.name).unwrap());
+        for node in on_time() {
+            saved.test.nodes.wait_ready(&node.name, PATIENCE).await.unwrap();
+        }
+        if saved.test.nodes.pid("registrar").is_some() {
+            saved.test.nodes.stop_all().await;
+        }
     }
     assert_eq!(saved.upgrade()["unanswered"], json!(late));
 
