@@ -40,8 +40,8 @@ pub use node::{raise_open_files_limit, run_node, stop_signal};
 pub use node_file::{NodeFile, RoleConfig};
 pub use participant_node::TokenQuota;
 pub use processes::{
-    NodeStatus, START_PATIENCE, Supervisor, down, has_running_thread, pid, restart, run_machine,
-    status, up,
+    NodeStatus, START_PATIENCE, Supervisor, down, earlier_build, has_running_thread, pid, restart,
+    run_machine, run_machine_after, status, up,
 };
 pub use sequencer::Retention;
 pub use shell::ObjectStoreConfig;

@@ -3,6 +3,7 @@
 //! A [`Supervisor`] has them as its children. On it stand [`run_machine`], which starts again any
 //! that ends, and [`up`], which leaves them running.
 
+mod changeover;
 mod child;
 mod detached;
 pub(crate) mod pid_file;
@@ -14,8 +15,9 @@ use std::time::Duration;
 use nix::sys::signal::{self, Signal};
 use nix::unistd::Pid;
 
+pub use self::changeover::earlier_build;
 pub use self::detached::{NodeStatus, down, pid, restart, status, up};
-pub use self::service::run_machine;
+pub use self::service::{run_machine, run_machine_after};
 pub use self::supervisor::{Supervisor, has_running_thread};
 use crate::{Cluster, Node, Role};
 

@@ -49,6 +49,7 @@ mod sweeper;
 mod threads;
 mod told;
 mod unbuffered;
+mod upgrade;
 mod workers;
 
 use std::num::NonZero;
@@ -68,6 +69,7 @@ pub use self::backups::{BackupConfig, VOUCHERS_FILE, voucher_for_last_backup};
 pub use self::certificates::api_authority;
 pub use self::inspect::inspect;
 use self::shared::Shared;
+pub use self::upgrade::until_format_is_in_force;
 pub use access::{REVOKED_TOKENS_FILE, TokenQuota};
 
 pub(crate) const STORE_DIRECTORY: &str = "store";

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use seal::Change;
+use shell::Identity;
 use shell::tls::Tls;
-use shell::{Identity};
 
 use super::rekeying::HANDSHAKE_PATIENCE;
 use super::{Approve, Credentials, Governance, Made, Motion, PATIENCE, Paperwork, records_of};
@@ -311,8 +311,7 @@ impl Governance {
         let warning = warnings.reduce(|first, second| format!("{first} Also, {second}"));
         let (before, node) = (node.machine, self.cluster.node(&node.name)?.clone());
         let moved_from = before.filter(|it| Some(it) != node.machine.as_ref());
-        let update =
-            bundle::write_update_with(&self.cluster, &node, &place, &[], made.offset)?;
+        let update = bundle::write_update_with(&self.cluster, &node, &place, &[], made.offset)?;
         let updates = update.map(|it| (node.name.clone(), it)).into_iter().collect();
         Ok(Made { to_start, updates, moved_from, warning, ..made })
     }

@@ -1,10 +1,12 @@
 //! A machine's nodes as one service: in the foreground, and started again whenever they end.
 
 use std::path::Path;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use shell::DataDir;
 
+use super::changeover;
 use crate::node::stop_signal;
 use crate::{Cluster, ClusterError, FinalEnding, Supervisor};
 
@@ -21,7 +23,39 @@ pub async fn run_machine(
     environment: &[(&str, &str)],
 ) -> Result<(), ClusterError> {
     let _alone = DataDir::lock(cluster.dir())?;
-    let told_to_stop = stop_signal()?;
+    run_until(stop_signal()?, binary, cluster, environment).await;
+    Ok(())
+}
+
+/// The same, but with the `previous` build until the format of `binary`, which is this process's, is in force.
+pub async fn run_machine_after(
+    previous: &Path,
+    binary: &Path,
+    cluster: Cluster,
+    environment: &[(&str, &str)],
+) -> Result<(), ClusterError> {
+    changeover::check_has_only_participants(&cluster)?;
+    let _alone = DataDir::lock(cluster.dir())?;
+    let mut told_to_stop = pin!(stop_signal()?);
+    let end = async {
+        tokio::select! {
+            () = &mut told_to_stop => false,
+            () = changeover::until_due(&cluster) => true,
+        }
+    };
+    if run_until(end, previous, cluster.clone(), environment).await {
+        tracing::info!("the new format is in force, so the nodes change over to this build");
+        run_until(told_to_stop, binary, cluster, environment).await;
+    }
+    Ok(())
+}
+
+async fn run_until<T>(
+    end: impl Future<Output = T>,
+    binary: &Path,
+    cluster: Cluster,
+    environment: &[(&str, &str)],
+) -> T {
     let mut supervisor = Supervisor::new(binary, cluster);
     supervisor.set_environment(environment.iter().copied());
     let cluster = supervisor.cluster();
@@ -31,14 +65,14 @@ pub async fn run_machine(
     });
     let nodes =
         cluster.nodes_here().chain(neighbours).map(|node| keep_running(&supervisor, &node.name));
-    tokio::select! {
-        () = told_to_stop => {}
+    let ended = tokio::select! {
+        ended = end => ended,
         // A machine that has no nodes has nothing to keep, and still waits to be stopped.
-        () = async { futures::future::join_all(nodes).await; std::future::pending().await } => {}
-    }
+        never = async { futures::future::join_all(nodes).await; std::future::pending().await } => never,
+    };
     tracing::info!("stopping");
     supervisor.stop_all().await;
-    Ok(())
+    ended
 }
 
 async fn keep_running(supervisor: &Supervisor, node: &str) {

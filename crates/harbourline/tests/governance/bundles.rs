@@ -6,12 +6,14 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use cluster::{Cluster, NodeFile, RoleConfig};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::Value;
 use shell::Health;
 use tempfile::TempDir;
 
 use crate::council::Office;
-use crate::support::{eventually, harbourline, scratch, success};
+use crate::support::{eventually, failure, harbourline, scratch, success};
 
 const PARTY: &str = "secret-fund";
 const INSTRUMENT: &str = "SECRETBOND";
@@ -109,6 +111,12 @@ impl Machines {
         service.kill().and_then(|()| service.wait()).unwrap();
     }
 
+    fn stop(&mut self, host: u8) {
+        let mut service = self.services.remove(&host).unwrap();
+        kill(Pid::from_raw(service.id().try_into().unwrap()), Signal::SIGTERM).unwrap();
+        service.wait().unwrap();
+    }
+
     async fn health(&self, host: u8) -> Option<Health> {
         shell::health::probe(&format!("{}.{host}:9101", self.network)).await.ok()
     }
@@ -138,6 +146,73 @@ fn updates(made: &Value) -> BTreeMap<String, PathBuf> {
     let text = |value: &Value| value.as_str().unwrap().to_owned();
     let steps = made["to_copy"].as_array().unwrap().iter();
     steps.map(|it| (text(&it["machine"]), text(&it["bundle"]).into())).collect()
+}
+
+/// Only a debug build can act as the next release.
+#[cfg(debug_assertions)]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_has_the_next_build_ahead_changes_over_by_itself_once_that_is_in_force() {
+    use std::os::unix::fs::PermissionsExt;
+
+    use base::version::{NEXT_FORMAT_VARIABLE, Version};
+
+    let (now, next) = (Version::CURRENT.0, Version::CURRENT.0 + 1);
+    let mut machines = Machines::start().await;
+    let binary = crate::support::binary().display();
+    let script = format!("#!/bin/sh\nunset {NEXT_FORMAT_VARIABLE}\nexec '{binary}' \"$@\"\n");
+    fs::write(machines.path("previous"), script).unwrap();
+    fs::set_permissions(machines.path("previous"), fs::Permissions::from_mode(0o755)).unwrap();
+    let as_next = |machines: &Machines, words: &str| {
+        let mut command = machines.command(words);
+        command.env(NEXT_FORMAT_VARIABLE, "1");
+        command
+    };
+    let install = |machines: &mut Machines, host, more| {
+        machines.stop(host);
+        let service = as_next(machines, &format!("run m{host} --data disk{host}{more}")).spawn();
+        machines.services.insert(host, service.unwrap());
+    };
+    let issue = format!("issue 1 {INSTRUMENT} --as {PARTY}");
+    for (words, why) in [
+        ("run m1 --data disk1 --previous previous", "only participants"),
+        ("run m7 --data disk7 --previous /bin/true", "is no build from before"),
+    ] {
+        let (code, message) = failure(&mut as_next(&machines, words));
+        assert!(code == "BAD_CONFIG" && message.contains(why), "{message}");
+    }
+
+    install(&mut machines, 7, " --previous previous");
+    machines.until(7, |it| it.ready && it.format_version == now).await;
+    machines.run(&issue);
+    for host in 1..=3 {
+        assert_eq!(machines.health(host).await.unwrap().alarms, BTreeMap::new());
+    }
+
+    // The first upgrade is called off.
+    for is_made in [false, true] {
+        (1..=6).for_each(|host| install(&mut machines, host, ""));
+        for host in 1..=6 {
+            machines.until(host, |it| it.ready && it.format_version == next).await;
+        }
+        machines.until(7, |it| it.alarms.contains_key("VERSION_MISMATCH")).await;
+        if is_made {
+            success(&mut as_next(&machines, "govern upgrade"));
+        } else {
+            (1..=6).for_each(|host| machines.stop(host));
+            (1..=6).for_each(|host| machines.boot(host));
+        }
+        let format = if is_made { next } else { now };
+        machines.until(7, |it| it.ready && it.format_version == format).await;
+        for host in 1..=6 {
+            machines.until(host, |it| it.ready).await;
+        }
+        machines.run(&issue);
+    }
+
+    // The option may stay in the machine's unit.
+    install(&mut machines, 7, " --previous previous");
+    machines.until(7, |it| it.ready && it.format_version == next).await;
+    assert_eq!(machines.run(&format!("balances --as {PARTY}"))["balances"][0]["amount"], 3);
 }
 
 /// Bug 2902.

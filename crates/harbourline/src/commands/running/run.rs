@@ -20,18 +20,28 @@ pub struct Arguments {
     /// Where each node's NAME.log goes [default: beside its data]
     #[arg(long, value_name = "DIR")]
     logs: Option<PathBuf>,
+    /// Runs this build of an earlier format instead, until governance has put the new one in force
+    #[arg(long, value_name = "BINARY")]
+    previous: Option<PathBuf>,
     #[command(flatten)]
     logging: Logging,
 }
 
 pub fn run(
-    Arguments { bundle, data, logs, logging }: Arguments,
+    Arguments { bundle, data, logs, previous, logging }: Arguments,
     _: Output,
 ) -> Result<ExitCode, Failure> {
     logging.start();
     let cluster = Bundle::load(&bundle)?.unpack(&data, logs.as_deref())?;
+    let (binary, environment) = (this_binary()?, logging.environment());
     block_on(async {
-        Ok(cluster::run_machine(&this_binary()?, cluster, &logging.environment()).await?)
+        match previous.as_deref().map(cluster::earlier_build).transpose()? {
+            Some(previous) => {
+                cluster::run_machine_after(&previous, &binary, cluster, &environment).await?
+            }
+            None => cluster::run_machine(&binary, cluster, &environment).await?,
+        }
+        Ok(())
     })?;
     Ok(ExitCode::SUCCESS)
 }
