@@ -44,18 +44,20 @@ def scenario():
     harness.BINARY = OLD
     c = Cluster({"central-bank": 1, "bank-a": 1})
     db = Postgres(c.ip)
-    for step, binary in enumerate([OLD, BINARY, OLD], 1):
+    for step, binary in [(1, OLD), (1, BINARY), (2, OLD)]:
         c.kill(*list(c.processes), number=signal.SIGTERM)
         harness.BINARY = binary
         c.up()
         with open(c.root + "/feed.log", "w") as log:
             words = ["feed", "--dir", c.dir, "--as", "bank-a", "--database", db.address]
             c.processes["feed"] = subprocess.Popen([OLD if os.environ.get("CONTROL") else binary, *words], stderr=log)
-        c.grant("bank-a", "central-bank", "EUR")
-        c.settle("central-bank", f"t{step}", leg("central-bank", "bank-a", 1, kind="KIND_ISSUE"))
-        if not until(lambda: db.ask("SELECT amount FROM balances") == str(step), 20):  # noqa: B023
+        if binary == OLD:
+            c.grant("bank-a", "central-bank", "EUR")
+            c.settle("central-bank", f"t{step}", leg("central-bank", "bank-a", 1, kind="KIND_ISSUE"))
+        has_all = f"SELECT amount = {step} AND ledger_offset >= {c.now('bank-a')} FROM balances, progress"
+        if not until(lambda: db.ask(has_all) == "t", 20):  # noqa: B023
             said = " ".join(open(c.root + "/feed.log").read().splitlines()[-2:])  # noqa: SIM115
-            assert step == 3, said
+            assert step == 2, said
             raise Broken("the old binary is back, and its feed has ended with {}: {}".format(c.processes["feed"].poll(), said))
     return "the old feed goes on"
 

@@ -67,9 +67,8 @@ def make_twins_drift(c):
 
 def upgrade(c):
     harness.BINARY = BINARY
-    for node in c.nodes:
-        c.kill(node, number=signal.SIGTERM)
-        c.up(node)
+    c.kill(*c.nodes, number=signal.SIGTERM)
+    c.up()
     c.cli("govern", "upgrade")
 
 

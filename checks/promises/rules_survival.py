@@ -14,7 +14,7 @@ BY_EPISODES = {
     "F20": "While as many of four or six sequencers are gone as may be, the others restart in turn, on any disk",
     "G14": "A ledger of three sequencers grows to four or six",
     "S21": "An object that the store will not hand over is named and waited for, and never taken for damaged",
-    "S22": "A ledger of format 4 opens in this build and is upgraded, and clients of format 4 keep working",
+    "S22": "A ledger of an earlier format opens in this build and is upgraded, and that format's clients keep working",
     "S23": "Until `govern upgrade`, the old build can be put back",
     "S24": "A member that upgrades late is silent meanwhile, and then catches up from its old disk or backup",
 }

@@ -1,4 +1,4 @@
-"""A ledger that a build of format 4 has begun with three sequencers is upgraded under load, and then grows.
+"""A ledger that a build of an earlier format has begun with three sequencers is upgraded while its clients go on, and then grows.
 
 The steps are those of docs/operate/upgrade.md, and of "Adding sequencers" in docs/operate/governance.md.
 """
@@ -70,6 +70,17 @@ def _the_rest_trade(f: Faults, promise: str, when: str) -> None:
     time.sleep(4)  # Backups are taken meanwhile, and the log is archived and pruned.
 
 
+def _the_rest_wait(f: Faults, when: str) -> None:
+    """Nothing trades on the new build until the upgrade."""
+
+    def wait() -> bool:
+        ready = set(f.cluster.unready()) <= {LATE_MEMBER, LATE_TWIN}
+        return ready and "UPGRADE_PENDING" in f.cluster.command("status").stdout
+
+    f.expects("S22", f"all but the late nodes are ready, and await the upgrade, {when}", wait, RECOVERY_S)
+    time.sleep(4)  # Backups are taken meanwhile.
+
+
 def _wipe(f: Faults, *nodes: str) -> None:
     f.kill(*nodes, disk="empty")
     f.undo.pop()()
@@ -97,11 +108,11 @@ def the_ledger_is_upgraded_while_a_member_and_a_twin_are_down(f: Faults) -> None
     with TURN:
         f.kill(LATE_MEMBER, LATE_TWIN)
         _replace_binaries(f, cluster.new_build)
-        _the_rest_trade(f, "S22", "on the old build's disks")
+        _the_rest_wait(f, "on the old build's disks")
         _wipe(f, "beta")
-        _the_rest_trade(f, "S22", "after a restore of the old build's backup")
+        _the_rest_wait(f, "after a restore of the old build's backup")
         rotate(f, "alpha")
-        _the_rest_trade(f, "S22", "after a rotation in the old format")
+        _the_rest_wait(f, "after a rotation in the old format")
 
         _replace_binaries(f, cluster.old_build)
         _the_rest_trade(f, "S23", "with the old build put back")
@@ -110,7 +121,7 @@ def the_ledger_is_upgraded_while_a_member_and_a_twin_are_down(f: Faults) -> None
 
         _replace_binaries(f, cluster.new_build)
         cluster.runs_new_build = True
-        _the_rest_trade(f, "S22", "with the new build again")
+        _the_rest_wait(f, "with the new build again")
         _upgrade_as_the_leader_dies(f)
         _the_rest_trade(f, "S22", "in the new format")
         controls.set_calendar(f)
@@ -155,7 +166,7 @@ def sequencers_are_added(f: Faults) -> None:
         cluster.keep_disk(node)
 
 
-# These come first, in this order. The old disks of the last are of format 4.
+# These come first, in this order. The old disks of the last are of the earlier format.
 EPISODES = [
     faults.leader_killed_with_a_mediator_and_a_cash_replica,
     faults.twins_sleep_past_the_pruning_and_must_then_take_over,

@@ -7,8 +7,7 @@
 **The cause.** The update had the whole `node.toml` from the records, which never had the operator's settings.
 
 **The fix.** An update has only what governance decides, in `governed/` beside `node.toml`, and a node reads both. The operator's steps are the same. Merging with `update-bundle` was rejected, since a script that only copies the folder would have gone on losing settings.
-Earlier builds do not read `governed/`. So until format 6 is known to be in force the update has `node.toml` too, and the fix waits for `govern upgrade`.
-During a halt no replica may report the format, so `init` and each command of governance note it in the governor's folder and in the records. Only if neither has been used since the upgrade does such a move still bring the whole file.
+Until format 7, an update also had the whole `node.toml` unless format 6 was known to be in force, since earlier builds do not read `governed/`. During a halt that was a guess, from a note that each command of governance kept. Since [no earlier format trades](../one-format-trades.md), an update never has that file, and the note is gone.
 
 **Which test shows it.** `an_admission_and_a_move_leave_an_operators_own_settings_alone`, and `a_move_during_a_halt_leaves_an_operators_own_settings_alone`. Two tests that list an update's files now expect the new names.
 

@@ -4,6 +4,6 @@
 
 **How it showed.** An account lost its last lot under format 5, that history was pruned, and it was used again. A read between the two, `with_emptied`, omits it. One try on real processes did not show it.
 
-**Why it stays.** No fix exists for an account that is used again before the upgrade: its rows are those of one that was first used then. For a later use, an old row of holdings could be taken as a first use. That has not been tried.
+**The fix.** Under format 7, the next change to an account that has had only lots notes that it was in use by its change before. That makes every read from the upgrade on exact. For an earlier offset nothing can tell, on a ledger that has been under format 5 and has pruned some history. So a read that would have to guess fails with `HISTORY_PRUNED`, and names the upgrade's offset.
 
-**Which test shows it.** `an_account_that_had_only_lots_under_format_5_stays_listed_as_emptied`, which is expected to fail. It deletes the rows itself.
+**Which test shows it.** `an_account_that_had_only_lots_under_format_5_is_listed_as_emptied_or_the_read_is_refused`, on a log that format 5 wrote.

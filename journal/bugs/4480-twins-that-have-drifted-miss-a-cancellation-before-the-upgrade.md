@@ -6,6 +6,6 @@
 
 **The cause.** Until format 6 a change names its offer by number, and the repair runs only once both twins have run after the upgrade.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** Since [no earlier format trades](../one-format-trades.md), no change names an offer by its number any more. A cancellation that the release of format 5 had given to one twin alone could still be overtaken just after the upgrade, so an offer from before it now settles only once every replica has answered a roll call.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** `an_offer_that_one_twin_has_cancelled_does_not_settle_at_the_other_however_late_the_first_is`. Its script could no longer set up, and is deleted.

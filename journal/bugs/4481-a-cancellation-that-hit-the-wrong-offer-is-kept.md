@@ -6,6 +6,6 @@
 
 **The cause.** The cancellation named a number that the twin had given to another offer. No store says which was meant, so the repair takes the stricter side.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** This build names no offer by its number, since [no earlier format trades](../one-format-trades.md). What the release of format 5 has already done cannot be undone: both offers end as cancelled, `OFFERS_DIFFER` names them, and the changelog says so.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** `a_cancellation_that_hit_another_offer_at_a_twin_has_both_named`. Its script had this build cancel under format 5, and is deleted.

@@ -6,6 +6,6 @@
 
 **The cause.** That release does not know the field.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** A node of format 5 is cut off from a ledger of this build, since [no earlier format trades](../one-format-trades.md), and the libraries no longer leave a field out. Over gRPC that release still passes over what it does not know, so the upgrade guide has nodes replaced before their clients.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** `an_upgrade_names_who_is_behind_and_those_are_cut_off_until_they_are_replaced`. Its script could no longer set up, and is deleted.

@@ -6,6 +6,6 @@
 
 **The cause.** Such a hold is taken for a retry. The fix of 3600 needs the record of the last change, which format 5 lacks.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** It cannot occur, since [no earlier format trades](../one-format-trades.md): under format 5 this build takes no change.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** `until_the_upgrade_every_change_is_refused_and_reads_are_answered`. Its script could no longer set up, and is deleted.

@@ -6,6 +6,6 @@
 
 **The cause.** Until format 6 the times of revocations are only in memory.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** It cannot occur, since [no earlier format trades](../one-format-trades.md): under format 5 this build takes no change.
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** `until_the_upgrade_every_change_is_refused_and_reads_are_answered`. Its script could no longer set up, and is deleted.

@@ -288,8 +288,8 @@ enum Action {
     },
     /// Put this build's format version in force, and name the nodes that still run an older build
     ///
-    /// Until then the previous release can be put back. Afterwards a node with an older build stops,
-    /// and catches up once it has been replaced. Read docs/operate/upgrade.md first.
+    /// Until then nothing trades on this build, and the previous release can be put back. A node with
+    /// an older build is cut off, and catches up once it has been replaced. Read docs/operate/upgrade.md first.
     Upgrade {
         /// Give the present default quota to each member that still has the one from before format 7
         #[arg(long)]
