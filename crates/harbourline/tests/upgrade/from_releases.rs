@@ -294,9 +294,18 @@ async fn assert_programs_go_on(saved: Saved) {
         assert_eq!(success(&mut saved.command(&format!("receipt {id} --as bank-a"))), exported);
     }
 
-    let mut python = Command::new("python3");
-    let settled =
-        python.arg(saved.path("python/settle.py")).arg(saved.test.dir()).output().unwrap();
+    // The example grants two mandates that the saved cluster has used. The changelog has what that now needs.
+    let example = saved.path("python/settle.py");
+    let run = || Command::new("python3").arg(&example).arg(saved.test.dir()).output().unwrap();
+    if saved.format == 6 {
+        success(&mut saved.command("mandate revoke central-bank --as bank-a"));
+        success(&mut saved.command("mandate revoke registrar --as bank-b"));
+    } else {
+        assert!(String::from_utf8_lossy(&run().stderr).contains("ID_CONFLICT"));
+        let text = fs::read_to_string(&example).unwrap();
+        fs::write(&example, text.replace("owner.grant(", "# owner.grant(")).unwrap();
+    }
+    let settled = run();
     assert!(settled.status.success(), "{}", String::from_utf8_lossy(&settled.stderr));
     assert!(String::from_utf8_lossy(&settled.stdout).contains("bank-b holds 12901 EUR"));
 

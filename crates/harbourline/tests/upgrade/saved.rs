@@ -37,7 +37,7 @@ pub struct Saved {
     pub test: TestCluster,
     /// This folder has everything that was saved beside the cluster.
     beside: TempDir,
-    format: u32,
+    pub format: u32,
     upgraded_at: Cell<Option<u64>>,
 }
 
