@@ -183,6 +183,13 @@ impl Step<'_> {
                 && self.context.protocol().allows(Feature::FirstUses)
             {
                 FIRST_USES.put(&mut self.db, &account, &at);
+            } else if Offset::ZERO < before.changed_at
+                && before.end() == 0
+                && self.context.is_live()
+                && FIRST_USES.get(&self.db, &account)?.is_none()
+            {
+                // It has had only lots, from before format 6. This is the earliest use that is still known.
+                FIRST_USES.put(&mut self.db, &account, &before.changed_at);
             }
             let mut legs = movement.sends.iter().chain(&movement.receives);
             if holding.end() == before.end() || legs.any(|(_, leg)| leg.lot.is_some()) {

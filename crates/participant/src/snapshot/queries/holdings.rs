@@ -15,7 +15,10 @@ use store::StoreError;
 use crate::reconcile::peer_of;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::pool;
-use crate::state::schema::{Account, FIRST_USES, HOLDERS, HOLDINGS, Holding, LOTS};
+use crate::state::schema::{
+    Account, BUSINESS_DATES_SINCE, ERAS, FIRST_USES, HOLDERS, HOLDINGS, HORIZON, Holding, LOTS,
+    UPGRADED_AT,
+};
 
 /// Which accounts a party asks about.
 pub struct Holdings {
@@ -97,7 +100,25 @@ impl LedgerSnapshot<'_> {
             return Ok(true);
         }
         let first = pool::undone_after(self.db, account, Offset::ZERO).next().transpose()?;
-        Ok(first.is_some_and(|((_, changed_at), _)| changed_at <= at))
+        if first.is_some_and(|((_, changed_at), _)| changed_at <= at) {
+            return Ok(true);
+        }
+        match self.first_uses_known_from()? {
+            known_from if at < known_from => Err(self.context.history_pruned(known_from).into()),
+            _ => Ok(false),
+        }
+    }
+
+    /// Formats 4 and 5 noted no first use. Once their undo rows may be gone, only format 7 tells such accounts from new ones.
+    fn first_uses_known_from(&self) -> Answer<Offset> {
+        let first_era = ERAS.with_prefix(self.db, &()).next().transpose()?;
+        let founded_at = first_era.map_or(Offset::ZERO, |(at, _)| at);
+        let has_always_noted =
+            BUSINESS_DATES_SINCE.get(self.db, &())?.is_some_and(|it| it <= founded_at);
+        if has_always_noted || HORIZON.get(self.db, &())? <= Some(founded_at) {
+            return Ok(Offset::ZERO);
+        }
+        Ok(UPGRADED_AT.get(self.db, &())?.unwrap_or(self.offset))
     }
 
     pub fn contracts(
