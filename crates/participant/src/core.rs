@@ -178,6 +178,7 @@ impl Participant {
                 backing: backing.into(),
                 abandoned: Arc::default(),
                 backlog: Duration::ZERO,
+                replica: 0,
                 earmarks: instructions.scheduler.waitlists.earmarks.clone(),
                 may_have_high_needs,
             },
@@ -196,6 +197,11 @@ impl Participant {
             findings,
             retransmitter: Retransmitter::default(),
         })
+    }
+
+    /// Tells it from its twins. Call it before the first batch.
+    pub fn set_replica(&mut self, replica: u8) {
+        self.context.replica = replica;
     }
 
     /// Where the stream must resume.

@@ -5,12 +5,13 @@
 //! here never changes. One that format 7 has kept stays in the core, and serves both.
 
 mod allegements;
-mod census;
+pub(crate) mod census;
 mod changes;
 mod held_coordinations;
 mod priorities;
 mod repetitions;
 pub(crate) mod restatements;
+pub(crate) mod roll_call;
 
 use base::version::{Feature, Protocol};
 use ledger::Offset;
@@ -73,6 +74,9 @@ impl Step<'_> {
         }
         if begins(Feature::StableOffers) {
             self.take_census(now)?;
+            if before.allows(Feature::Offers) && self.context.is_live() {
+                self.begin_roll_call();
+            }
         }
         // So nothing that was approved under one format commits under another.
         if protocol > before && self.context.is_live() {

@@ -7,8 +7,8 @@ use store::{Read, StoreError};
 
 pub use crate::state::schema::OfferChange;
 use crate::state::schema::{
-    Advice, Census, Disclosure, OFFER_ALLOWANCES, OFFER_FATES, OfferFate, OfferId, OfferKey,
-    OfferName, OfferRecord,
+    Advice, Census, Disclosure, OFFER_ALLOWANCES, OfferFate, OfferId, OfferKey, OfferName,
+    OfferRecord,
 };
 use crate::{Context, Notice};
 
@@ -45,6 +45,8 @@ pub enum OfferNotice {
     Closure(OfferName),
     /// [`Self::Made`], with the party's note. One without a note takes this form too, so that sizes do not tell.
     MadeWithNote { offer: Offer, id: OfferId, release: Option<Release>, note: ledger::OfferNote },
+    /// From a replica to its member: it has logged all that this many different censuses have called for.
+    Present { replica: u8, censuses: u64 },
 }
 
 /// How an offer stands at one replica.
@@ -53,13 +55,6 @@ pub struct Restatement {
     pub name: OfferName,
     pub standing: OfferChange,
     pub fate: OfferFate,
-}
-
-pub(crate) fn restatement(db: &dyn Read, record: &OfferRecord) -> Result<Restatement, StoreError> {
-    let name = (record.offer.terms.party.clone(), record.offer.reference.clone());
-    // An offer without a row had ended by then.
-    let fate = OFFER_FATES.get(db, &name)?.unwrap_or(OfferFate::of(record));
-    Ok(Restatement { name, standing: OfferChange::standing(record), fate })
 }
 
 impl From<OfferNotice> for Notice {

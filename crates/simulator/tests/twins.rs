@@ -22,6 +22,8 @@ use stream::MemberId;
 struct Twins {
     stage: Stage,
     resting: MemoryStore,
+    /// The number of the one that runs.
+    replica: u8,
 }
 
 impl Twins {
@@ -30,7 +32,7 @@ impl Twins {
         let full = OfferAllowance { kept: 16_384, ..Default::default() };
         let resting = Stage::after(include_bytes!("formats/stages/market-5.bin"))
             .altered_disk("a", |db| OFFER_ALLOWANCES.put(db, &member("b"), &full));
-        Self { stage: Stage::after(recording), resting }
+        Self { stage: Stage::after(recording), resting, replica: 0 }
     }
 
     fn make(&mut self, reference: &str, text: &str) {
@@ -39,7 +41,11 @@ impl Twins {
 
     fn swap(&mut self) {
         let disk = std::mem::replace(&mut self.resting, self.stage.disk("a"));
+        self.replica = 1 - self.replica;
+        self.stage.pause("a");
         self.stage.restart("a", disk);
+        self.stage.core_mut("a").set_replica(self.replica);
+        self.stage.wake("a");
     }
 
     fn take_turns(&mut self) {
@@ -98,7 +104,7 @@ fn a_change_reaches_its_own_offer_at_a_twin_that_numbers_offers_otherwise() {
     stage.fund("a", "1000 EUR");
     let ahead = OfferCounts { offers: 1, changes: 0 };
     let resting = stage.altered_disk("a", |db| OFFER_COUNTS.put(db, &party("a"), &ahead));
-    let mut twins = Twins { stage, resting };
+    let mut twins = Twins { stage, resting, replica: 0 };
     twins.make("meant", "a receives b 1 BOND for 9 EUR");
     twins.make("mistake", "a receives b 2 BOND for 9 EUR");
     twins.stage.cancel_offer("a", "mistake").unwrap();
@@ -120,7 +126,7 @@ fn the_upgrade_ends_stranded_timers_and_twins_that_then_agree_keep_their_numbers
         POSITION.put(db, &(), &(me, position));
     });
     stage.pass_to(after);
-    let mut twins = Twins { stage, resting };
+    let mut twins = Twins { stage, resting, replica: 0 };
     let ended = |stage: &Stage| {
         let changes = stage.offer_changes("a", Offset::ZERO).unwrap();
         let overdue = EXPIRIES.between(&*stage.disk("a").snapshot(), &Offset::ZERO, &after).count();
@@ -224,4 +230,42 @@ fn a_late_census_gives_no_offer_a_number_that_another_has_had() {
     assert!(twins.stage.offer("a", "before").number > used);
     let [one, other] = twins.both(listed);
     assert_eq!(one, other);
+}
+
+#[test]
+fn an_offer_that_one_twin_has_cancelled_does_not_settle_at_the_other_however_late_the_first_is() {
+    // `b` has offered 50 BOND as `early`. `a` has offered 7 EUR as `sale`, and has cancelled that at one twin.
+    let mut twins =
+        Twins::of_which_one_was_full(include_bytes!("formats/stages/cancelled-at-one-5.bin"));
+    twins.stage.registry.roster.certificates.insert(member("a"), vec![Default::default(); 2]);
+    twins.stage.publish_registry();
+    twins.swap();
+    assert_ne!(twins.stage.offer("a", "sale").state, Cancelled);
+    twins.stage.upgrade();
+    twins.make("purchase", "b receives a 7 EUR");
+    for text in ["a delivers b 3 EUR", "b receives a 3 EUR"] {
+        twins.make("new", text);
+    }
+    (0..3600).for_each(|_| twins.stage.pass_to(twins.stage.now().plus(Duration::from_millis(100))));
+    assert_eq!(twins.stage.offer("a", "new").state, Settled);
+    assert_eq!(twins.stage.balance("a", "EUR", "mint"), 997);
+
+    twins.take_turns();
+    assert_eq!(twins.stage.balance("a", "EUR", "mint"), 997);
+    assert_eq!(twins.both(|stage| stage.offer("a", "sale").settled_quantity), [0; 2]);
+}
+
+#[test]
+fn an_offer_from_before_the_upgrade_settles_once_each_twin_has_answered() {
+    // `b` has released all 1000 BOND of `r`, for which `a` can pay only in part. It may pay `c`.
+    let mut stage = Stage::after(include_bytes!("formats/stages/part-5.bin"));
+    stage.registry.roster.certificates.insert(member("a"), vec![Default::default(); 2]);
+    stage.publish_registry();
+    let mut twins = Twins { resting: stage.disk("a"), stage, replica: 0 };
+    twins.stage.upgrade();
+    twins.stage.fund("a", "1500 EUR");
+    (0..3000).for_each(|_| twins.stage.pass_to(twins.stage.now().plus(Duration::from_secs(1))));
+    assert_eq!(twins.stage.offer("a", "r").settled_quantity, 0);
+    twins.take_turns();
+    assert_eq!(twins.both(|stage| stage.offer("a", "r").state), [Settled; 2]);
 }

@@ -14,6 +14,8 @@ use commit::codec::encode;
 use ledger::{Offset, Party};
 use store::{Read, StoreError};
 
+use super::restatements::unstated;
+use super::roll_call;
 use crate::core::Step;
 use crate::core::offer::life_cycle::{next_timer, timer};
 use crate::state::book::{Book, BookEntry};
@@ -23,6 +25,7 @@ use crate::state::schema::{
     Timer, UNLOGGED_CENSUS, UNTOLD_OFFERS,
 };
 use crate::state::table::{Key, Row, Table};
+use crate::{Context, OfferNotice};
 
 impl Step<'_> {
     /// For the offset of the upgrade.
@@ -53,9 +56,26 @@ impl Step<'_> {
         Ok(())
     }
 
-    pub(crate) fn on_census(&mut self, census: &Census, now: Offset) -> Result<(), StoreError> {
+    /// For what one of this member's replicas has logged about it.
+    pub(crate) fn on_word_of_twin(
+        &mut self,
+        notice: &OfferNotice,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        match notice {
+            OfferNotice::Census(census) => self.on_census(census, now),
+            OfferNotice::Restated(all) => {
+                all.iter().try_for_each(|it| self.on_restatement(it, now))
+            }
+            OfferNotice::Present { replica, censuses } => self.on_answer(*replica, *censuses),
+            _ => Ok(()),
+        }
+    }
+
+    fn on_census(&mut self, census: &Census, now: Offset) -> Result<(), StoreError> {
         if UNLOGGED_CENSUS.get(&self.db, &())?.is_some_and(|own| own.digest == census.digest) {
             UNLOGGED_CENSUS.delete(&mut self.db, &());
+            self.instructions.reminders.wake();
         }
         let mut logged = LOGGED_CENSUSES.get(&self.db, &())?.unwrap_or_default();
         if logged.iter().any(|it| it.digest == census.digest) {
@@ -69,7 +89,7 @@ impl Step<'_> {
         }
         logged.push(Census { last_number, ..*census });
         LOGGED_CENSUSES.put(&mut self.db, &(), &logged);
-        Ok(())
+        self.void_answers()
     }
 
     /// Each party's numbers begin after `taken`. It returns the highest.
@@ -131,6 +151,13 @@ impl Step<'_> {
         UNTOLD_OFFERS.delete(&mut self.db, key);
         Ok(())
     }
+}
+
+/// What this replica has yet to log about it.
+pub fn owed_to_twins(db: &dyn Read, context: &Context) -> Result<Vec<OfferNotice>, StoreError> {
+    let census = UNLOGGED_CENSUS.get(db, &())?.map(OfferNotice::Census);
+    let stated = Some(unstated(db)?).filter(|it| !it.is_empty()).map(OfferNotice::Restated);
+    Ok([census, stated, roll_call::answer(db, context)?].into_iter().flatten().collect())
 }
 
 fn rows<K: Key, V: Row>(

@@ -10,12 +10,13 @@
 
 use std::time::Duration;
 
+use base::Bound;
 use ledger::{Controls, Offset};
 use store::{Read, StoreError};
 
 use crate::core::Step;
 use crate::core::offer::life_cycle::{case_of, offer_key};
-use crate::offer_notice::{OfferChange, Restatement, restatement};
+use crate::offer_notice::{OfferChange, Restatement};
 use crate::state::schema::{
     DISPUTED_OFFERS, OFFER_FATES, OFFERS, OPEN_OFFERS, OfferFate, OfferKey, OfferRecord, POSITION,
     UNSTATED_OFFERS,
@@ -23,6 +24,8 @@ use crate::state::schema::{
 
 /// How long the alarm stands for a merge, which may itself have ended the offer.
 const MERGE_IS_NAMED_FOR: Duration = Duration::from_secs(24 * 3600);
+/// In one round.
+const MAX_RESTATEMENTS: Bound = Bound::window(64, 1);
 
 impl Step<'_> {
     /// For the offset at which the replicas are found to differ. Their fates are compared as of there.
@@ -35,7 +38,7 @@ impl Step<'_> {
         }
     }
 
-    pub(crate) fn on_restatement(
+    pub(super) fn on_restatement(
         &mut self,
         stated: &Restatement,
         now: Offset,
@@ -96,6 +99,23 @@ impl Step<'_> {
             None => Ok(()),
         }
     }
+}
+
+fn restatement(db: &dyn Read, record: &OfferRecord) -> Result<Restatement, StoreError> {
+    let name = (record.offer.terms.party.clone(), record.offer.reference.clone());
+    // An offer without a row had ended by then.
+    let fate = OFFER_FATES.get(db, &name)?.unwrap_or(OfferFate::of(record));
+    Ok(Restatement { name, standing: OfferChange::standing(record), fate })
+}
+
+/// The next of those that this replica owes.
+pub(super) fn unstated(db: &dyn Read) -> Result<Vec<Restatement>, StoreError> {
+    let mut stated = Vec::new();
+    for row in UNSTATED_OFFERS.with_prefix(db, &()).take(MAX_RESTATEMENTS.get()) {
+        let record = offer_key(db, &row?.0)?.map(|key| OFFERS.get(db, &key)).transpose()?;
+        stated.extend(record.flatten().map(|it| restatement(db, &it)).transpose()?);
+    }
+    Ok(stated)
 }
 
 fn merged(own: OfferChange, other: OfferChange) -> OfferChange {

@@ -263,6 +263,12 @@ impl Look {
         // One that the core has put in no waitlist needs no turn. A recount would not put it there either.
         let is_let_through = self.has_turn() || match_state.life.lack.is_none();
         let mut found = match_state.assess(db, context, is_let_through, now)?;
+        // Its attempts would all be postponed. The last answer brings a rescan.
+        if matches!(found.next, Some((_, FollowUp::Release | FollowUp::Assemble)))
+            && crate::legacy::roll_call::holds_up(db, context, &self.case)?
+        {
+            return Ok(Finding::Nothing);
+        }
         if let Some(waits) = self.wait_for_turn(match_state, &found, db, snapshot)? {
             return Ok(waits);
         }

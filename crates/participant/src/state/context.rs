@@ -27,6 +27,8 @@ pub struct Context {
     pub abandoned: Arc<[Abandoned]>,
     /// How long overload is holding back the trades that this node has ready. No vote depends on it either.
     pub backlog: Duration,
+    /// Which of its member's replicas this is. Nor does any on that.
+    pub(crate) replica: u8,
     pub(crate) earmarks: Arc<Earmarks>,
     /// If this is false, no instruction here has a high priority, and the others need not look for one.
     pub(crate) may_have_high_needs: bool,

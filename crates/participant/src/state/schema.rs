@@ -307,6 +307,8 @@ pub const OFFER_ALLOWANCES: Table<MemberId, OfferAllowance> = Table::new(b'5');
 pub const UNLOGGED_CENSUS: Table<(), Census> = Table::new(0x01);
 /// The different ones that the log has, each with the last number that reading it left in use.
 pub const LOGGED_CENSUSES: Table<(), Vec<Census>> = Table::new(0x02);
+/// The replicas that have [answered](crate::legacy::roll_call), until all have.
+pub const ROLL_CALL: Table<(), BTreeSet<u8>> = Table::new(0xa0);
 /// How offers stood here when the replicas were last found to differ.
 pub const OFFER_FATES: Table<OfferName, OfferFate> = Table::new(0x03);
 /// Those that this replica has yet to restate.

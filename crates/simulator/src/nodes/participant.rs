@@ -350,10 +350,11 @@ impl ParticipantNode {
             "stores used before they were whole",
             (!store.is_whole()).into(),
         );
-        let core = match Participant::open(member, keys, governance, self.disk.watch(&store)) {
+        let mut core = match Participant::open(member, keys, governance, self.disk.watch(&store)) {
             Ok(core) => core,
             Err(fault) => return self.recover_from(env, fault, store.is_whole()),
         };
+        core.set_replica(self.node.replica);
         let epochs = match core.epochs() {
             Ok(epochs) => epochs,
             Err(fault) => return self.recover_from(env, fault, store.is_whole()),

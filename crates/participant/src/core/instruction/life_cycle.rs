@@ -435,6 +435,8 @@ impl Step<'_> {
             claims.is_postponed |=
                 crate::freeze::has_instruction(&self.db, self.context, case, life)?;
             claims.is_postponed |= self.is_needless_part(case, trade.legs(), now)?;
+            claims.is_postponed |=
+                crate::legacy::roll_call::holds_up(&self.db, self.context, case)?;
             claims.agreed.insert(case.0.clone());
         } else {
             claims.is_barred |= has_a_say;

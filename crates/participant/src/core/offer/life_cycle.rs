@@ -92,11 +92,10 @@ impl Step<'_> {
                 let Some(key) = offer_key(&self.db, name)? else { return Ok(()) };
                 self.on_offer_notice(&OfferNotice::Advised { key, told: *told }, delivery)
             }
-            OfferNotice::Census(census) if delivery.sender == self.context.me() => {
-                self.on_census(census, now)
-            }
-            OfferNotice::Restated(all) if delivery.sender == self.context.me() => {
-                all.iter().try_for_each(|it| self.on_restatement(it, now))
+            OfferNotice::Census(_) | OfferNotice::Restated(_) | OfferNotice::Present { .. }
+                if delivery.sender == self.context.me() =>
+            {
+                self.on_word_of_twin(notice, now)
             }
             _ => Ok(()),
         }

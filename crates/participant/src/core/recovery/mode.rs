@@ -141,7 +141,8 @@ impl Participant {
         self.mode = Mode::SeekingLegs(hold.into());
         self.findings = Findings { doubts_key_fates: false, ..old.findings };
         self.retransmitter = old.retransmitter;
-        self.context.abandoned = old.context.abandoned;
+        (self.context.abandoned, self.context.replica) =
+            (old.context.abandoned, old.context.replica);
         Ok(())
     }
 

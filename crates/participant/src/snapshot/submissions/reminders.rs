@@ -7,20 +7,19 @@ use base::Bound;
 use ledger::{Instrument, Offset, Party, Revocation, Term};
 use stream::{MemberId, Submission};
 
-use crate::offer_notice::restatement;
+use crate::legacy::census;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
-    EARLY_DEADLINES, INSTRUCTION_RECORDS, InstructionKey, LATE_DEADLINES, UNLOGGED_CENSUS,
-    UNSTATED_OFFERS, UNTOLD_CANCELLATIONS, UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS,
+    EARLY_DEADLINES, INSTRUCTION_RECORDS, InstructionKey, LATE_DEADLINES, UNTOLD_CANCELLATIONS,
+    UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS,
 };
 use crate::state::table::{Key, Row, Table};
-use crate::{Notice, OfferNotice, SideRecord, SideState};
+use crate::{Notice, SideRecord, SideState};
 
 /// For each member, in one round.
 const MAX_CANCELLATIONS: Bound = Bound::window(16, 1);
 const MAX_EXPIRIES: Bound = Bound::window(256, 1);
 const MAX_REVOCATIONS: Bound = Bound::window(256, 1);
-const MAX_RESTATEMENTS: Bound = Bound::window(64, 1);
 
 /// A member, and the first of its rows.
 type Owed<K, V> = (MemberId, Vec<(K, V)>);
@@ -70,7 +69,7 @@ impl LedgerSnapshot<'_> {
                 reminders.push(self.notices(notices, &("expiry", row, since), Offset::MAX)?);
             }
         }
-        for notice in self.owed_to_twins()? {
+        for notice in census::owed_to_twins(self.db, self.context)? {
             reminders
                 .push(self.note_to_self(notice.clone().into(), &notice, Offset::MAX)?.urgent());
         }
@@ -85,19 +84,6 @@ impl LedgerSnapshot<'_> {
             SideState::Expired { deadline: deadlines.min().filter(|it| *it <= self.offset) };
         Ok(SideRecord::ended(case.clone(), term.unwrap_or(Term::Once(self.offset)), state, [to])
             .into())
-    }
-
-    fn owed_to_twins(&self) -> Answer<Vec<OfferNotice>> {
-        let mut stated = Vec::new();
-        for row in UNSTATED_OFFERS.with_prefix(self.db, &()).take(MAX_RESTATEMENTS.get()) {
-            let ((party, reference), ()) = row?;
-            if let Some((_, record)) = self.find_offer(&party, &reference)? {
-                stated.push(restatement(self.db, &record)?);
-            }
-        }
-        let stated = (!stated.is_empty()).then_some(OfferNotice::Restated(stated));
-        let census = UNLOGGED_CENSUS.get(self.db, &())?.map(OfferNotice::Census);
-        Ok(census.into_iter().chain(stated).collect())
     }
 
     fn first_rows<K: Key, V: Row>(
