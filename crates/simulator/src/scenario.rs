@@ -116,7 +116,7 @@ pub const GOVERNED_OFFER_SEEDS: Range<u64> = 64_500_000_000..64_600_000_000;
 /// From this seed on, a run has four or six sequencers. It has the scenario of the seed that is so much smaller,
 /// with one replica more.
 pub const FIRST_EVEN_SEED: u64 = 100_000_000_000;
-/// In these the ledger is founded in the oldest format, and governance upgrades it in mid-storm.
+/// In these the ledger is founded in the oldest format, and governance upgrades it early in the storm.
 pub const UPGRADE_SEEDS: Range<u64> = 70_000_000_000..71_000_000_000;
 /// In these, instructions have dates, holds and priorities, are amended, and keep to a calendar. A fifth end in a disaster.
 pub const CONTROL_SEEDS: Range<u64> = 72_000_000_000..73_000_000_000;

@@ -45,8 +45,6 @@ pub enum Feature {
     SyncedThrough,
     /// Replicas tell their leader of the members that cannot reach it, and it gives way.
     UnreachedLeader,
-    /// A replica adds up lost changes that come in several requests. The link's version decides, as the log is halted.
-    SeveralReplays,
     /// A member can ask the leader where each replica's log ends.
     LogEnds,
     /// The receipt of a netted trade names its own version.
@@ -102,7 +100,6 @@ impl Feature {
             Self::WitnessedAbsence => Version(6),
             Self::SyncedThrough => Version(6),
             Self::UnreachedLeader => Version(6),
-            Self::SeveralReplays => Version(6),
             Self::LogEnds => Version(6),
             Self::NettedReceiptVersion => Version(6),
             Self::StaleSignatures => Version(6),

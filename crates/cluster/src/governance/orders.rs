@@ -5,11 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use base::version::{Feature, Mismatch, Version};
 use ledger::Offset;
 use link::ask_once;
 use shell::tls::Tls;
-use shell::{Addresses, TlsFiles};
+use shell::{Addresses, };
 use stream::wire::{MAX_REPLAY_WEIGHT, Reply, Request, Resumption};
 use stream::{Approval, Charter, MAX_SUBMISSION_BYTES, Order, Submission, Ticket};
 
@@ -43,30 +42,6 @@ impl Replicas {
             addresses: Addresses::new(addresses),
             lost: Vec::new(),
         })
-    }
-
-    /// A replica that kept only some of the `lost` changes would let members trade before the rest.
-    async fn with_lost(self, lost: &[Submission], files: &TlsFiles) -> Result<Self, ClusterError> {
-        if replays(lost).count() <= 1 {
-            return Ok(Self { lost: lost.to_vec(), ..self });
-        }
-        let needed = Feature::SeveralReplays.since();
-        for replica in 0..self.count {
-            let dialling = self.addresses.dial(&self.tls, replica);
-            if let Ok(Ok(link)) = tokio::time::timeout(REPLY_PATIENCE, dialling).await
-                && link.version() < Some(needed)
-            {
-                let message = format!(
-                    "nothing has been changed, as sequencer-{replica} runs a build from before format version \
-                     {needed}, for which the lost changes of governance are too large. Start every sequencer \
-                     on this build, and give the same command again."
-                );
-                return Err(ClusterError::new(Mismatch::CODE, message));
-            }
-        }
-        // One that has not answered may yet come up on an older build.
-        let tls = Tls::load_as(files, needed..=Version::newest())?;
-        Ok(Self { lost: lost.to_vec(), tls, ..self })
     }
 
     /// `None` if it does not answer.
@@ -133,7 +108,7 @@ pub(super) async fn give(
             let lost = changes::made_after(lost_after, cluster.dir(), &credentials)?;
             // Any that do not fit are sent once the log has been resumed.
             let first = &lost[..count_within(MAX_REPLAY_WEIGHT, &lost)];
-            let replicas = replicas.with_lost(first, &credentials.tls).await?;
+            let replicas = Replicas { lost: first.to_vec(), ..replicas };
             let mut resumed = resume_log(&replicas, Some(lost_after), approval).await?;
             if let Resumed::At { offset, changes, are_restored, ticket, .. } = &mut resumed {
                 if !lost.is_empty() {

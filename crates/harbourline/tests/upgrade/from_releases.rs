@@ -10,6 +10,7 @@ use shell::Health;
 
 use super::saved::Saved;
 use crate::postgres::Postgres;
+use crate::support::disaster::tell_the_ticket;
 use crate::support::{PATIENCE, binary, eventually, failure, success};
 
 const PARTICIPANTS: [&str; 5] =
@@ -115,6 +116,7 @@ for_each_format! {
     nothing_is_stored_that_the_release_refuses_until_governance_upgrades: assert_keeps_its_format,
     members_that_come_late_or_with_only_their_backups_catch_up: assert_late_members_catch_up,
     a_crash_of_every_node_at_each_step_of_the_upgrade_loses_nothing: assert_survives_crashes,
+    a_ledger_that_has_halted_is_upgraded_by_its_resumption: assert_resumes,
     the_receipts_the_feed_and_the_python_client_go_on_working: assert_programs_go_on,
 }
 
@@ -249,6 +251,33 @@ async fn assert_late_members_catch_up(saved: Saved) {
     saved.lose_disk("bank-a");
     saved.test.bring_up("bank-a").await;
     assert_eq!(contracts(), before);
+}
+
+/// Only one sequencer has kept its disk, so the ledger cannot order `govern upgrade`.
+async fn assert_resumes(saved: Saved) {
+    let cluster = saved.test.cluster();
+    cluster.nodes_with(Role::Sequencer).skip(1).for_each(|it| saved.lose_disk(&it.name));
+    saved.crash();
+    let resume = |lost_after: &str| {
+        let mut command = saved.command(&format!("govern resume-log --json --lost-after {lost_after}"));
+        serde_json::from_slice::<Value>(&command.output().unwrap().stdout).ok()
+    };
+    let proposed = eventually("the sequencers halt", async || resume("1")).await;
+    let resumed = resume(&proposed["lost_after"].to_string()).unwrap();
+    assert_eq!(resumed["resumed"], true);
+    tell_the_ticket(&saved.test, &resumed);
+    saved.start().await;
+    for node in PARTICIPANTS {
+        let is_upgraded = |it: &String| it.ends_with(&format!("format-version-{}", Version::CURRENT));
+        let is_so = async || saved.files(&format!("nodes/{node}")).into_iter().find(is_upgraded);
+        eventually(&format!("{node} has the upgrade"), is_so).await;
+    }
+
+    let cash = || success(&mut saved.command("balances EUR --as bank-a"))["balances"][0]["amount"].clone();
+    assert_eq!(cash(), 997_049);
+    success(&mut saved.command("mandate grant bank-a EUR XS0001 --limit 9 --for 1h --as bank-b"));
+    saved.trade();
+    assert_eq!(cash(), 997_044);
 }
 
 async fn assert_survives_crashes(saved: Saved) {

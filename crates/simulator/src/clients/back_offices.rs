@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use base::version::{Feature, Protocol};
 use ledger::{
     Code, Coordination, Instruction, InstructionState, InstructionStatus, MAX_ATTEMPTS, Obstacle,
     Offset, Party, Problem, Term, TradeKey, TradeState,
@@ -124,9 +123,8 @@ impl Plan {
     }
 
     /// Whether a node has a documented reason to show it as it does. Otherwise a
-    /// node could get an instruction off its hands by ending it. Only format 4 lets the last attempt fail it.
-    fn explains(&self, status: &InstructionStatus, env: &Environment) -> bool {
-        let has_had_format_4 = env.scenario.founded_under == Protocol::OLDEST;
+    /// node could get an instruction off its hands by ending it.
+    fn explains(&self, status: &InstructionStatus) -> bool {
         let is_used_up = status.attempts.len() >= MAX_ATTEMPTS as usize;
         match status.state {
             InstructionState::Cancelled => self.may_be_cancelled,
@@ -134,9 +132,7 @@ impl Plan {
             InstructionState::Expired | InstructionState::OVERLOADED => {
                 self.settle_by <= status.offset || is_used_up
             }
-            InstructionState::Failed(code) => {
-                code == Code::LotLabelTaken || is_used_up && has_had_format_4
-            }
+            InstructionState::Failed(code) => code == Code::LotLabelTaken,
             _ => true,
         }
     }
@@ -539,13 +535,7 @@ impl Clients {
     fn is_at_rest(&self, env: &Environment, nodes: &Nodes, plan: &Plan) -> Checked<bool> {
         let shown = statuses(env, nodes, &plan.key, &plan.parties)?;
         let any = |state| shown.iter().any(|(_, it)| it.state == state);
-        // Nobody is told of an expiry that came before the upgrade.
-        let upgraded_at = env.witness.log.start_of(Feature::SharedExpiry);
-        let is_stranded = |open| {
-            shown.iter().any(|(_, ended)| {
-                ended.term.is_none_or(|it| upgraded_at < it.end()) && waits_in_vain(open, ended)
-            })
-        };
+        let is_stranded = |open| shown.iter().any(|(_, ended)| waits_in_vain(open, ended));
         if any(InstructionState::InFlight) || shown.iter().any(|(_, it)| is_stranded(it)) {
             return Ok(false);
         } else if let Some(until) = plan.mixed_until {
@@ -657,7 +647,7 @@ impl Clients {
                 "it was too late to cancel {id}, which has neither settled nor failed"
             );
             for (_, status) in &shown {
-                require!(plan.explains(status, env), "{id} has ended for no reason: {status:?}");
+                require!(plan.explains(status), "{id} has ended for no reason: {status:?}");
                 let is_settled = status.state == InstructionState::Settled;
                 // Its own instruction came after the trade, and so was turned away.
                 let is_left_out =

@@ -74,7 +74,8 @@ impl GovernanceNode {
             plan(env.dice.up_to(scenario.calm_at), Change::DecisionTimeout(timeout));
         }
         if scenario.founded_under < Protocol::default() {
-            plan(env.dice.up_to(scenario.calm_at), Change::Upgrade(Protocol::default()));
+            // It comes early, since nothing trades until then.
+            plan(env.dice.up_to(scenario.calm_at) / 4, Change::Upgrade(Protocol::default()));
         }
         if scenario.calendar_moves > 0 {
             plan(Duration::ZERO, Change::SetCalendar(days_across_the_storm(env)));

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 
-use base::version::Feature;
 use ledger::{
     InstructionState as State, InstructionStatus, Obstacle, OfferStatus, Party, TradeKey,
 };
@@ -16,9 +15,9 @@ use crate::nodes::{HostileNode, Nodes};
 
 /// Describes an open instruction whose node believes something else of a counterparty than is so.
 pub fn of_instructions(env: &Environment, nodes: &Nodes) -> Checked<Option<String>> {
-    let (all, since) = (instructions(env, nodes)?, env.witness.log.start_of(Feature::AgreeingEnds));
+    let all = instructions(env, nodes)?;
     let is_judged = |it: &&InstructionStatus| {
-        it.filed_at > Some(since) && it.term.is_some_and(|it| it.retries())
+        it.filed_at.is_some() && it.term.is_some_and(|it| it.retries())
     };
     for sides in all.values() {
         for own in sides
