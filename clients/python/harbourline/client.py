@@ -586,7 +586,7 @@ class Client:
 
         def close(times: Json) -> TradeStatus:
             """The same call would get a later deadline if it were made again."""
-            return parse(TradeStatus, self._call_tied(path, request | times, "close_if_refused", True))
+            return parse(TradeStatus, self._persist(path, request | times | {"close_if_refused": True}, lambda answer: True))
 
         def send_by_span(deadline: int) -> TradeStatus:
             status = send(expires_at, deadline)
@@ -631,16 +631,12 @@ class Client:
         will_do: Callable[[Json], bool],
         *,
         waits_for_quota: bool = True,
-        optional: str = "",
     ) -> Json:
-        """The `optional` field is left out only at a replica that has said that it does not know it."""
-        reduced: dict[int, Json] = {}
         backoff, gives_up_at = Backoff(), time.monotonic() + self.patience.total_seconds()
         may_be_out, seen, twins_left = False, self._seen, self._transport.replica_count - 1
         while True:
-            replica = self._transport.replica
             try:
-                with closing(self._transport.lines(path, reduced.get(replica, request))) as lines:
+                with closing(self._transport.lines(path, request)) as lines:
                     answer = next(lines)
                 self._seen = max(self._seen, int(answer.get("offset", 0)))
                 if path in CHANGES and _is_behind(answer, seen):
@@ -651,11 +647,6 @@ class Client:
             except Problem as problem:
                 if path in CHANGES and not isinstance(problem, NotDialled):
                     may_be_out |= problem.code in ("UNAVAILABLE", "INTERNAL")
-                lacks_field = may_be_outdated(problem) and f"`{optional}`" in problem.message
-                may_drop = bool(reduced) or not may_be_out
-                if lacks_field and may_drop and replica not in reduced:
-                    reduced[replica] = {name: value for name, value in request.items() if name != optional}
-                    continue
                 if may_be_outdated(problem) and twins_left:
                     twins_left -= 1
                     continue
@@ -713,7 +704,7 @@ class Client:
         }
 
     def _calendar_before_change(self) -> list[BusinessDay]:
-        return parse(list[BusinessDay], self._call_tied("/v1/calendar", {}, "before_change", True)["days"])
+        return parse(list[BusinessDay], self._persist("/v1/calendar", {"before_change": True}, lambda answer: True)["days"])
 
     def _amend(self, path: str, amendment: Json, **name: str) -> Json:
         """Every try has one id and, unless it is a hold without a deadline, one `as_of`, by which the log decides."""
@@ -744,10 +735,6 @@ class Client:
         """An offset that follows every change which was confirmed before this call."""
         purpose = "before_change" if counts_with_holds else "before_ordinary_change"
         return int(self._persist("/v1/offset", {purpose: True}, lambda answer: True)["offset"])
-
-    def _call_tied(self, path: str, request: Json, field: str, value: object) -> Json:
-        """Adds a field by which the log orders changes. A node that does not know it is asked without."""
-        return self._persist(path, request | {field: value}, lambda answer: True, optional=field)
 
     def _ask(self, path: str, at_least: int, **request: str) -> Json:
         return self.call(path, party=self.party, min_offset=max(at_least, self._seen), **request)

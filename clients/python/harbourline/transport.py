@@ -112,11 +112,6 @@ class Transport:
     def replica_count(self) -> int:
         return len(self._hosts)
 
-    @property
-    def replica(self) -> int:
-        """The one that gets the next call."""
-        return self._selection.replica
-
     def lines(self, path: str, request: Json) -> Generator[Json, None, None]:
         """Yields each line of the answer. A call has one, and a stream has no last one."""
         _refuse_rounded(request)

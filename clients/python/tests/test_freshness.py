@@ -9,7 +9,6 @@ from test_client import client
 
 from harbourline import Problem
 from harbourline.messages import Json
-from harbourline.transport import NotDialled
 
 
 class FreshnessTest(unittest.TestCase):
@@ -34,25 +33,3 @@ class FreshnessTest(unittest.TestCase):
         with self.assertRaises(Problem) as refusal:
             client("bank-c").call("/v1/balances", party="bank-c", at={"at_most": 1})
         self.assertEqual(refusal.exception.code, "INVALID_REQUEST")
-
-    def test_a_field_that_one_twin_does_not_know_still_reaches_the_other(self) -> None:
-        grantor, sent = client("bank-c"), []
-        unknown = Problem("INVALID_REQUEST", "`as_of` is not one of its fields")
-        transport = mock.Mock(replica=0, replica_count=2)
-
-        def old_and_new(_path: str, request: Json) -> Iterator[Json]:
-            """The new twin is away until the old one has lost an answer."""
-            is_old, transport.replica = transport.replica == 0, 1 - transport.replica
-            if is_old and "as_of" in request:
-                raise unknown
-            if not is_old and not sent:
-                raise NotDialled("It is down")
-            sent.append(request)
-            if is_old:
-                raise Problem("UNAVAILABLE", "The answer is lost", retryable=True)
-            yield {}
-
-        transport.lines = old_and_new
-        with mock.patch.object(grantor, "_transport", transport):
-            grantor._call_tied("/v1/set-mandates", {}, "as_of", 7)
-        self.assertEqual(sent, [{}, {"as_of": 7}])

@@ -22,7 +22,6 @@ use crate::cached::Cached;
 use crate::clock::Reading;
 use crate::doubt::Doubt;
 use crate::exchange::{Answered, Lane};
-use crate::releases::Need;
 use crate::replica::{Connection, Replica};
 use crate::retry::Backoff;
 use crate::{Profile, problems, selection};
@@ -179,7 +178,7 @@ impl Client {
     }
 
     /// For a call that changes nothing.
-    pub(crate) async fn call<Q: Message + Clone + 'static, A, F>(
+    pub(crate) async fn call<Q: Message + Clone, A, F>(
         &self,
         message: Q,
         method: impl Fn(LedgerClient<Channel>, Request<Q>) -> F,
@@ -191,7 +190,7 @@ impl Client {
     }
 
     /// For a call that changes something. Its error must pass through `doubt` on its way to the caller.
-    pub(crate) async fn change<Q: Message + Clone + 'static, A, F>(
+    pub(crate) async fn change<Q: Message + Clone, A, F>(
         &self,
         message: Q,
         doubt: &Doubt,
@@ -200,8 +199,7 @@ impl Client {
     where
         F: Future<Output = Result<Response<A>, Status>>,
     {
-        let need = Need::of(&message);
-        self.within_bounds(message.encoded_len(), need, doubt, move |connection| {
+        self.within_bounds(message.encoded_len(), doubt, move |connection| {
             let mut request = self.authorized(message.clone());
             if let Some(ticket) = self.ticket {
                 let value = ticket.to_string().parse().expect("it is hexadecimal");
@@ -226,7 +224,7 @@ impl Client {
         {
             *close_if_refused = self.closes_ids;
         }
-        let (lane, need) = (Lane::of(&call, self.highest_offset()), Need::of_call(&call));
+        let lane = Lane::of(&call, self.highest_offset());
         let request = v1::ExchangeRequest {
             number: 0,
             call: Some(call),
@@ -239,7 +237,7 @@ impl Client {
             (request.encoded_len() + NUMBER_BYTES, self.floor().unwrap_or_default());
         loop {
             let answer: A = self
-                .within_bounds(bytes, need, doubt, |connection| {
+                .within_bounds(bytes, doubt, |connection| {
                     let (exchange, request) =
                         (connection.exchange(lane, || self.authorized(())), &request);
                     async move { exchange.call(request).await }
@@ -283,7 +281,6 @@ impl Client {
     async fn within_bounds<A, F: Future<Output = Result<A, Miss>>>(
         &self,
         request_bytes: usize,
-        need: Option<Need>,
         doubt: &Doubt,
         send: impl Fn(&Connection) -> F,
     ) -> Result<A, Problem> {
@@ -292,7 +289,7 @@ impl Client {
         }
         let turn = self.turn();
         // Boxed, so that callers' futures stay small.
-        let answer = Box::pin(self.try_each_replica(turn, need, doubt, send));
+        let answer = Box::pin(self.try_each_replica(turn, doubt, send));
         tokio::time::timeout(self.timeout, answer).await.unwrap_or_else(|_| {
             self.move_over(turn);
             doubt.raise();
@@ -304,7 +301,6 @@ impl Client {
     async fn try_each_replica<A, F: Future<Output = Result<A, Miss>>>(
         &self,
         mut turn: usize,
-        need: Option<Need>,
         doubt: &Doubt,
         send: impl Fn(&Connection) -> F,
     ) -> Result<A, Problem> {
@@ -314,7 +310,7 @@ impl Client {
             let replica = &self.shared.replicas[turn % self.shared.replicas.len()];
             let miss = match replica.connection().await {
                 Err(problem) => Miss::CannotServe(problem),
-                Ok(connection) => match self.try_once(&connection, need, doubt, &send).await {
+                Ok(connection) => match self.try_once(&connection, doubt, &send).await {
                     Ok(answer) => return Ok(answer),
                     Err(miss) => {
                         if matches!(miss, Miss::Broken(_)) {
@@ -355,13 +351,9 @@ impl Client {
     async fn try_once<A, F: Future<Output = Result<A, Miss>>>(
         &self,
         connection: &Connection,
-        need: Option<Need>,
         doubt: &Doubt,
         send: &impl Fn(&Connection) -> F,
     ) -> Result<A, Miss> {
-        if let Some(need) = need {
-            connection.check(need, || self.authorized(())).await?;
-        }
         send(connection).await.inspect_err(|miss| {
             let (Miss::Broken(problem)
             | Miss::CannotServe(problem)

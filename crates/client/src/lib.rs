@@ -48,7 +48,6 @@ mod pruned;
 mod reads;
 mod receipts;
 mod registry;
-mod releases;
 mod replica;
 mod retry;
 mod selection;

@@ -47,9 +47,7 @@ impl Client {
 
     async fn named(&self, request: v1::GetRegistryRequest) -> Result<Registry, Problem> {
         let ask = || self.get_registry(request.clone());
-        let mut answer = self.not_behind(ask, |it| it.offset).await?;
-        crate::releases::narrow(&mut answer, &request);
-        answer.try_into()
+        self.not_behind(ask, |it| it.offset).await?.try_into()
     }
 
     /// Who issues an instrument. The node does not learn which one was meant, so it may be that of a hidden leg.
@@ -206,7 +204,7 @@ impl Client {
 }
 
 /// Asks for the registry's edition and size, without members or names.
-pub(crate) fn outline(catch_up: bool) -> v1::GetRegistryRequest {
+fn outline(catch_up: bool) -> v1::GetRegistryRequest {
     v1::GetRegistryRequest { catch_up, without_members: true, ..(&NameQuery::default()).into() }
 }
 

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use api::v1::ledger_client::LedgerClient;
@@ -15,11 +14,8 @@ use tonic::Request;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
 use crate::cached::Cached;
-use crate::client::Miss;
 use crate::exchange::{Exchange, Lane};
 use crate::problems;
-use crate::registry::outline;
-use crate::releases::{Need, format_of};
 
 /// Several large updates may be on their way to one reader.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
@@ -41,30 +37,11 @@ pub(crate) struct Replica {
 pub(crate) struct Connection {
     stub: LedgerClient<Channel>,
     exchanges: [Mutex<Option<Arc<Exchange>>>; 2],
-    /// The newest format that the node knows, or 0 until it has been asked.
-    format: AtomicU32,
 }
 
 impl Connection {
     pub fn stub(&self) -> LedgerClient<Channel> {
         self.stub.clone()
-    }
-
-    /// Fails if the node's release is too old for a request. No connection outlives its node's process.
-    pub async fn check(
-        &self,
-        need: Need,
-        authorized: impl FnOnce() -> Request<()>,
-    ) -> Result<(), Miss> {
-        if self.format.load(Relaxed) < need.format {
-            let request = authorized().map(|()| outline(false));
-            let format = format_of(Box::pin(self.stub().get_registry(request)).await?.get_ref());
-            self.format.store(format, Relaxed);
-            if format < need.format {
-                return Err(Miss::Outdated(need.refusal()));
-            }
-        }
-        Ok(())
     }
 
     /// Opened when it is first wanted, and again if the node has refused or ended it.
@@ -146,5 +123,5 @@ async fn dial(address: &str, endpoint: &Endpoint) -> io::Result<Arc<Connection>>
     });
     let channel = endpoint.connect_with_connector(connector).await.map_err(io::Error::other)?;
     let stub = LedgerClient::new(channel).max_decoding_message_size(api::MAX_RESPONSE_BYTES);
-    Ok(Arc::new(Connection { stub, exchanges: Default::default(), format: AtomicU32::new(0) }))
+    Ok(Arc::new(Connection { stub, exchanges: Default::default() }))
 }

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use backup::{BackupStore, Claimant, HOLD_LAPSES_AFTER, Keeper, Limits, Need, RENEW_EVERY, Turn};
-use base::version::{Feature, Protocol};
+use base::version::Protocol;
 use commit::Keyring;
 use envelope::{Keychain, SecretKeys};
 use participant::{Context, GROWING_TABLES};
@@ -172,16 +172,14 @@ impl DiskReports<'_> {
     }
 
     fn keep_earlier_store(&mut self) {
-        let Serving { store, link, state, .. } = self.serving;
+        let Serving { store, link, .. } = self.serving;
         let kept = self.earlier.advance(store, link.archived_through(), &link.log_ends());
         if std::mem::replace(&mut self.keeps_earlier, kept.is_ok())
             && let Err(error) = kept
         {
             tracing::warn!(%error, "earlier states of the store are not being kept");
         }
-        if state.context().keyring.protocol().allows(Feature::LogEnds) {
-            link.ask_for_log_ends();
-        }
+        link.ask_for_log_ends();
     }
 
     /// Goes on reporting for as long as `work` takes, which may be for ever.

@@ -45,10 +45,6 @@ pub enum Feature {
     SyncedThrough,
     /// Replicas tell their leader of the members that cannot reach it, and it gives way.
     UnreachedLeader,
-    /// A member can ask the leader where each replica's log ends.
-    LogEnds,
-    /// The receipt of a netted trade names its own version.
-    NettedReceiptVersion,
     /// Signatures on a retirement, or on one name's reference data, go stale as those on other changes do.
     StaleSignatures,
     /// Twins name an offer by what is the same at both.
@@ -100,8 +96,6 @@ impl Feature {
             Self::WitnessedAbsence => Version(6),
             Self::SyncedThrough => Version(6),
             Self::UnreachedLeader => Version(6),
-            Self::LogEnds => Version(6),
-            Self::NettedReceiptVersion => Version(6),
             Self::StaleSignatures => Version(6),
             Self::StableOffers => Version(6),
             Self::StandingCoordinations => Version(6),

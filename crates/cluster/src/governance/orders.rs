@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use ledger::Offset;
 use link::ask_once;
+use shell::Addresses;
 use shell::tls::Tls;
-use shell::{Addresses, };
 use stream::wire::{MAX_REPLAY_WEIGHT, Reply, Request, Resumption};
 use stream::{Approval, Charter, MAX_SUBMISSION_BYTES, Order, Submission, Ticket};
 

@@ -1,17 +1,12 @@
 //! No field of a request is dropped in silence between a client and a node of different releases.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-
 use api::v1;
 use api::v1::exchange_response::Answer;
-use client::{Client, Holdings, NameQuery, Order, Wait};
 use futures::TryStreamExt;
-use ledger::{Controls, Instruction, Priority, Term};
 use prost::Message;
 
 use crate::helpers::*;
-use crate::stand_in::{Undecoded, exchanged, stand_in};
+use crate::stand_in::{Undecoded, stand_in};
 
 /// Field 1000, with the value 1.
 const UNKNOWN: [u8; 3] = [0xc0, 0x3e, 1];
@@ -57,80 +52,6 @@ async fn a_node_refuses_a_field_that_it_does_not_know_and_an_exchange_goes_on() 
             matches!(&answer, Some(Answer::Problem(it)) if it.code == "INVALID_REQUEST");
         assert_eq!(is_refused, number < 2, "{answer:?}");
     }
-}
-
-/// A stand-in that answers like a released node of this format, and a count of its other calls.
-async fn released(test: &TestCluster, format: u32) -> (client::Profile, Arc<AtomicUsize>) {
-    let raw = Raw::connect(test.profile("bank-a")).await;
-    let whole = raw.stub().get_registry(raw.request(v1::GetRegistryRequest::default())).await;
-    let v1::GetRegistryResponse { members, mut parties, instruments, .. } =
-        whole.unwrap().into_inner();
-    parties.iter_mut().for_each(|it| it.is_issuer &= format > 4);
-    let format_version = if format > 4 { format } else { 0 };
-    let registry = v1::GetRegistryResponse {
-        members,
-        parties,
-        instruments,
-        format_version,
-        ..Default::default()
-    };
-    let calls = Arc::new(AtomicUsize::new(0));
-    let counted = calls.clone();
-    let profile = stand_in(test, move |method, request| match method {
-        "GetRegistry" => registry.encode_to_vec(),
-        "GetOffset" => Vec::new(),
-        _ => {
-            counted.fetch_add(1, SeqCst);
-            let status = Answer::Status(Default::default());
-            if method == "Exchange" { exchanged(request, status) } else { Vec::new() }
-        }
-    });
-    (profile, calls)
-}
-
-#[tokio::test]
-async fn a_node_of_format_4_is_sent_nothing_that_it_would_pass_over() {
-    let test = market().await;
-    let (mut profile, calls) = released(&test, 4).await;
-    let (client, own) = (Client::connect(&profile).await.unwrap(), party("bank-a"));
-    let legs = vec![leg("bank-a", "bank-b", "EUR", 1)];
-    let side = Instruction { party: own.clone(), key: key("bank-b", "t1"), legs, sides: None };
-    let (term, plain) = (Term::SettleBy(Offset(i64::MAX as u64)), Controls::default());
-    let held = Controls { is_held: true, ..plain };
-    for controls in [
-        held,
-        Controls { settle_from: Some(Offset(1)), ..plain },
-        Controls { priority: Priority::High, ..plain },
-        Controls { netting: true, ..plain },
-        Controls { net_funding: true, ..plain },
-    ] {
-        let answer = client.instruct_with(&side, term, controls, Wait::No).await;
-        assert_eq!(failed(answer), Code::InvalidRequest);
-    }
-    let net = Order::net_funded(Order::Plain(purchase("t2", 1)));
-    let codes = [
-        failed(client.send(&net, Offset::MAX, Wait::No).await),
-        failed(client.mandates_to_issuer(&own, &own).await),
-        failed(client.accounts_ever_used(&Holdings::of(&own)).try_next().await),
-        failed(in_time(client.follow_offers(&own, Offset::ZERO).try_next()).await),
-    ];
-    assert_eq!((codes, calls.load(SeqCst)), ([Code::InvalidRequest; 4], 0));
-    client.instruct(&side, term, Wait::No).await.unwrap();
-
-    let euro = NameQuery::of_instruments(["EUR".parse().unwrap()]);
-    let found = client.look_up(&euro).await.unwrap().directory;
-    assert_eq!((found.instruments.iter().count(), found.parties.iter().count()), (1, 1));
-    assert!(found.details.issuers.contains(&party("central-bank")));
-
-    // A twin that has been upgraded takes it.
-    profile.endpoints.extend(test.profile("bank-a").endpoints);
-    let client = Client::connect(&profile).await.unwrap();
-    let give = async || {
-        client.instruct_with(&side, term, held, Wait::No).await.ok()?;
-        test.client("bank-a").await.instruction(&own, &side.key).await.ok()
-    };
-    assert!(eventually("it is taken", give).await.controls.is_held);
-    assert_eq!(calls.load(SeqCst), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

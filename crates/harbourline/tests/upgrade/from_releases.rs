@@ -259,7 +259,8 @@ async fn assert_resumes(saved: Saved) {
     cluster.nodes_with(Role::Sequencer).skip(1).for_each(|it| saved.lose_disk(&it.name));
     saved.crash();
     let resume = |lost_after: &str| {
-        let mut command = saved.command(&format!("govern resume-log --json --lost-after {lost_after}"));
+        let mut command =
+            saved.command(&format!("govern resume-log --json --lost-after {lost_after}"));
         serde_json::from_slice::<Value>(&command.output().unwrap().stdout).ok()
     };
     let proposed = eventually("the sequencers halt", async || resume("1")).await;
@@ -268,12 +269,14 @@ async fn assert_resumes(saved: Saved) {
     tell_the_ticket(&saved.test, &resumed);
     saved.start().await;
     for node in PARTICIPANTS {
-        let is_upgraded = |it: &String| it.ends_with(&format!("format-version-{}", Version::CURRENT));
+        let is_upgraded =
+            |it: &String| it.ends_with(&format!("format-version-{}", Version::CURRENT));
         let is_so = async || saved.files(&format!("nodes/{node}")).into_iter().find(is_upgraded);
         eventually(&format!("{node} has the upgrade"), is_so).await;
     }
 
-    let cash = || success(&mut saved.command("balances EUR --as bank-a"))["balances"][0]["amount"].clone();
+    let cash =
+        || success(&mut saved.command("balances EUR --as bank-a"))["balances"][0]["amount"].clone();
     assert_eq!(cash(), 997_049);
     success(&mut saved.command("mandate grant bank-a EUR XS0001 --limit 9 --for 1h --as bank-b"));
     saved.trade();

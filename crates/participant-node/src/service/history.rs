@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, optional, v1};
-use base::version::{Feature, Version};
 use ledger::{InFlight, Offset, Party, Problem, TradeKey, TradeStatus};
 use participant::LedgerSnapshot;
 
@@ -48,15 +47,7 @@ pub async fn get_receipt(
     let party = caller.reading(&body.party)?;
     let key = trade_key(&party, &body.submitter, &body.trade_id)?;
     reach(shared, &caller, body.min_offset).await?;
-    let mut receipt = v1::Receipt::from(shared.ask(|snapshot| snapshot.receipt(&party, &key))?);
-    // Builds of format 5 take no other version, and may be in use for as long as that format is in force.
-    if !shared
-        .ask(|snapshot| Ok(snapshot.context().protocol()))?
-        .allows(Feature::NettedReceiptVersion)
-    {
-        receipt.version = Version::OF_RECEIPTS.0;
-    }
-    Ok(receipt)
+    Ok(shared.ask(|snapshot| snapshot.receipt(&party, &key))?.into())
 }
 
 pub async fn list_trades_by_id(

@@ -16,9 +16,8 @@ use crate::nodes::{HostileNode, Nodes};
 /// Describes an open instruction whose node believes something else of a counterparty than is so.
 pub fn of_instructions(env: &Environment, nodes: &Nodes) -> Checked<Option<String>> {
     let all = instructions(env, nodes)?;
-    let is_judged = |it: &&InstructionStatus| {
-        it.filed_at.is_some() && it.term.is_some_and(|it| it.retries())
-    };
+    let is_judged =
+        |it: &&InstructionStatus| it.filed_at.is_some() && it.term.is_some_and(|it| it.retries());
     for sides in all.values() {
         for own in sides
             .iter()

@@ -642,7 +642,9 @@ impl TrueLog {
         let deadline = resumed_at.unwrap_or(deadline);
         // Only the hostile member can have a request in flight at the upgrade.
         let upgraded_at = Some(self.start_of(Feature::LiveRules));
-        let deadline = upgraded_at.filter(|it| (update.requested_at..deadline).contains(it)).unwrap_or(deadline);
+        let deadline = upgraded_at
+            .filter(|it| (update.requested_at..deadline).contains(it))
+            .unwrap_or(deadline);
         let verdict = self.verdicts.get(&update.requested_at).copied();
         let is_explained = match update.outcome {
             Outcome::Aborted(Code::TimedOut) => verdict.is_none() && update.offset == deadline,

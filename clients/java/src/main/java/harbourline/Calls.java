@@ -34,7 +34,7 @@ record Calls(Transport transport, String party, Duration patience, AtomicLong se
   private static final int MAX_REQUEST_BYTES = (4 << 20) - 128;
 
   <Q extends Message, A extends Message> A read(MethodDescriptor<Q, A> method, Q request) {
-    return persist(method, request, Need.of(request), new Doubt());
+    return persist(method, request, new Doubt());
   }
 
   /** Fetches each page when the one before has been used up. */
@@ -62,21 +62,20 @@ record Calls(Transport transport, String party, Duration patience, AtomicLong se
 
   /** Fails with the error of the last try. That of a change must then pass through the doubt. */
   <Q extends Message, A extends Message> A persist(
-      MethodDescriptor<Q, A> method, Q given, Need need, Doubt doubt) {
-    return persist(method, given, need, doubt, failure -> needsResealing(given, failure));
+      MethodDescriptor<Q, A> method, Q given, Doubt doubt) {
+    return persist(method, given, doubt, failure -> needsResealing(given, failure));
   }
 
   private <Q extends Message, A extends Message> A persist(
       MethodDescriptor<Q, A> method,
       Q given,
-      Need need,
       Doubt doubt,
       Predicate<ProblemException> isFinal) {
     long floor = seen.get();
     Q request = complete(given);
     Retries retries = retries();
     while (true) {
-      Try<Q, A> current = transport.begin(method, need, retries);
+      Try<Q, A> current = transport.begin(method);
       try (current) {
         current.sendLast(request);
         A answer = current.receive(retries.silence());
@@ -170,7 +169,7 @@ record Calls(Transport transport, String party, Duration patience, AtomicLong se
     // A replica that lags knows the time too.
     var answer =
         new Calls(transport, party, patience, new AtomicLong())
-            .persist(LedgerGrpc.getGetOffsetMethod(), request, Need.NONE, new Doubt(), isFinal);
+            .persist(LedgerGrpc.getGetOffsetMethod(), request, new Doubt(), isFinal);
     observe(answer.getOffset());
     return Math.addExact(answer.getNow(), TimeUnit.MICROSECONDS.convert(span));
   }

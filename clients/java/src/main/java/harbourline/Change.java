@@ -24,14 +24,12 @@ final class Change<Q extends Message, A extends Message> {
 
   private final Calls calls;
   private final MethodDescriptor<Q, A> method;
-  private final Need need;
   private final Doubt doubt = new Doubt();
   private Q request;
 
   Change(Calls calls, MethodDescriptor<Q, A> method, Q request) {
     this.calls = calls;
     this.method = method;
-    need = Need.of(request);
     this.request =
         Ties.tie(
             Fields.spokenFor(calls.party(), request),
@@ -126,7 +124,7 @@ final class Change<Q extends Message, A extends Message> {
   }
 
   private A send() {
-    return calls.persist(method, request, need, doubt);
+    return calls.persist(method, request, doubt);
   }
 
   /** Moves a deadline back by under 64 ms, so that its last digits name the span, as in Rust. */

@@ -53,7 +53,6 @@ final class Exchange {
   private final long floor;
 
   /** One stream takes all the calls, so its node must know the newest field of any. */
-  private Need need = Need.NONE;
 
   private ProblemException lastFailure;
 
@@ -82,8 +81,6 @@ final class Exchange {
                 + " is no change, or has neither an expiry nor a settle-by time.");
       }
       Message change = calls.complete((Message) request.getField(field));
-      Need own = Need.of(change);
-      need = own.format() > need.format() ? own : need;
       ExchangeRequest numbered =
           request.toBuilder().setField(field, change).setNumber(number).build();
       Call call = new Call(numbered, change, new Doubt(), asOf);
@@ -171,7 +168,7 @@ final class Exchange {
 
   private void useOneStream() {
     Try<ExchangeRequest, ExchangeResponse> stream =
-        calls.transport().begin(LedgerGrpc.getExchangeMethod(), need, retries);
+        calls.transport().begin(LedgerGrpc.getExchangeMethod());
     try (stream) {
       send(stream, WINDOW);
       while (!unanswered.isEmpty()) {

@@ -133,7 +133,7 @@ final class Follower<Q extends Message, B extends Message>
     Try<Q, B> current = open;
     while (current == null && !isClosed) {
       try {
-        current = connect(calls.transport().turnWith(Need.of(request), retries));
+        current = connect(calls.transport().turn());
       } catch (ProblemException failure) {
         if (!retries.pauseAfter(failure)) {
           throw failure;

@@ -2,9 +2,7 @@ package harbourline;
 
 import harbourline.v1.LedgerGrpc;
 import harbourline.v1.LedgerOuterClass.GetOffsetRequest;
-import harbourline.v1.LedgerOuterClass.GetRegistryRequest;
 import io.grpc.ClientInterceptor;
-import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -18,8 +16,6 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
@@ -39,9 +35,6 @@ final class Transport implements AutoCloseable {
   private final Supplier<String> token;
   private final String ticket;
   private final Selection selection;
-
-  /** This has the newest format that a node knows, for as long as its connection lasts. */
-  private final Map<ManagedChannel, Integer> formats = new ConcurrentHashMap<>();
 
   /** Probes use this, so that the supplier is never called from their thread. */
   private volatile String lastToken = "";
@@ -95,17 +88,9 @@ final class Transport implements AutoCloseable {
     return channels.size();
   }
 
-  /** Begins one try at a replica whose release has what is needed, or throws why it found none. */
-  <Q, A> Try<Q, A> begin(MethodDescriptor<Q, A> method, Need need, Retries retries) {
-    while (true) {
-      try {
-        return begin(method, turnWith(need, retries));
-      } catch (ProblemException failure) {
-        if (!retries.pauseAfter(failure)) {
-          throw failure;
-        }
-      }
-    }
+  /** Begins one try at the replica whose turn it is. */
+  <Q, A> Try<Q, A> begin(MethodDescriptor<Q, A> method) {
+    return begin(method, turn());
   }
 
   <Q, A> Try<Q, A> begin(MethodDescriptor<Q, A> method, long turn) {
@@ -122,36 +107,8 @@ final class Transport implements AutoCloseable {
     return new Try<>(channel, method, headers(fresh), selection, turn);
   }
 
-  /** Returns the turn of such a replica. It asks each at most once. */
-  long turnWith(Need need, Retries retries) {
-    long first = selection.turn();
-    for (long turn = first; turn < first + channels.size(); turn++) {
-      if (knows(turn, need, retries)) {
-        return turn;
-      }
-      selection.moveOver(turn);
-    }
-    throw need.refusal();
-  }
-
-  private boolean knows(long turn, Need need, Retries retries) {
-    ManagedChannel channel = channels.get(selection.replicaOf(turn));
-    if (formats.getOrDefault(channel, Need.NONE.format()) >= need.format()) {
-      return true;
-    }
-    var asking = begin(LedgerGrpc.getGetRegistryMethod(), turn);
-    try (asking) {
-      asking.sendLast(
-          GetRegistryRequest.newBuilder().setOnlyNamed(true).setWithoutMembers(true).build());
-      var answer = asking.receive(retries.silence());
-      int least = answer.getFormatVersion() == 0 ? 4 : 5;
-      int format = Math.max(answer.getNewestFormatVersion(), least);
-      formats.put(channel, format);
-      channel.notifyWhenStateChanged(ConnectivityState.READY, () -> formats.remove(channel));
-      return format >= need.format();
-    } catch (ProblemException failure) {
-      throw retries.judge(asking, failure);
-    }
+  long turn() {
+    return selection.turn();
   }
 
   private Metadata headers(String token) {

@@ -2,23 +2,16 @@ package harbourline;
 
 import static harbourline.Cluster.BANK;
 import static harbourline.Cluster.HOUR;
-import static harbourline.Cluster.assertFails;
 import static harbourline.Cluster.at;
 import static harbourline.Cluster.client;
-import static harbourline.Cluster.leg;
 import static harbourline.Cluster.profile;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import harbourline.v1.LedgerOuterClass.CancelOfferRequest;
 import harbourline.v1.LedgerOuterClass.Direction;
-import harbourline.v1.LedgerOuterClass.ExchangeRequest;
-import harbourline.v1.LedgerOuterClass.FollowUpdatesRequest;
 import harbourline.v1.LedgerOuterClass.GetOffsetResponse;
-import harbourline.v1.LedgerOuterClass.GetRegistryResponse;
-import harbourline.v1.LedgerOuterClass.InstructRequest;
 import harbourline.v1.LedgerOuterClass.InstructionStatus;
-import harbourline.v1.LedgerOuterClass.ListMandatesRequest;
 import harbourline.v1.LedgerOuterClass.MakeOfferRequest;
 import harbourline.v1.LedgerOuterClass.Offer;
 import java.util.List;
@@ -28,50 +21,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Nodes that are of an earlier release, lag, or have an unusual name. */
+/** Nodes that lag, or have an unusual name. */
 @Timeout(300)
 class OtherNodesTest {
-  private static Tap releaseWith(int formatVersion) {
-    return new Tap(
-        answer ->
-            answer instanceof GetRegistryResponse
-                ? GetRegistryResponse.newBuilder().setFormatVersion(formatVersion).build()
-                : answer);
-  }
-
-  @Test
-  void nodeOfFormatFourIsSentNothingThatItWouldPassOver() {
-    Tap tap = releaseWith(0);
-    try (Client bank = client(BANK, tap)) {
-      InstructRequest held =
-          InstructRequest.newBuilder()
-              .setCoordinator(BANK)
-              .setTradeId("held-at-4")
-              .addLegs(leg(BANK, "registrar", "EUR", 1))
-              .setSettleBy(bank.timeAfter(HOUR))
-              .setHold(true)
-              .build();
-      assertFails("INVALID_REQUEST", () -> bank.instruct(held));
-      var call = ExchangeRequest.newBuilder().setInstruct(held).build();
-      assertEquals("INVALID_REQUEST", bank.exchange(List.of(call)).get(0).getProblem().getCode());
-      var offers = FollowUpdatesRequest.newBuilder().setOffers(true).build();
-      assertFails("INVALID_REQUEST", () -> bank.followUpdates(offers).findFirst());
-      var granted = ListMandatesRequest.newBuilder().setGrantee(BANK).setAsIssuer(true).build();
-      assertFails("INVALID_REQUEST", () -> bank.listMandates(granted));
-      assertTrue(tap.sent(InstructRequest.class).isEmpty());
-      assertTrue(tap.sent(ExchangeRequest.class).isEmpty());
-    }
-  }
-
-  @Test
-  void nodeOfFormatFiveIsSentNoTieThatTheCallerReliesOn() {
-    try (Client bank = client(BANK, releaseWith(5))) {
-      var cancel = CancelOfferRequest.newBuilder().setReference("never-made");
-      assertFails("UNKNOWN_OFFER", () -> bank.cancelOffer(cancel.build()));
-      assertFails("INVALID_REQUEST", () -> bank.cancelOffer(cancel.setChangeId("stored").build()));
-    }
-  }
-
   @Test
   void neitherRepeatNorOffsetGoesBackAtTwinThatLags() {
     Map<Class<?>, Object> stale = new ConcurrentHashMap<>();
