@@ -10,4 +10,4 @@
 
 **Which test shows it.** `a_release_that_succeeded_because_another_had_done_its_work_lifts_no_later_hold` and `nor_does_one_that_another_had_overtaken` failed without the fix.
 
-**What it cost.** A notice and up to 250 ms for each such call. Until format 6 its id is remembered only among the last 256, as any other is.
+**What it cost.** A notice and up to 250 ms for each such call. Under format 5 its id was remembered only among the last 256, which ended when [that format ceased to trade](../one-format-trades.md).

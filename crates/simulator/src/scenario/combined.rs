@@ -1,7 +1,7 @@
 //! Runs whose features and bounds are drawn independently of their faults, and of each other.
 
 use base::Scale;
-use base::version::{Protocol, Version};
+use base::version::{Feature, Protocol};
 use stream::{MemberId, Quota};
 
 use super::*;
@@ -50,7 +50,7 @@ impl Scenario {
         }
         if dice.chance(25) {
             it.founded_under = match needs_format_5 {
-                true => Protocol::of(Version(5 + (seed % 2) as u32)),
+                true => Protocol::of([Feature::Offers, Feature::StableOffers][seed as usize % 2].since()),
                 false => Protocol::OLDEST,
             };
         }
