@@ -181,7 +181,8 @@ fn run_threads(
     if let Err(error) = participant::warm_up::warm_up(&store) {
         tracing::warn!(%error, "cannot fetch ahead what the next trades will read");
     }
-    let mut core = Participant::open(config.member, keys.clone(), config.governance, store.clone())?;
+    let mut core =
+        Participant::open(config.member, keys.clone(), config.governance, store.clone())?;
     core.set_replica(config.backup.replica);
     let stored = Mark { position: core.position(), epochs: core.epochs()? };
     let told = shared.told.open(&config.data_dir, stored.clone())?;

@@ -50,7 +50,9 @@ impl Scenario {
         }
         if dice.chance(25) {
             it.founded_under = match needs_format_5 {
-                true => Protocol::of([Feature::Offers, Feature::StableOffers][seed as usize % 2].since()),
+                true => Protocol::of(
+                    [Feature::Offers, Feature::StableOffers][seed as usize % 2].since(),
+                ),
                 false => Protocol::OLDEST,
             };
         }
