@@ -1,6 +1,6 @@
 # Bug 941: on a starved machine, trades that an overload has held up are told that they expired
 
-**This bug is narrowed, and still open.** After the fix in the last section, its script held once and then failed at `013bb4be`, with 370 wrong expiries beside 59,101 right codes, while eight other scripts shared its cores. It is what was left of [209](209-expiry-said-under-overload.md).
+**This bug is narrowed, and still open.** The last section argues that the rest is a limit. After the fix below, its script held once and then failed at `013bb4be`, with 370 wrong expiries beside 59,101 right codes, while eight other scripts shared its cores. It is what was left of [209](209-expiry-said-under-overload.md).
 
 **How it shows.** The script of 209 gives a whole cluster two cores and 7,000 trades a second. If other work competes for those cores as well, some instructions that were funded and sent in time end as `EXPIRED`, and not as `OVERLOADED_UNTIL_DEADLINE`.
 At a load average of about 150 on 32 cores, that was between 500 and 7,900 of 70,000. They do not settle, and no party is told that they did. Only the reason is wrong.
@@ -37,3 +37,22 @@ The two changes were not run apart. `an_overload_is_marked_however_long_the_log_
 **What it rests on.** Some member must have reached a replica that later leads, and that has not restarted since.
 
 **A later reading made no new attempt.** What is left needs a sign from a node that got no turn to give one. Counting every silence as overload would give that code to trades that a mere outage has ended.
+
+## A new code for what was matched, and why it was not built
+
+A study proposed that a matched, funded and due instruction never says `EXPIRED`, and gets a new code if there is no sign of overload. To see what that would reach, a build printed the state of each instruction
+whose code hung on such a sign. The script's workload then ran on four cores of a machine at a load average of about 100, two for the nodes and two for the driver. The script itself needs six, and was not run.
+
+| busy processes on those cores | instructions whose code hung on a sign | of those, unmatched | funded, sent in time and told `EXPIRED` |
+| --- | --- | --- | --- |
+| 0 | 20,772 | 92% | 0 |
+| 12 | 2,153 | 92% | 0 |
+| 18 | 1,516 | 98% | 0 |
+
+Three earlier runs, with 0, 4 and 12 busy processes, had no such expiry either. So the fault did not show in six runs. Where a sign is missed, the rule would mend at most a twelfth of the answers,
+since an overload holds up the counterparty's word like everything else. It would also cost much. A side may not learn that its counterparty is short, so the funded side of every ordinary fail would get the new code,
+and programs that wait for `STATE_EXPIRED` would break.
+
+**Why the rest cannot be mended,** by a model's argument that awaits a second reading. Take a funded instruction, and a counterparty whose node gets no turn until the deadline has passed. In one run that node is starved, and has its client's
+instruction in a socket. In the other it is paused, and its client never instructed. Nothing from it reaches the log in either, so every other node reads the same, and must give the same code, at once and for good.
+`OVERLOADED_UNTIL_DEADLINE` is false in the second. So the code must be one that names no cause, and `EXPIRED` is that: its message and the manual say so.
