@@ -7,7 +7,6 @@ UNSETTLED. Bank B's semt.018 is marked complete (`UpdTp` COMP) and has no entry,
 The cause: the gateway listed only offers. CONTROL=1 makes the same trade by offers."""
 import glob
 import os
-import re
 import subprocess
 import time
 from pathlib import Path
