@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""docs/integrate/offers.md: two offers match if they have the same `settle_from`, and "If governance moves a day's opening, its old and new openings
-count as the same." D3: "Offers that match and are funded settle."
+"""D3: "Offers that match and are funded settle." docs/integrate/offers.md: two offers match if they give the same date.
 
-A later opening has been announced. The seller's offer has the old opening, and the buyer's already has the new one, before the governors' change
-is in the log. After that change the two are for one date, and funded, but they never match, and neither shows the other as a near miss any more.
+A later opening has been announced. The two offers are made for its date, before the governors' change is in the log. They once carried the old
+opening and the new one, and never matched.
 
-The cause: `openings::note` (participant/src/state/openings.rs) makes the two offsets equivalent, but offers are matched only as they arrive.
 With CONTROL=1 the buyer makes the same offer just after the change."""
 from harness import *
 
@@ -16,23 +14,24 @@ def scenario():
     c.fund("bank-a", 1000)
     c.fund("bank-b", 10, "XS1", "registrar")
     now = int(time.time())
+    today = time.strftime("%Y-%m-%d", time.gmtime(now))
     old, new = (now + 12) * 10**6, (now + 15) * 10**6
 
     def opens_at(offset):
-        day = {"date": time.strftime("%Y-%m-%d", time.gmtime(now)), "opens_at": offset, "cash_cut_off": (now + 3000) * 10**6, "closes_at": (now + 3600) * 10**6}
+        day = {"date": today, "opens_at": offset, "cash_cut_off": (now + 3000) * 10**6, "closes_at": (now + 3600) * 10**6}
         with open(c.root + "/calendar.json", "w") as file:
             json.dump({"days": [day]}, file)
         c.cli("govern", "set-calendar", c.root + "/calendar.json")
 
-    def offer(party, direction, other, settle_from):
+    def offer(party, direction, other):
         answer = c.call(party, "make-offer", party=party, reference="R", direction=direction, counterparty=other, instrument="XS1", quantity=10,
-                        currency="EUR", cash_amount=1000, settle_from=settle_from, settle_by=FAR)
+                        currency="EUR", cash_amount=1000, settle_date=today, settle_by=FAR)
         assert "error" not in answer, answer
         time.sleep(1.5)
 
     opens_at(old)
-    offer("bank-b", "DIRECTION_DELIVER", "bank-a", old)
-    steps = [lambda: offer("bank-a", "DIRECTION_RECEIVE", "bank-b", new), lambda: opens_at(new)]
+    offer("bank-b", "DIRECTION_DELIVER", "bank-a")
+    steps = [lambda: offer("bank-a", "DIRECTION_RECEIVE", "bank-b"), lambda: opens_at(new)]
     for step in reversed(steps) if os.environ.get("CONTROL") == "1" else steps:
         step()
     shown = lambda party: c.call(party, "offer", party=party, reference="R")

@@ -39,10 +39,10 @@ def scenario():
     now = int(time.time())
     close, key = now + 3600, {"coordinator": "b", "trade_id": "t"}
     set_calendar(c, (TODAY, now - 60, close))
-    terms = dict(key, legs=[leg("a", "b", 700)], settle_by=close * 10**6)
+    terms = dict(key, legs=[leg("a", "b", 700)], settle_by_date=TODAY)
     for party in "ab":
         assert outcome(c.call(party, "instruct", party=party, hold=party == "a", **terms)) == "PENDING"
-    assert "error" not in c.call("b", "coordinate", sides=["a", "b"], settle_by=close * 10**6, **key)
+    assert "error" not in c.call("b", "coordinate", sides=["a", "b"], settle_by_date=TODAY, **key)
     early = int(time.time()) + 8
     if not CONTROL:
         set_calendar(c, (TODAY, now - 60, early))

@@ -30,7 +30,7 @@ def scenario():
 
     today, first = time.strftime("%Y-%m-%d", time.gmtime()), opening if os.environ.get("CONTROL") else opening + hour
     open_at(first)
-    terms = {"instrument": "XS1", "quantity": 100, "netting": True, "settle_from": first, "settle_by": FAR}
+    terms = {"instrument": "XS1", "quantity": 100, "netting": True, "settle_date": today, "settle_by": FAR}
     for party, other in "ab", "ba":
         for way in "DELIVER", "RECEIVE":
             answer = c.call(party, "make-offer", party=party, reference=way, counterparty=other, direction="DIRECTION_" + way, **terms)

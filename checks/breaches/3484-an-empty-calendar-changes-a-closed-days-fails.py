@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """docs/integrate/dates.md: a day that has closed "stays as it was ... An empty list hides it, and keeps its statement" (R12, N124).
 
-A business day closes after midnight in UTC, as in the Americas. A trade is matched for the next date, and the final statement has no fails.
-Governance then sets the empty calendar. The closed day's statement now lists the trade as UNSETTLED, a day before its date. No fault.
-EAST=1 shows the reverse: a day closes before its date begins in UTC, and a real fail vanishes from its final statement.
+A business day closes before its date begins in UTC, as in the Far East, with a trade unsettled. Governance then sets the empty calendar,
+and the fail vanishes from the day's final statement. No fault.
 
 Cause: the empty list moves `settle_from` to its date's midnight in UTC, across the last close. `InstructionStatus::was_due` in
 crates/ledger/src/instruction.rs takes the present `settle_from` for the past, since `note_due_date` keeps no row for the party's own date.
@@ -53,10 +52,9 @@ def scenario():
     c = Cluster({"registrar": 1, "seller": 1, "buyer": 1}, sequencers=4)
     c.up()
     now = int(time.time())
-    is_east = bool(os.environ.get("EAST"))
-    closed, following = (day(1), day(2)) if is_east else (day(-1), day())
+    closed, following = day(1), day(2)
     set_calendar(c, (closed, now - 100, now + 7), (following, now + 1800, now + 3600))
-    match(c, "--settle-from", closed if is_east else following, "--settle-within", "9d")
+    match(c, "--settle-from", closed, "--settle-within", "9d")
     assert time.time() < now + 7, "too slow"
     sleep_until(now + 9)
     before = fails(c, "buyer", closed)

@@ -55,7 +55,11 @@ def scenario():
     set_calendar(c, (day(), now - 100, now + 3600), tomorrow)
     match(c, "--settle-from", day(), "--settle-by", day())
     time.sleep(2)
-    set_calendar(c, (day(), now - 100, int(time.time()) + (3 if CONTROL else 0)), tomorrow)
+    try:
+        set_calendar(c, (day(), now - 100, int(time.time()) + (3 if CONTROL else 0)), tomorrow)
+    except AssertionError as refusal:
+        assert "has passed" in str(refusal) and not CONTROL, refusal
+        set_calendar(c, (day(), now - 100, int(time.time()) + 3), tomorrow)
     time.sleep(6)
     assert state(c, "buyer") == "STATE_EXPIRED"
     listed = [fails(c, "buyer", day(it))[0] for it in (0, 1)]

@@ -23,9 +23,10 @@ def scenario():
     c = Cluster({"registrar": 1, "seller": 1, "buyer": 1}, sequencers=4)
     c.up()
     opening = int(time.time()) - 60
+    today = time.strftime("%Y-%m-%d", time.gmtime(opening))
 
     def close_at(close):
-        day = {"date": time.strftime("%Y-%m-%d", time.gmtime(opening)), "opens_at": opening * SECOND, "cash_cut_off": close * SECOND, "closes_at": close * SECOND}
+        day = {"date": today, "opens_at": opening * SECOND, "cash_cut_off": close * SECOND, "closes_at": close * SECOND}
         with open(c.root + "/calendar.json", "w") as file:
             json.dump({"days": [day]}, file)
         c.cli("govern", "set-calendar", c.root + "/calendar.json")
@@ -41,7 +42,7 @@ def scenario():
 
     terms, close = {"instrument": "XS1", "quantity": 100}, opening + 3600
     close_at(close)
-    ask("buyer", "make-offer", counterparty="seller", direction="DIRECTION_RECEIVE", settle_by=close * SECOND, **terms)
+    ask("buyer", "make-offer", counterparty="seller", direction="DIRECTION_RECEIVE", settle_by_date=today, **terms)
     if CONTROL:
         match()
     early = int(time.time()) + 15

@@ -30,8 +30,8 @@ def scenario():
         time.sleep(0.5)
 
     close_at(close)
-    for party, deadline in ("a", close * SECOND), ("b", FAR):
-        assert "error" not in c.call(party, "instruct", party=party, legs=[leg("a", "b", 5)], settle_from=opening * SECOND, settle_by=deadline, **key)
+    for party, deadline in ("a", {"settle_by_date": today}), ("b", {"settle_by": FAR}):
+        assert "error" not in c.call(party, "instruct", party=party, legs=[leg("a", "b", 5)], settle_date=today, **deadline, **key)
     if CONTROL:
         close_at(early)
     assert c.call("a", "cancel-instruction", party="a", **key)["state"] == "STATE_CANCELLED"

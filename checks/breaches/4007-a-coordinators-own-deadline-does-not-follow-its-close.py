@@ -31,10 +31,11 @@ def scenario():
         time.sleep(0.5)
 
     close_at(close)
-    for party, deadline in ("a", close * SECOND), ("b", FAR):
-        assert "error" not in c.call(party, "instruct", party=party, legs=[leg("a", "b", 5)], settle_from=opening * SECOND, settle_by=deadline, **key)
+    for party, deadline in ("a", {"settle_by_date": today}), ("b", {"settle_by": FAR}):
+        assert "error" not in c.call(party, "instruct", party=party, legs=[leg("a", "b", 5)], settle_date=today, **deadline, **key)
     time.sleep(2)
-    assert "error" not in c.call("a", "coordinate", sides=["a", "b"], settle_by=(close if CONTROL else close - 600) * SECOND, **key)
+    deadline = {"settle_by_date": today} if CONTROL else {"settle_by": (close - 600) * SECOND}
+    assert "error" not in c.call("a", "coordinate", sides=["a", "b"], **deadline, **key)
     close_at(early)
     assert time.time() < early, "too slow"
     time.sleep(early + 4 - time.time())

@@ -6,11 +6,13 @@
 
 **The cause.** A span is recorded in a deadline's last digits, and one offset in 64,000 has those digits by chance.
 
-**It is still open.** The script's first request is just what the Python client of format 5 sends for a span of 35 s, if it is 25 s on its way.
+**The fix.** From format 7 [a call says that it gave a span, and the node stores that](../a-date-is-stored-as-a-date.md). No client of format 5 is served any more, so the first option below could be taken. Its script and `only_the_same_span_repeats_a_span_and_it_keeps_the_first_deadline` show it.
+
+**Why it had stayed.** The script's first request is just what the Python client of format 5 sends for a span of 35 s, if it is 25 s on its way.
 The manual promises that the same span then passes for a repeat, and that it does not after a plain offset. No node and no later client can tell the
 two apart, so no fix keeps both promises while such clients are served.
 
-| fix, neither of which was built | why not |
+| fix that was weighed then | why not |
 | --- | --- |
 | New clients say that they reckoned from a span, and the log keeps that | It refuses every honest repeat by a new client of an old client's call, to catch one slip in 64,000 |
 | New clients say that they gave a plain offset | The script's request is raw, and says nothing |

@@ -12,4 +12,4 @@
 
 **What it cost.** Nothing.
 
-**What is left.** A token that may not read still gets the refusal.
+**What was left.** A token that may not read still got the refusal. From format 7 [the date goes to the node](../a-date-is-stored-as-a-date.md), which looks for a repeat before it checks the day, and no client reads anything. `a_token_that_may_not_read_repeats_a_date_that_has_become_a_holiday_and_a_bare_span` shows it.

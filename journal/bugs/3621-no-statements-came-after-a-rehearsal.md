@@ -8,6 +8,6 @@
 
 **The fix.** It notes when that date closed, and states whatever closes later.
 
-**Which test shows it.** `a_date_before_that_of_a_rehearsal_has_statements`.
+**Which test shows it.** None now: a date that has closed stays closed. See `a_rehearsed_date_stays_closed_after_an_empty_list_and_the_next_has_statements`.
 
 **What it cost.** Nothing.

@@ -8,6 +8,6 @@
 
 **The fix.** Such a date is stated if it closes later than it did.
 
-**Which test shows it.** `a_date_before_that_of_a_rehearsal_has_statements`, which now lists its last date twice. Only the script was run without the fix.
+**Which test shows it.** None now: a date that has closed stays closed. See `a_rehearsed_date_stays_closed_after_an_empty_list_and_the_next_has_statements`.
 
 **What it cost.** Nothing.

@@ -4,6 +4,8 @@
 
 **How it showed.** If Monday opens on Friday evening, a gateway with a new state takes an instruction for the Saturday as the repeat of one for Monday.
 
-**Why it stays.** No fix exists in the gateway. An offset stands only for the last date that opened at it. So the node shows the same as if the Saturday had been a business day whose opening Monday took over, and that true repeat must not be rejected (3629).
+**The cause.** An offset stood only for the last date that opened at it. So the node showed the same as if Monday had taken over the Saturday's opening, and no fix existed in the gateway.
 
-**Which test shows it.** Its script, which is expected to fail.
+**The fix.** [The offer keeps its date](../a-date-is-stored-as-a-date.md), and the gateway compares the digest of the message.
+
+**Which test shows it.** Its script.

@@ -14,7 +14,7 @@ from os import PathLike
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
-from .dates import When, span_of, start_of
+from .dates import When, fields_of, start_of
 from .messages import (
     Access,
     AllUpdatesBatch,
@@ -23,7 +23,6 @@ from .messages import (
     BusinessDay,
     Comparison,
     Contract,
-    Deadline,
     Direction,
     FoundTrade,
     InstructionState,
@@ -56,8 +55,6 @@ from .transport import (
 )
 
 LIFETIME = timedelta(seconds=30)
-# The most by which a client's reckoning of the ledger's time is taken to run ahead.
-CLOCK_TOLERANCE = timedelta(seconds=1)
 # A stream that has moved to a twin, which has pruned what it needs, tries for this long to get back.
 FIND_HISTORY_SECONDS = 30
 CONTRACTS_ON_A_PAGE = 4000
@@ -208,7 +205,7 @@ class Client:
             "sides_secret": sides_secret,
             **_given(netting=netting, net_funding=net_funding),
         }
-        request |= self._controls(request, settle_from, hold, priority)
+        request |= self._controls(settle_from, hold, priority)
         return self._hand_in("/v1/instruct", request, expires_at, settle_by, waits=False)
 
     def coordinate(
@@ -303,14 +300,8 @@ class Client:
             "wait": wait,
             **_given(netting=netting),
         }
-        request |= self._controls(request, settle_from, hold, priority)
-
-        def send(settle_by: int) -> Offer:
-            return parse(Offer, self.call("/v1/make-offer", **request, settle_by=settle_by))
-
-        if isinstance(settle_by, timedelta):
-            return self._within(settle_by, send)
-        return send(self._span(request, "settle_by", settle_by)[1])
+        request |= self._controls(settle_from, hold, priority)
+        return parse(Offer, self.call("/v1/make-offer", **request, **self._deadline(settle_by)))
 
     def amend_offer(
         self,
@@ -570,33 +561,28 @@ class Client:
         def will_do(answer: Json) -> bool:
             return not waits or parse(TradeStatus, answer).is_final
 
-        def send(expires_at: int, settle_by: int = 0) -> TradeStatus:
-            times = {"expires_at": expires_at} | ({"settle_by": settle_by} if settle_by else {})
-            answer = self._persist(path, request | times | {"wait": waits}, will_do)
-            return parse(TradeStatus, answer)
+        def send(times: Json) -> TradeStatus:
+            return parse(TradeStatus, self._persist(path, request | times | {"wait": waits}, will_do))
 
         def send_by_default(expires_at: int) -> TradeStatus:
             nonlocal sent_expiry
             try:
-                return send(sent_expiry := expires_at)
+                return send({"expires_at": (sent_expiry := expires_at)})
             except Problem as problem:
                 if not problem.standing_deadline:
                     raise
-                return send(sent_expiry := problem.standing_deadline.at)
+                return send({"expires_at": (sent_expiry := problem.standing_deadline.at)})
 
         def close(times: Json) -> TradeStatus:
             """The same call would get a later deadline if it were made again."""
             return parse(TradeStatus, self._persist(path, request | times | {"close_if_refused": True}, lambda answer: True))
 
-        def send_by_span(deadline: int) -> TradeStatus:
-            status = send(expires_at, deadline)
-            has_missed = status.status == "refused" and deadline <= status.offset
-            return close({"settle_by": deadline, "wait": waits}) if has_missed else status
-
-        if isinstance(settle_by, timedelta):
-            return self._within(settle_by, send_by_span)
-        if expires_at or settle_by:
-            return send(expires_at, self._span(request, "settle_by", settle_by)[1])
+        if expires_at or settle_by != 0:
+            times = {"expires_at": expires_at} | self._deadline(settle_by)
+            status = send(times)
+            if isinstance(settle_by, timedelta) and status.status == "refused" and times["settle_by"] <= status.offset:
+                return close(times | {"wait": waits})
+            return status
         expires_at, began = self.offset(LIFETIME), time.monotonic()
         sent_expiry = expires_at
         while (status := send_by_default(expires_at)).status == "refused":
@@ -614,15 +600,12 @@ class Client:
             time.sleep(0.25)
         return status
 
-    def _within(self, span: timedelta, send: Callable[[int], T]) -> T:
-        """Sends a settle-by time that is `span` from now. A repeat keeps the first call's time."""
-        try:
-            return send(_mark(self.offset(span), span))
-        except Problem as problem:
-            standing = problem.standing_deadline
-            if not (standing and _may_have_span(standing, span)):
-                raise
-            return send(standing.at)
+    def _deadline(self, settle_by: When | timedelta) -> Json:
+        """A span goes with its offset, so that every try of this call has the same."""
+        if isinstance(settle_by, timedelta):
+            span_us = max(0, settle_by // timedelta(microseconds=1))
+            return {"settle_by": self.offset(settle_by), "settle_within_us": span_us}
+        return fields_of(settle_by, "settle_by", "settle_by_date")
 
     def _persist(
         self,
@@ -673,25 +656,9 @@ class Client:
                     raise _in_doubt(error, request) from error
                 raise
 
-    def _span(self, request: Json, field: str, when: When) -> tuple[int, int]:
-        """For a field of a request that may repeat an offer, an instruction or a coordination."""
-
-        def standing() -> int:
-            try:
-                if "reference" in request:
-                    return int(getattr(self.offer(request["reference"]), field))
-                coordinator = request.get("coordinator", self.party)
-                return int(getattr(self.instruction(coordinator, request["trade_id"]), field))
-            except Problem as problem:
-                if problem.retryable:
-                    raise
-                return 0
-
-        return span_of(when, self.calendar, standing)
-
-    def _controls(self, request: Json, settle_from: When, hold: bool, priority: Priority | None) -> Json:
+    def _controls(self, settle_from: When, hold: bool, priority: Priority | None) -> Json:
         rank = priority and f"PRIORITY_{priority.upper()}"
-        return _given(settle_from=self._span(request, "settle_from", settle_from)[0], hold=hold, priority=rank)
+        return fields_of(settle_from, "settle_from", "settle_date") | _given(hold=hold, priority=rank)
 
     def _amendment(
         self, hold: bool | None, priority: Priority | None, settle_by: When, if_revision: int | None
@@ -699,18 +666,16 @@ class Client:
         return {
             "hold": {None: "HOLD_UNSPECIFIED", True: "HOLD_ON", False: "HOLD_OFF"}[hold],
             "priority": f"PRIORITY_{(priority or 'unspecified').upper()}",
-            "settle_by": span_of(settle_by, self._calendar_before_change)[1],
+            **fields_of(settle_by, "settle_by", "settle_by_date"),
             **({} if if_revision is None else {"if_revision": if_revision}),
         }
-
-    def _calendar_before_change(self) -> list[BusinessDay]:
-        return parse(list[BusinessDay], self._persist("/v1/calendar", {"before_change": True}, lambda answer: True)["days"])
 
     def _amend(self, path: str, amendment: Json, **name: str) -> Json:
         """Every try has one id and, unless it is a hold without a deadline, one `as_of`, by which the log decides."""
         tie: Json = {"party": self.party, "change_id": uuid.uuid4().hex}
-        if "if_revision" not in amendment and (amendment["hold"] != "HOLD_ON" or amendment["settle_by"]):
-            counts_with_holds = bool(amendment.get("settle_by")) and amendment["hold"] != "HOLD_OFF"
+        has_deadline = "settle_by" in amendment or "settle_by_date" in amendment
+        if "if_revision" not in amendment and (amendment["hold"] != "HOLD_ON" or has_deadline):
+            counts_with_holds = has_deadline and amendment["hold"] != "HOLD_OFF"
             tie["as_of"] = self._offset_before_change(counts_with_holds)
         return self._persist(path, amendment | name | tie, lambda answer: True)
 
@@ -781,19 +746,6 @@ def _floor_of(request: Json) -> object:
     return request.get("min_offset") or request.get("at", {}).get("at_least")
 
 
-def _mark(deadline: int, span: timedelta) -> int:
-    """Moves a deadline back by under 64 ms, so that its last digits name the span, as in Rust."""
-    return deadline - (deadline - 2 * (span // timedelta(milliseconds=1)) - 1) % 64_000
-
-
-def _may_have_span(deadline: Deadline, span: timedelta) -> bool:
-    """Whether a call reckoned it as `span` ahead, and reached the log within LIFETIME."""
-    microsecond = timedelta(microseconds=1)
-    took = span // microsecond - (deadline.at - deadline.given_at)
-    is_near = -CLOCK_TOLERANCE // microsecond <= took <= LIFETIME // microsecond
-    return is_near and _mark(deadline.at, span) == deadline.at
-
-
 def _in_doubt(last: Exception, request: Json) -> Problem:
     """A refusal speaks only for the try that it answers."""
     what = "The outcome is not known, as an earlier try may have taken effect."
@@ -802,7 +754,7 @@ def _in_doubt(last: Exception, request: Json) -> Problem:
 
 def _subject(request: Json) -> str:
     """What a caller needs in order to find out what became of a request."""
-    names = ("reference", "coordinator", "trade_id", "change_id", "expires_at", "settle_by")
+    names = ("reference", "coordinator", "trade_id", "change_id", "expires_at", "settle_by", "settle_by_date")
     given = ", ".join(f"{name}={request[name]}" for name in names if request.get(name))
     return f" The request has {given}." if given else ""
 

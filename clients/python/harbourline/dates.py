@@ -1,49 +1,36 @@
-"""From dates and times to offsets."""
+"""Times as the node takes them: a date as a date, and a moment as an offset."""
 
 from collections.abc import Callable
 from datetime import UTC, date, datetime, time, timedelta
 
-from .messages import BusinessDay
+from .messages import BusinessDay, Json
 
 # An offset, a time with its zone, or a business day.
 When = int | datetime | date
 
 
-def span_of(
-    when: When, calendar: Callable[[], list[BusinessDay]], standing: Callable[[], int] = lambda: 0
-) -> tuple[int, int]:
-    """When a day opens and closes, or one moment twice. Without a calendar, a day is a day in UTC.
-
-    A repeat may name a day that has since become a holiday. That is the `standing` time which it got then.
-    """
-    if isinstance(when, int):
-        return when, when
-    if isinstance(when, datetime):
-        return _offset(when), _offset(when)
-    days = calendar()
-    if not days:
-        midnight = datetime.combine(when, time(), UTC)
-        return _offset(midnight), _offset(midnight + timedelta(days=1))
-    for day in days:
-        if day.date == when.isoformat():
-            return day.opens_at, day.closes_at
-    if at := standing():
-        is_in_gap = all(it.closes_at <= at if it.date < when.isoformat() else at <= it.opens_at for it in days)
-        if is_in_gap or at in range(*span_of(when, list)):
-            return at, at
-    raise ValueError(f"{when} is no business day in the ledger's calendar")
+def fields_of(when: When, for_offset: str, for_date: str) -> Json:
+    """The one field that gives it, or none for 0. The node works out when a day opens and closes."""
+    if isinstance(when, int | datetime):
+        return {for_offset: _offset(when)} if when else {}
+    return {for_date: when.isoformat()}
 
 
 def start_of(when: When, calendar: Callable[[], list[BusinessDay]]) -> int:
     """A moment, or the close before a day. What falls due from then on settles on that day."""
     if isinstance(when, int | datetime):
-        return span_of(when, calendar)[0]
-    days = calendar()
-    opening = span_of(when, lambda: days)[0]
-    return max((it.closes_at for it in days if it.closes_at <= opening), default=opening)
+        return _offset(when)
+    if not (days := calendar()):
+        return _offset(datetime.combine(when, time(), UTC))
+    for day in days:
+        if day.date == when.isoformat():
+            return max((it.closes_at for it in days if it.closes_at <= day.opens_at), default=day.opens_at)
+    raise ValueError(f"{when} is no business day in the ledger's calendar")
 
 
-def _offset(moment: datetime) -> int:
+def _offset(moment: int | datetime) -> int:
+    if isinstance(moment, int):
+        return moment
     if moment.utcoffset() is None:
         raise ValueError("A time needs its zone, such as `tzinfo=UTC`")
     return (moment - datetime.fromtimestamp(0, UTC)) // timedelta(microseconds=1)

@@ -193,6 +193,8 @@ class Allegement:
     settle_from: int = 0
     hold: bool = False
     omits_legs: bool = False
+    settle_date: str = ""
+    settle_by_date: str = ""
 
 
 @dataclass(frozen=True)
@@ -293,6 +295,8 @@ class Offer:
     netting: bool = False
     counterparty_settle_by: int = 0
     note: str = ""
+    settle_date: str = ""
+    settle_by_date: str = ""
 
 
 @dataclass(frozen=True)
@@ -359,6 +363,8 @@ class InstructionStatus:
     filed_at: int = 0
     netting: bool = False
     net_funding: bool = False
+    settle_date: str = ""
+    settle_by_date: str = ""
 
 
 @dataclass(frozen=True)

@@ -22,7 +22,7 @@ from unittest import mock
 
 import harbourline
 from harbourline import Client, Leg, Problem, UpdateBatch
-from harbourline.client import LIFETIME, _may_have_span
+from harbourline.client import LIFETIME
 from harbourline.messages import Json
 from harbourline.transport import Transport, unavailable
 
@@ -296,13 +296,6 @@ class ClientTest(unittest.TestCase):
         keys.write_text(json.dumps(receiver.call("/v1/public-keys")))
         verify = [os.environ["HARBOURLINE_BINARY"], "verify", str(receipt), "--keys", str(keys)]
         subprocess.run(verify, check=True, stdout=subprocess.DEVNULL)
-
-    def test_only_the_same_span_passes_for_a_repeat(self) -> None:
-        end = 1_800_000_000_000_000
-        standing = harbourline.Deadline(at=end - 53_999, given_at=end - 4_990_000)
-        spans = (timedelta(milliseconds=it) for it in range(70_000))
-        repeats = [it for it in spans if _may_have_span(standing, it)]
-        self.assertEqual(repeats, [timedelta(seconds=5)])
 
     def test_a_repeat_keeps_its_deadline_and_another_deadline_is_refused(self) -> None:
         sender, legs = client("bank-c"), [Leg("bank-c", "bank-c", "EUR", 1)]

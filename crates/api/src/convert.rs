@@ -7,14 +7,15 @@ mod mandates;
 mod offers;
 mod receipts;
 mod registry;
+mod times;
 mod trades;
 
 use std::str::FromStr;
 
 pub use controls::{given_offset, parse_amendment, parse_controls};
 pub use holdings::ReadAt;
-pub use instructions::term_fields;
 use ledger::{Code, Problem};
+pub use times::{DeadlineFields, start_fields};
 pub use trades::Update;
 
 pub fn convert_all<A, B: From<A>>(items: impl IntoIterator<Item = A>) -> Vec<B> {

@@ -15,8 +15,8 @@ pub mod v1;
 
 pub use codec::MAX_REQUEST_VALUES;
 pub use convert::{
-    ReadAt, convert_all, given_offset, optional, parse_amendment, parse_controls, term_fields,
-    try_convert_all,
+    DeadlineFields, ReadAt, convert_all, given_offset, optional, parse_amendment, parse_controls,
+    start_fields, try_convert_all,
 };
 pub use status::{
     PROBLEM_TRAILER, explain_refusal, explain_status, request_too_large, to_problem, to_status,

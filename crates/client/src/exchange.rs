@@ -41,8 +41,9 @@ impl Lane {
 
     pub fn of(call: &Call, now: Offset) -> Self {
         let settle_by = match call {
-            Call::Instruct(it) => it.settle_by,
-            Call::Coordinate(it) => it.settle_by,
+            Call::Instruct(it) if it.settle_by_date.is_empty() => it.settle_by,
+            Call::Coordinate(it) if it.settle_by_date.is_empty() => it.settle_by,
+            Call::Instruct(_) | Call::Coordinate(_) => u64::MAX,
             _ => 0,
         };
         if Offset(settle_by).since(now) >= Self::TIME_TO_SPARE {

@@ -1,12 +1,10 @@
 //! Where instructions stand, and amending and cancelling them.
 
-use std::collections::BTreeMap;
-
 use api::v1::exchange_request::Call;
 use api::{try_convert_all, v1};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use ledger::{Amendment, Calendar, InstructionStatus, Offset, Party, Problem, TradeKey};
+use ledger::{Amendment, Calendar, InstructionStatus, Party, Problem, TradeKey};
 
 use crate::client::rpc;
 use crate::doubt::Doubt;
@@ -95,13 +93,15 @@ impl Client {
         key: &TradeKey,
         amendment: Amendment,
     ) -> Result<InstructionStatus, Problem> {
+        let deadline = api::DeadlineFields::of_amendment(&amendment);
         let request = v1::AmendInstructionRequest {
             party: party.to_string(),
             coordinator: key.submitter.to_string(),
             trade_id: key.id.to_string(),
             hold: v1::Hold::from(amendment.hold).into(),
             priority: v1::Priority::from(amendment.priority.unwrap_or_default()).into(),
-            settle_by: amendment.settle_by.map_or(0, |it| it.0.max(1)),
+            settle_by: deadline.settle_by,
+            settle_by_date: deadline.settle_by_date,
             if_revision: amendment.if_revision,
             change_id: new_change_id(),
             as_of: self.as_of(&amendment).await?,
@@ -120,19 +120,7 @@ impl Client {
 
     /// The business days, which bind the instructions that have a settlement date.
     pub async fn calendar(&self) -> Result<Calendar, Problem> {
-        self.get_calendar(false).await?.try_into()
-    }
-
-    /// The offsets at which dates have opened under earlier calendars, each with the date that it still stands for.
-    pub async fn former_openings(&self) -> Result<BTreeMap<Offset, String>, Problem> {
-        let openings = self.get_calendar(true).await?.former_openings;
-        Ok(openings.into_iter().map(|it| (Offset(it.opened_at), it.date)).collect())
-    }
-
-    async fn get_calendar(&self, former_openings: bool) -> Result<v1::Calendar, Problem> {
-        let request =
-            v1::GetCalendarRequest { before_change: self.is_before_change, former_openings };
-        self.call(request, rpc!(get_calendar)).await
+        self.call(v1::GetCalendarRequest {}, rpc!(get_calendar)).await?.try_into()
     }
 
     /// Succeeds once the instruction can never settle, and fails with

@@ -51,7 +51,6 @@ mod registry;
 mod replica;
 mod retry;
 mod selection;
-mod span;
 mod trades;
 
 pub use crate::amend::new_change_id;

@@ -5,11 +5,12 @@ use std::time::Duration;
 use api::v1::exchange_request::Call;
 use api::{try_convert_all, v1};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use ledger::{Amendment, Offer, OfferFilter, OfferStatus, Offset, Party, Problem, Reference};
+use ledger::{
+    Amendment, Controls, Offer, OfferFilter, OfferStatus, Offset, Party, Problem, Reference, Until,
+};
 
 use crate::client::rpc;
 use crate::doubt::Doubt;
-use crate::span::{has_span, mark};
 use crate::{AsOf, Client, Wait, new_change_id};
 
 impl Client {
@@ -28,13 +29,9 @@ impl Client {
         span: Duration,
         wait: Wait,
     ) -> Result<OfferStatus, Problem> {
-        let offer = Offer { settle_by: mark(self.now().await?.plus(span), span), ..offer.clone() };
-        match self.make_offer(&offer, wait).await {
-            Err(Problem { standing_deadline: Some(it), .. }) if has_span(it, span) => {
-                self.make_offer(&Offer { settle_by: it.at, ..offer }, wait).await
-            }
-            answer => answer,
-        }
+        let controls = Controls { until: Until::Span(span), ..offer.controls };
+        let settle_by = self.now().await?.plus(span);
+        self.make_offer(&Offer { settle_by, controls, ..offer.clone() }, wait).await
     }
 
     pub async fn offer(
@@ -145,6 +142,7 @@ impl Client {
         reference: &Reference,
         amendment: Amendment,
     ) -> Result<OfferStatus, Problem> {
+        let deadline = api::DeadlineFields::of_amendment(&amendment);
         let request = v1::AmendOfferRequest {
             withdraw_cancellation,
             party: party.to_string(),
@@ -152,7 +150,8 @@ impl Client {
             min_offset: self.floor().unwrap_or_default().0,
             hold: v1::Hold::from(amendment.hold).into(),
             priority: v1::Priority::from(amendment.priority.unwrap_or_default()).into(),
-            settle_by: amendment.settle_by.map_or(0, |it| it.0.max(1)),
+            settle_by: deadline.settle_by,
+            settle_by_date: deadline.settle_by_date,
             if_revision: amendment.if_revision,
             change_id: change_id.into(),
             as_of: self.as_of(&amendment).await?,

@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use api::v1::exchange_request::Call;
-use api::{convert_all, term_fields, v1};
+use api::{DeadlineFields, convert_all, start_fields, v1};
 use bytes::Bytes;
 use ledger::{
-    Code, Controls, Coordination, Deadline, Instruction, Offset, Party, Problem, Term, Trade,
-    TradeKey, TradeState, TradeStatus,
+    Code, Controls, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey,
+    TradeState, TradeStatus, Until,
 };
 use parking_lot::Mutex;
 use seal::{Draft, Sealed};
@@ -16,10 +16,14 @@ use crate::client::rpc;
 use crate::doubt::Doubt;
 use crate::registry::KnownNames;
 use crate::retry::Backoff;
-use crate::span::{has_span, mark};
 use crate::{Client, DEFAULT_LIFETIME};
 /// For how long trades are sealed under one ephemeral key. It bounds what a look into the client's memory reveals.
 const KEY_PERIOD: Duration = Duration::from_secs(600);
+
+tokio::task_local! {
+    /// The span from which [`Client::give_time`] has reckoned the deadline of the call that is being made.
+    static SPAN: Option<Duration>;
+}
 
 /// When a call that hands in a trade returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -146,16 +150,15 @@ impl Client {
     }
 
     /// Calls `send` with a `deadline` that has just been reckoned as `span` from [now](Self::now).
-    /// It first moves that back by less than 64 ms, so that its last digits name the span.
+    /// An instruction or a coordination that `send` makes tells the node of that span.
     ///
     /// A refusal is final only if no earlier send of the id had a later deadline, and a clock that
     /// was behind gives one that is too early. So a refusal is passed on only once the clock, read
     /// afresh, agrees that the node has read through all of `span`. Otherwise `send` is called again,
     /// with the deadline that it should have had.
     ///
-    /// An earlier call with the same span got another deadline, which the node does not change. `send` is
-    /// then called again with that one, so a repeat is safe. An earlier call with another span is an
-    /// `ID_CONFLICT`. No span stands for [`DEFAULT_LIFETIME`], or else for whichever deadline stands.
+    /// A repeat with the same span is safe, and keeps the first call's deadline. One with another is an `ID_CONFLICT`.
+    /// No span stands for [`DEFAULT_LIFETIME`], or else for whichever deadline stands.
     pub async fn give_time<F>(
         &self,
         key: &TradeKey,
@@ -167,15 +170,12 @@ impl Client {
         F: Future<Output = Result<TradeStatus, Problem>>,
     {
         let (began, mut backoff) = (Instant::now(), Backoff::default());
-        let named = span.into();
-        let is_meant = |it: &Deadline| named.is_none_or(|span| has_span(*it, span));
-        let marked = |deadline| named.map_or(deadline, |span| mark(deadline, span));
-        let mut deadline = marked(deadline);
+        let (named, mut deadline) = (span.into(), deadline);
         let span = named.unwrap_or(DEFAULT_LIFETIME);
         loop {
-            let status = match send(deadline).await {
+            let status = match SPAN.scope(named, async { send(deadline).await }).await {
                 Err(Problem { standing_deadline: Some(it), .. })
-                    if it.at != deadline && is_meant(&it) =>
+                    if it.at != deadline && named.is_none() =>
                 {
                     deadline = it.at;
                     continue;
@@ -190,7 +190,7 @@ impl Client {
                 doubt.raise();
                 doubt.explain_order(last, key, deadline.into())
             })?;
-            let due = marked(now.minus(began.elapsed()).plus(span));
+            let due = now.minus(began.elapsed()).plus(span);
             if due <= status.offset {
                 return Ok(status);
             }
@@ -300,7 +300,19 @@ impl Client {
         netting: bool,
         wait: Wait,
     ) -> Result<TradeStatus, Problem> {
-        let call = coordinate_call(coordination, term, netting, wait);
+        self.coordinate_under(coordination, term, Controls { netting, ..Controls::default() }, wait)
+            .await
+    }
+
+    /// The same with the `netting` and the `until` of these controls. A coordination has no others.
+    pub async fn coordinate_under(
+        &self,
+        coordination: &Coordination,
+        term: Term,
+        controls: Controls,
+        wait: Wait,
+    ) -> Result<TradeStatus, Problem> {
+        let call = coordinate_call(coordination, term, controls, wait);
         self.send_call(call, &coordination.key, term).await
     }
 
@@ -399,7 +411,7 @@ impl Client {
                 instruct_call(side, expires_at.into(), controls, wait)?
             }
             Order::Coordination(sides) if !net_funding => {
-                coordinate_call(sides, expires_at.into(), false, wait)
+                coordinate_call(sides, expires_at.into(), Controls::default(), wait)
             }
             Order::Coordination(_) | Order::NetFunded(_) => {
                 let rule = "Each side chooses net funding in its own instruction, and a coordinator cannot";
@@ -477,10 +489,12 @@ fn instruct_call(
 ) -> Result<Call, Problem> {
     // A leg that is not the party's own must not reach its node, even to be refused there.
     instruction.check()?;
-    let (expires_at, settle_by) = term_fields(term);
-    let sides = instruction.sides.as_ref();
+    let DeadlineFields { expires_at, expires_in_us, settle_by, settle_within_us, settle_by_date } =
+        deadline_fields(term, controls.until);
+    let ((settle_from, settle_date), sides) = (start_fields(&controls), instruction.sides.as_ref());
     Ok(Call::Instruct(v1::InstructRequest {
-        settle_from: controls.settle_from.map_or(0, fixed),
+        settle_from,
+        settle_date,
         hold: controls.is_held,
         net_funding: controls.net_funding,
         netting: controls.netting,
@@ -492,24 +506,41 @@ fn instruct_call(
         sides: sides.iter().flat_map(|it| &it.parties).map(Party::to_string).collect(),
         sides_secret: sides.map(|it| it.secret.as_str().into()).unwrap_or_default(),
         expires_at,
+        expires_in_us,
         settle_by,
+        settle_within_us,
+        settle_by_date,
         wait: wait == Wait::ForOutcome,
         close_if_refused: false,
     }))
 }
 
-fn coordinate_call(coordination: &Coordination, term: Term, netting: bool, wait: Wait) -> Call {
-    let (expires_at, settle_by) = term_fields(term);
+fn coordinate_call(
+    coordination: &Coordination,
+    term: Term,
+    controls: Controls,
+    wait: Wait,
+) -> Call {
+    let DeadlineFields { expires_at, expires_in_us, settle_by, settle_within_us, settle_by_date } =
+        deadline_fields(term, controls.until);
     Call::Coordinate(v1::CoordinateRequest {
-        netting,
+        netting: controls.netting,
         coordinator: coordination.key.submitter.to_string(),
         trade_id: coordination.key.id.to_string(),
         sides: coordination.sides.iter().map(Party::to_string).collect(),
         expires_at,
+        expires_in_us,
         settle_by,
+        settle_within_us,
+        settle_by_date,
         wait: wait == Wait::ForOutcome,
         close_if_refused: false,
     })
+}
+
+fn deadline_fields(term: Term, given: Until) -> DeadlineFields {
+    let reckoned = SPAN.try_with(|it| *it).ok().flatten();
+    DeadlineFields::new(term, reckoned.map_or(given, Until::Span))
 }
 
 /// A refusal that comes before the deadline is of an instruction that has ended, which none can revive.

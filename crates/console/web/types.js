@@ -72,7 +72,9 @@
  * @property {string} tolerance
  * @property {string} min_partial
  * @property {string} settle_from
+ * @property {string} settle_date
  * @property {string} settle_by
+ * @property {string} settle_by_date
  * @property {string} priority
  * @property {boolean} hold
  * @property {boolean} netting

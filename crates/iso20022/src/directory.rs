@@ -6,9 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Instant;
 
 use client::{Client, NameQuery};
-use ledger::{
-    Bic, Calendar, Code, Decimals, Instrument, InstrumentKind, Isin, Offset, Party, Problem,
-};
+use ledger::{Bic, Calendar, Code, Decimals, Instrument, InstrumentKind, Isin, Party, Problem};
 use quick_cache::sync::Cache;
 
 use crate::read::{PartyId, QuantityForm, SecurityId};
@@ -86,15 +84,12 @@ pub struct Directory {
     /// A name is kept under the count of renewals before its look-up.
     cache: Cache<(u64, Key), Arc<Found>>,
     calendar: tokio::sync::Mutex<Option<(Instant, Arc<Calendar>)>>,
-    /// They are forgotten whenever the calendar is read afresh.
-    former_openings: tokio::sync::Mutex<Option<BTreeMap<Offset, String>>>,
 }
 
 impl Directory {
     pub fn new(client: Client, accounts: BTreeMap<Party, String>) -> Self {
-        let (cache, (renewals, calendar, former_openings)) =
-            (Cache::new(CACHED_NAMES), Default::default());
-        Self { client, accounts, catches_up: true, renewals, cache, calendar, former_openings }
+        let (cache, (renewals, calendar)) = (Cache::new(CACHED_NAMES), Default::default());
+        Self { client, accounts, catches_up: true, renewals, cache, calendar }
     }
 
     /// It answers with what the node has read, and so waits for neither the sequencers nor the member's quota.
@@ -116,28 +111,9 @@ impl Directory {
             Some((asked_at, calendar)) if wanted_at < *asked_at => Ok(calendar.clone()),
             _ => {
                 let fresh = (Instant::now(), self.client.calendar().await?.into());
-                *self.former_openings.lock().await = None;
                 Ok(last.insert(fresh).1.clone())
             }
         }
-    }
-
-    /// The date that opens at that offset, or has done so under an earlier calendar.
-    pub async fn date_opening_at(
-        &self,
-        at: Offset,
-        calendar: &Calendar,
-    ) -> Result<Option<String>, Problem> {
-        let date = calendar.date_at(at);
-        if calendar.hours_of(date).is_ok_and(|it| it.start == at) {
-            return Ok(Some(date.to_string()));
-        }
-        let mut former = self.former_openings.lock().await;
-        let former = match &mut *former {
-            Some(known) => known,
-            unknown => unknown.insert(self.client.former_openings().await?),
-        };
-        Ok(former.get(&at).cloned())
     }
 
     pub async fn holder(&self, party: &Party) -> Result<Holder, Problem> {

@@ -213,6 +213,7 @@ impl Session {
         calendar: &Arc<Calendar>,
     ) -> Result<Described, Problem> {
         let terms = &offer.terms;
+        let opening = || calendar.date_opening_at(offer.controls.settle_from?);
         Ok(Described {
             own: self.holder(&terms.party).await?,
             other: self.holder(&terms.counterparty).await?,
@@ -221,12 +222,7 @@ impl Session {
                 Some(currency) => Some(self.asset(currency).await?),
                 None => None,
             },
-            date: match offer.controls.settle_from {
-                Some(from) => {
-                    self.persist(|| self.directory.date_opening_at(from, calendar)).await?
-                }
-                None => None,
-            },
+            date: offer.controls.settle_on.or_else(opening).map(|it| it.to_string()),
             calendar: calendar.clone(),
             branch: Branch::at(&self.keys, offer.offset),
             particulars: Origin::of_offer(&offer).map(|it| it.particulars),

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Date, Offset, Problem, StoredTime, Term, Until};
+use crate::{Code, Date, Offset, Problem, SettleFrom, StoredTime, Term, Until};
 
 /// The order in which a party's waiting instructions get its funds. The first variant goes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -94,7 +94,11 @@ impl Controls {
         *self == Self::default()
     }
 
-    /// Checks the controls of a new instruction.
+    pub fn start(&self) -> SettleFrom {
+        SettleFrom { at: self.settle_from, on: self.settle_on }
+    }
+
+    /// Checks the controls of a new instruction. Only a node can compare a date with a deadline.
     pub fn check(&self, term: Term) -> Result<(), Problem> {
         let until = self.until.date().map_or(Until::Offset, Until::Close);
         if !(Self { net_funding: false, until, ..*self }).is_default() && !term.retries() {
@@ -105,7 +109,10 @@ impl Controls {
         if self.revision != 0 {
             return Err(Problem::new(Code::InvalidRequest, "A new instruction has revision 0"));
         }
-        self.check_settle_by(term.end())
+        match self.settle_on.or(self.until.date()) {
+            Some(_) => Ok(()),
+            None => self.check_settle_by(term.end()),
+        }
     }
 
     /// Refuses a deadline that leaves no moment at which to settle.
@@ -158,6 +165,11 @@ impl Amendment {
         until: Until::Offset,
         if_revision: None,
     };
+
+    /// It gives the close of that date as the deadline.
+    pub fn until_close_of(date: Date) -> Self {
+        Self { settle_by: Some(Offset::MAX), until: Until::Close(date), ..Self::NONE }
+    }
 
     pub fn check(&self) -> Result<(), Problem> {
         if self.hold.is_none() && self.priority.is_none() && self.settle_by.is_none() {

@@ -302,6 +302,9 @@ pub struct Allegement {
     pub omits_legs: bool,
     pub term: Term,
     pub settle_from: Option<Offset>,
+    /// The dates that its party gave, if any.
+    pub settle_on: Option<crate::Date>,
+    pub until: crate::Until,
     pub is_held: bool,
     /// Its instruction names the trade's sides. Which they are is not told.
     pub names_sides: bool,

@@ -48,4 +48,4 @@ pub use timeline::Timeline;
 pub use trade::{
     Leg, LegKind, MAX_CONTRACTS_ISSUED, MAX_LEGS, MAX_MEMO_BYTES, Memo, Trade, TradeKey,
 };
-pub use when::{Date, StoredTime, Until, parse_date};
+pub use when::{Date, SettleFrom, StoredTime, Until, parse_date};

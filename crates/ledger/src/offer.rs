@@ -263,6 +263,7 @@ pub enum NearMiss {
     Currency(Option<Instrument>),
     CashAmount(Amount),
     SettleFrom(Option<Offset>),
+    SettleDate(crate::Date),
 }
 
 /// A party's own offer, or one that another party has alleged against it.

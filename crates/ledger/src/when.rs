@@ -33,6 +33,11 @@ impl Until {
         }
     }
 
+    /// All that another party needs to know of it.
+    pub fn of_date(self) -> Self {
+        self.date().map_or(Self::Offset, |_| self)
+    }
+
     /// What stands for the earlier of two deadlines under any calendar. Each comes with its present offset.
     pub fn earlier(both: [(Self, Offset); 2]) -> Self {
         let date = both.iter().filter_map(|(until, _)| until.date()).min();
@@ -46,6 +51,41 @@ impl Until {
             (Some(date), None) => Self::Close(date),
             (Some(date), Some(latest)) => Self::CloseBy(date, latest),
         }
+    }
+}
+
+/// When something may first settle. The default is at any time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredTime<Option<Date>>", into = "StoredTime<Option<Date>>")]
+pub struct SettleFrom {
+    pub at: Option<Offset>,
+    /// If a date was given. The offset is then its opening.
+    pub on: Option<Date>,
+}
+
+impl SettleFrom {
+    /// Without the offset of a date, so that it is the same under every calendar.
+    pub fn as_given(self) -> Self {
+        Self { at: self.at.filter(|_| self.on.is_none()), ..self }
+    }
+}
+
+impl From<Option<Offset>> for SettleFrom {
+    fn from(at: Option<Offset>) -> Self {
+        Self { at, on: None }
+    }
+}
+
+impl From<StoredTime<Option<Date>>> for SettleFrom {
+    fn from(stored: StoredTime<Option<Date>>) -> Self {
+        let (at, on) = stored.into_parts();
+        Self { at, on }
+    }
+}
+
+impl From<SettleFrom> for StoredTime<Option<Date>> {
+    fn from(SettleFrom { at, on }: SettleFrom) -> Self {
+        Self::new(at, on)
     }
 }
 

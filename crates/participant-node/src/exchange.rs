@@ -133,8 +133,12 @@ impl Calls {
         let (claims, account) = (opener.claims.clone(), opener.account.clone());
         let unsent = Unsent::new(account.clone());
         let purpose = match &request.call {
-            Some(Call::AmendInstruction(it)) => Purpose::of_amendment(it.hold(), it.settle_by),
-            Some(Call::AmendOffer(it)) => Purpose::of_amendment(it.hold(), it.settle_by),
+            Some(Call::AmendInstruction(it)) => {
+                Purpose::of_amendment(it.hold(), it.settle_by, &it.settle_by_date)
+            }
+            Some(Call::AmendOffer(it)) => {
+                Purpose::of_amendment(it.hold(), it.settle_by, &it.settle_by_date)
+            }
             Some(Call::CancelInstruction(_) | Call::CancelOffer(_)) => Purpose::Retraction,
             _ => Purpose::Ordinary,
         };

@@ -58,10 +58,19 @@ impl Pairing {
             return None;
         }
         let (terms, is_instruction) = match call {
-            Call::Instruct(it) if it.settle_by > 0 && !it.wait && it.party == it.coordinator => {
+            Call::Instruct(it)
+                if it.settle_by > 0
+                    && it.settle_within_us == 0
+                    && !it.wait
+                    && it.party == it.coordinator =>
+            {
                 ((&it.coordinator, &it.trade_id, it.settle_by, is_patient), true)
             }
-            Call::Coordinate(it) if it.settle_by > 0 && it.sides.contains(&it.coordinator) => {
+            Call::Coordinate(it)
+                if it.settle_by > 0
+                    && it.settle_within_us == 0
+                    && it.sides.contains(&it.coordinator) =>
+            {
                 ((&it.coordinator, &it.trade_id, it.settle_by, is_patient), false)
             }
             _ => return None,

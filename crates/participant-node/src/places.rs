@@ -32,8 +32,12 @@ pub enum Purpose {
 }
 
 impl Purpose {
-    pub fn of_amendment(hold: v1::Hold, settle_by: u64) -> Self {
-        if api::counts_with_holds(hold, settle_by > 0) { Self::Retraction } else { Self::Change }
+    pub fn of_amendment(hold: v1::Hold, settle_by: u64, date: &str) -> Self {
+        if api::counts_with_holds(hold, settle_by > 0 || !date.is_empty()) {
+            Self::Retraction
+        } else {
+            Self::Change
+        }
     }
 }
 

@@ -6,6 +6,7 @@
 mod announcements;
 mod changes;
 mod consortium;
+mod dates;
 mod dispatch;
 mod history;
 mod holdings;
@@ -368,7 +369,9 @@ impl Ledger for Service {
     }
 
     async fn amend_offer(&self, request: Request<v1::AmendOfferRequest>) -> Reply<v1::Offer> {
-        let request = with_purpose(request, |it| Purpose::of_amendment(it.hold(), it.settle_by));
+        let request = with_purpose(request, |it| {
+            Purpose::of_amendment(it.hold(), it.settle_by, &it.settle_by_date)
+        });
         self.change(request, offers::amend_offer).await
     }
 
@@ -408,12 +411,13 @@ impl Ledger for Service {
         &self,
         request: Request<v1::AmendInstructionRequest>,
     ) -> Reply<v1::InstructionStatus> {
-        let request = with_purpose(request, |it| Purpose::of_amendment(it.hold(), it.settle_by));
+        let request = with_purpose(request, |it| {
+            Purpose::of_amendment(it.hold(), it.settle_by, &it.settle_by_date)
+        });
         self.change(request, instructions::amend_instruction).await
     }
 
     async fn get_calendar(&self, request: Request<v1::GetCalendarRequest>) -> Reply<v1::Calendar> {
-        let request = before_change_if(request.get_ref().before_change, request);
         self.answer(request, consortium::get_calendar).await
     }
 

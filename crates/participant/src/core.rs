@@ -19,6 +19,7 @@
 //! **Why a trade is final everywhere or nowhere:** all of its recipients read the same verdict at
 //! the same timestamp, or all read past the same deadline without one.
 
+pub(crate) mod calendar;
 mod consequence;
 pub(crate) mod instruction;
 mod memory;
@@ -254,6 +255,7 @@ impl Participant {
     pub fn waits_for_time(&self) -> bool {
         let soon = self.position.offset.plus(SOON);
         self.funds.pending_requests.next_alarm().is_some_and(|(alarm, _)| alarm <= soon)
+            || self.instructions.retiming_at.is_some_and(|at| at <= soon)
             || self.instructions.expiries.lower_bound().is_some_and(|(end, ..)| *end <= soon)
             || self.instructions.scheduler.is_due(soon)
             || self.offers.outbox.is_due(soon)

@@ -7,6 +7,7 @@
 mod allegements;
 pub(crate) mod census;
 mod changes;
+pub(crate) mod dates;
 mod held_coordinations;
 mod priorities;
 mod repetitions;

@@ -279,6 +279,12 @@ pub enum Notice {
     },
     /// From a node to itself, until the core has looked at all that a resumed log has frozen.
     ShowFreeze,
+    /// In place of a coordination whose deadline was given as a date or a span.
+    CoordinationUntil {
+        coordination: Coordination,
+        term: Term,
+        controls: Controls,
+    },
 }
 
 /// What a coordination adds to its coordinator's own instruction, which has the same id and settle-by time.

@@ -107,7 +107,8 @@ impl OfferChange {
 
     pub(crate) fn apply_to(self, record: &mut OfferRecord) {
         // A new calendar may have moved the date while the change was on its way.
-        let controls = Controls { settle_from: record.offer.controls.settle_from, ..self.controls };
+        let Controls { settle_from, settle_on, .. } = record.offer.controls;
+        let controls = Controls { settle_from, settle_on, ..self.controls };
         (record.offer.controls, record.offer.settle_by) = (controls, self.settle_by);
         record.is_cancel_requested = self.is_cancel_requested;
     }

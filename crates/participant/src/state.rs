@@ -15,6 +15,7 @@ pub(crate) mod changes;
 pub(crate) mod context;
 pub(crate) mod contract_prefetch;
 pub(crate) mod cut_deadlines;
+pub(crate) mod dates;
 pub(crate) mod directory;
 pub(crate) mod earmarks;
 pub(crate) mod head;

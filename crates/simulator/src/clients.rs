@@ -431,15 +431,17 @@ fn pick_node(env: &mut Environment, nodes: &Nodes, party: PartyId) -> ProcessId 
     env.dice.pick(&nodes.twins(env.consortium.host(party)))
 }
 
-/// Where calendars move, a settlement date is mostly the opening of a day that has not closed.
-fn some_opening(env: &mut Environment) -> Option<ledger::Offset> {
+/// Where calendars move, a settlement date is mostly a day that has not closed, or else the offset at which that opens.
+fn some_opening(env: &mut Environment) -> Option<ledger::SettleFrom> {
     if env.scenario.calendar_moves == 0 || env.dice.chance(40) {
         return None;
     }
     let now = env.witness.log.head().offset;
     let mut days = env.witness.days_at(now).in_force;
     days.retain(|it| now < it.closes_at && crate::nodes::EPOCH < it.opens_at);
-    (!days.is_empty()).then(|| env.dice.pick(&days).opens_at)
+    let day = (!days.is_empty()).then(|| env.dice.pick(&days))?;
+    let on = day.date.parse().ok().filter(|_| env.dice.chance(75));
+    Some(ledger::SettleFrom { at: Some(day.opens_at), on })
 }
 
 fn is_running(env: &Environment, process: ProcessId) -> bool {

@@ -37,7 +37,7 @@ pub struct Witness {
 
 impl Witness {
     /// Whether the hours of that settlement date have come, or are near enough for a run to wait for them.
-    pub fn comes_within_the_run(&self, date: Option<ledger::Offset>, has_cash: bool) -> bool {
+    pub fn comes_within_the_run(&self, date: Option<ledger::SettleFrom>, has_cash: bool) -> bool {
         let now = self.log.head().offset;
         date.is_none()
             || self.days_at(now).allow(date, has_cash, now.plus(crate::dice::millis(10_000)))

@@ -8,8 +8,8 @@ use std::time::Duration;
 use harbourline_simulator::stage::{Stage, key, keys, legs, member, offer, party};
 use ledger::InstructionState::{self, Expired, Pending, Settled, Unmatched};
 use ledger::{
-    Amendment, BusinessDay, Code, Controls, Instruction, Offer, OfferFilter, Offset, Priority,
-    Problem, Term,
+    Amendment, BusinessDay, Code, Controls, Date, Instruction, NearMiss, Offer, OfferFilter,
+    Offset, Priority, Problem, Term, Until,
 };
 use participant::{Amend, ChangeOffer, Command, PendingCommand};
 use seal::{Change, Standing};
@@ -17,6 +17,27 @@ use stream::MemberId;
 
 const SALE: (&str, &str) = ("s", "a delivers b 10 BOND for 95 EUR");
 const PURCHASE: (&str, &str) = ("p", "b receives a 10 BOND for 95 EUR");
+
+/// It is after any day in UTC that has one of the dates here.
+const NEVER: When = At(4_000_000_000);
+
+/// A day of the month, or a second from the start.
+#[derive(Clone, Copy, Debug)]
+enum When {
+    On(i8),
+    At(u64),
+}
+use When::{At, On};
+
+impl From<u64> for When {
+    fn from(seconds: u64) -> Self {
+        At(seconds)
+    }
+}
+
+fn date(day: i8) -> Date {
+    Date::constant(2031, 3, day)
+}
 
 /// Its times are in seconds from its start.
 struct Market {
@@ -53,31 +74,57 @@ impl Market {
         Change::SetCalendar(Vec::from_iter(days).try_into().unwrap())
     }
 
-    fn controls(&self, from: u64) -> Controls {
-        Controls {
-            settle_from: Some(self.at(from)),
-            priority: Priority::High,
-            ..Controls::default()
+    fn controls(&self, from: impl Into<When>) -> Controls {
+        let (settle_from, settle_on) = match from.into() {
+            At(seconds) => (Some(self.at(seconds)), None),
+            On(day) => (None, Some(date(day))),
+        };
+        Controls { settle_from, settle_on, priority: Priority::High, ..Controls::default() }
+    }
+
+    fn deadline(&self, by: impl Into<When>) -> (Offset, Until) {
+        match by.into() {
+            At(seconds) => (self.at(seconds), Until::Offset),
+            On(day) => (Offset::MAX, Until::Close(date(day))),
         }
     }
 
-    fn offer(&mut self, (name, text): (&str, &str), from: u64, by: u64) -> Result<(), Problem> {
-        let (controls, settle_by) = (self.controls(from), self.at(by));
+    fn offer(
+        &mut self,
+        (name, text): (&str, &str),
+        from: impl Into<When>,
+        by: impl Into<When>,
+    ) -> Result<(), Problem> {
+        let (settle_by, until) = self.deadline(by);
+        let controls = Controls { until, ..self.controls(from) };
         self.stage.make_offer(Offer { controls, settle_by, ..offer(name, text) }).map(drop)
     }
 
-    fn instruct(&mut self, side: &str, from: u64, by: u64) -> Result<(), Problem> {
+    fn instruct(
+        &mut self,
+        side: &str,
+        from: impl Into<When>,
+        by: impl Into<When>,
+    ) -> Result<(), Problem> {
         let side = Instruction {
             party: party(side),
             key: key("c/t"),
             legs: legs("b pays a 5 EUR"),
             sides: None,
         };
-        self.stage.instruct_with(side, Term::SettleBy(self.at(by)), self.controls(from)).map(drop)
+        let (settle_by, until) = self.deadline(by);
+        let controls = Controls { until, ..self.controls(from) };
+        self.stage.instruct_with(side, Term::SettleBy(settle_by), controls).map(drop)
+    }
+
+    fn coordinate(&mut self, name: &str, (at, until): (Offset, Until)) -> Result<(), Problem> {
+        let controls = Controls { until, ..Controls::default() };
+        self.stage.coordinate_under(Term::SettleBy(at), name, &["a", "b"], controls).map(drop)
     }
 
     /// One trade by offers, and one by instructions.
-    fn agree(&mut self, from: u64, by: u64) {
+    fn agree(&mut self, from: impl Into<When>, by: impl Into<When>) {
+        let (from, by) = (from.into(), by.into());
         [SALE, PURCHASE].into_iter().for_each(|it| self.offer(it, from, by).unwrap());
         ["a", "b"].into_iter().for_each(|it| self.instruct(it, from, by).unwrap());
         self.stage.coordinate_within(Some(Duration::from_secs(99)), "c/t", &["a", "b"]).unwrap();
@@ -114,7 +161,7 @@ fn a_trade_settles_when_its_day_opens_however_that_has_moved() {
     ];
     for (days, opening) in moves {
         let mut market = Market::new();
-        market.agree(20, 99);
+        market.agree(On(11), 99);
         market.pass_to(3);
         market.list(days);
         market.stage.restart("b", market.stage.disk("b"));
@@ -125,7 +172,7 @@ fn a_trade_settles_when_its_day_opens_however_that_has_moved() {
 #[test]
 fn a_date_that_leaves_the_calendar_and_comes_back_keeps_its_trades() {
     let mut market = Market::new();
-    market.agree(20, 99);
+    market.agree(On(11), 99);
     market.list(&[(10, 0, 30)]);
     assert_eq!(market.states_at(22), [Pending; 2]);
     market.list(&[(10, 0, 24), (11, 26, 30)]);
@@ -133,32 +180,184 @@ fn a_date_that_leaves_the_calendar_and_comes_back_keeps_its_trades() {
 }
 
 #[test]
-fn a_date_that_was_given_by_an_earlier_calendar_is_filed_and_shown_by_the_present_one() {
+fn an_offset_stays_although_the_day_that_opened_or_closed_at_it_has_moved() {
     let mut market = Market::new();
-    market.list(&[(10, 0, 24), (11, 26, 30)]);
     market.agree(20, 99);
-    market.assert_settles_at(26);
-    assert_eq!(market.stage.offer("a", "s").controls.settle_from, Some(market.at(26)));
+    market.list(&[(10, 0, 24), (11, 26, 30)]);
+    market.assert_settles_at(20);
+
+    let mut market = Market::new();
+    market.offer(PURCHASE, 20, 30).unwrap();
+    market.instruct("b", 20, 30).unwrap();
+    market.close_at(24);
+    market.assert_expires_at(30);
 }
 
 #[test]
-fn a_deadline_stays_when_its_day_is_extended_and_a_repeat_may_give_either_close() {
+fn a_date_that_crosses_a_calendar_on_its_way_is_filed_by_the_new_one() {
+    let mut market = Market::new();
+    let both = [("a", SALE), ("b", PURCHASE)];
+    for (side, (name, text)) in both {
+        let controls = Controls { until: Until::Close(date(11)), ..market.controls(On(11)) };
+        let legs = legs("b pays a 5 EUR");
+        let instruction = Instruction { party: party(side), key: key("c/t"), legs, sides: None };
+        let term = Term::SettleBy(Offset::MAX);
+        let command =
+            market.stage.ask(&party(side), |it| it.instruct_with(instruction, term, controls));
+        market.stage.delay(side);
+        market.begin(side, participant::SubmitCommand::new(command.unwrap(), false));
+        let offer = Offer { controls, settle_by: Offset::MAX, ..offer(name, text) };
+        market.begin(side, participant::MakeOffer::new(offer, false));
+    }
+    market.list(&[(10, 0, 31), (11, 32, 38)]);
+    market.pass_to(1);
+    both.iter().for_each(|(side, _)| market.stage.let_through(side));
+    market.coordinate("c/t", market.deadline(On(11))).unwrap();
+    market.assert_settles_at(32);
+}
+
+#[test]
+fn a_deadline_follows_an_extension_and_a_repeat_compares_what_was_given() {
+    let mut market = Market::new();
+    market.agree(On(11), On(11));
+    market.list(&[(10, 0, 31), (11, 32, 38), (12, 40, 50)]);
+    for (from, by, code) in [
+        (On(11), On(11), None),
+        (At(20), At(30), None),
+        (At(32), At(38), None),
+        (On(11), At(37), Some(Code::IdConflict)),
+        (On(11), On(12), Some(Code::IdConflict)),
+        (On(10), On(11), Some(Code::IdConflict)),
+    ] {
+        let answers = [market.offer(SALE, from, by), market.instruct("a", from, by)];
+        assert_eq!(answers.map(|it| it.err().map(|it| it.code)), [code; 2], "{from:?} {by:?}");
+    }
+    market.assert_settles_at(32);
+}
+
+#[test]
+fn a_date_is_no_repeat_of_the_offset_at_which_it_opens_or_closes() {
     let mut market = Market::new();
     market.agree(20, 30);
-    market.list(&[(10, 0, 31), (11, 32, 38)]);
-    for (from, by) in [(20, 30), (32, 38)] {
-        market.offer(SALE, from, by).unwrap();
-        market.instruct("a", from, by).unwrap();
+    for (from, by) in [(On(11), At(30)), (At(20), On(11))] {
+        let answers = [market.offer(SALE, from, by), market.instruct("a", from, by)];
+        assert_eq!(answers.map(|it| it.unwrap_err().code), [Code::IdConflict; 2]);
     }
-    assert_eq!(market.offer(SALE, 32, 37).unwrap_err().code, Code::IdConflict);
-    assert_eq!(market.instruct("a", 32, 37).unwrap_err().code, Code::IdConflict);
-    assert_eq!(market.states_at(34), [Expired; 2]);
+}
+
+#[test]
+fn a_repeat_may_name_a_holiday_and_nothing_new_may() {
+    let mut market = Market::new();
+    market.offer(SALE, On(11), On(11)).unwrap();
+    market.instruct("a", On(11), On(11)).unwrap();
+    market.coordinate("c/t", market.deadline(On(11))).unwrap();
+    market.list(&[(10, 0, 10), (12, 40, 50)]);
+    let calls = |market: &mut Market, offer, side, id| {
+        let close = market.deadline(On(11));
+        let answers = [
+            market.offer(offer, On(11), On(11)),
+            market.instruct(side, On(11), On(11)),
+            market.coordinate(id, close),
+        ];
+        answers.map(|it| it.err().map(|it| it.code))
+    };
+    assert_eq!(calls(&mut market, SALE, "a", "c/t"), [None; 3]);
+    assert_eq!(calls(&mut market, PURCHASE, "b", "c/new"), [Some(Code::InvalidRequest); 3]);
+}
+
+#[test]
+fn only_the_same_span_repeats_a_span_and_it_keeps_the_first_deadline() {
+    let span = |seconds| Until::Span(Duration::from_secs(seconds));
+    for (first, second, is_repeat) in [
+        (span(30), span(30), true),
+        (span(30), span(31), false),
+        (Until::Offset, span(30), false),
+        (span(30), Until::Offset, false),
+    ] {
+        let mut market = Market::new();
+        let mut give = |settle_by, until| {
+            let controls = Controls { until, ..Controls::default() };
+            let side = Instruction {
+                party: party("b"),
+                key: key("b/t"),
+                legs: legs("b pays a 5 EUR"),
+                sides: None,
+            };
+            [
+                market
+                    .stage
+                    .make_offer(Offer { controls, settle_by, ..offer(SALE.0, SALE.1) })
+                    .map(drop),
+                market.stage.instruct_with(side, Term::SettleBy(settle_by), controls).map(drop),
+                market.coordinate("b/t", (settle_by, until)),
+            ]
+            .map(|it| it.err().map(|it| it.code))
+        };
+        let end = Offset(60_000_000);
+        assert_eq!(give(end, first), [None; 3]);
+        assert_eq!(give(Offset(end.0 + 9), second), [(!is_repeat).then_some(Code::IdConflict); 3]);
+        assert_eq!(market.stage.offer("a", "s").settle_by, end);
+        assert_eq!(market.stage.instruction("b", "b/t").unwrap().deadline(), end);
+    }
+}
+
+#[test]
+fn two_offers_that_give_the_same_match_whatever_calendar_comes_between_them() {
+    for from in [At(20), On(11)] {
+        for days in
+            [&[(10, 0, 10), (11, 26, 30)][..], &[(10, 0, 8), (11, 12, 18), (12, 20, 30)], &[]]
+        {
+            for [first, second] in [[SALE, PURCHASE], [PURCHASE, SALE]] {
+                let mut market = Market::new();
+                market.offer(first, from, NEVER).unwrap();
+                market.pass_to(1);
+                market.list(days);
+                market.offer(second, from, NEVER).unwrap();
+                market.pass_to(2);
+                assert_eq!(market.stage.offer("b", "p").state, Pending, "{from:?} {days:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_near_miss_names_the_date_that_was_given() {
+    let mut market = Market::new();
+    market.offer(SALE, On(12), 99).unwrap();
+    market.offer(PURCHASE, On(11), 99).unwrap();
+    assert_eq!(market.stage.offer("b", "p").near_misses, [NearMiss::SettleDate(date(12))]);
+}
+
+/// The step that brings the calendar, and each after it, rewrites only so many.
+#[test]
+fn a_book_follows_a_moved_day_a_few_rows_at_a_time_and_wholly_before_that_matters() {
+    for (opening, is_hurried) in [(26, false), (1, true)] {
+        let mut market = Market::new();
+        market.list(&[(10, 0, 1), (11, 20, 30)]);
+        for number in 0..300 {
+            market.offer((&format!("p{number}"), PURCHASE.1), On(11), 99).unwrap();
+        }
+        market.pass_to(2);
+        let since = market.stage.now();
+        market.list(&[(11, opening, 30)]);
+        let opening = Some(market.at(opening));
+        assert_eq!(market.stage.offer("b", "p0").controls.settle_from, opening);
+        market.stage.restart("b", market.stage.disk("b"));
+        market.pass_to(3);
+        let mut moves = std::collections::BTreeMap::<Offset, usize>::new();
+        for change in market.stage.offer_changes("b", since).unwrap() {
+            assert_eq!(change.controls.settle_from, opening);
+            *moves.entry(change.offset).or_default() += 1;
+        }
+        assert_eq!(moves.values().sum::<usize>(), 300);
+        assert_eq!(moves.values().max(), Some(if is_hurried { &300 } else { &64 }));
+    }
 }
 
 #[test]
 fn an_offer_can_be_held_although_its_date_has_moved_beyond_its_deadline() {
     let mut market = Market::new();
-    market.agree(20, 30);
+    market.agree(On(11), 30);
     market.list(&[(10, 0, 31), (11, 32, 38)]);
     let hold = Amendment { hold: Some(true), ..Amendment::default() };
     market.stage.amend_offer("a", "s", hold).unwrap();
@@ -168,17 +367,17 @@ fn an_offer_can_be_held_although_its_date_has_moved_beyond_its_deadline() {
 #[test]
 fn a_last_day_that_is_cut_short_ends_its_trades_before_the_next_opens() {
     let mut market = Market::new();
-    market.offer(PURCHASE, 20, 30).unwrap();
-    market.instruct("b", 20, 30).unwrap();
+    market.offer(PURCHASE, On(11), On(11)).unwrap();
+    market.instruct("b", On(11), On(11)).unwrap();
     market.list(&[(10, 0, 10), (11, 20, 24), (12, 26, 50)]);
-    market.offer(PURCHASE, 20, 30).unwrap();
+    market.offer(PURCHASE, On(11), On(11)).unwrap();
     assert_eq!(market.states_at(23), [Unmatched; 2]);
     assert_eq!(market.states_at(25), [Expired; 2]);
 }
 
 #[test]
 fn offers_match_once_the_time_of_one_has_become_the_opening_of_the_others_date() {
-    for (sale, purchase) in [(20, 26), (26, 20)] {
+    for (sale, purchase) in [(On(11), At(26)), (At(26), On(11))] {
         let mut market = Market::new();
         market.offer(SALE, sale, 99).unwrap();
         market.offer(PURCHASE, purchase, 99).unwrap();
@@ -192,7 +391,7 @@ fn offers_match_once_the_time_of_one_has_become_the_opening_of_the_others_date()
 #[test]
 fn an_offer_is_listed_under_its_date_after_the_opening_has_moved() {
     let mut market = Market::new();
-    market.offer(SALE, 20, 99).unwrap();
+    market.offer(SALE, On(11), 99).unwrap();
     market.list(&[(10, 0, 24), (11, 26, 30)]);
     for (hours, count) in [([0, 24], 0), ([26, 30], 1)] {
         let [due_from, due_before] = hours.map(|it| Some(market.at(it)));
@@ -217,8 +416,8 @@ impl Market {
     /// A purchase and an instruction that wait until the 11th closes at 30, which is then brought forward to 24.
     fn cut_short() -> Self {
         let mut market = Self::new();
-        market.offer(PURCHASE, 20, 30).unwrap();
-        market.instruct("b", 20, 30).unwrap();
+        market.offer(PURCHASE, On(11), On(11)).unwrap();
+        market.instruct("b", On(11), On(11)).unwrap();
         market.close_at(24);
         market
     }
@@ -235,8 +434,8 @@ impl Market {
 }
 
 #[test]
-fn a_deadline_comes_back_with_its_close_as_far_as_its_party_has_consented() {
-    for (closes, end) in [(&[30][..], 30), (&[27], 27), (&[36], 30), (&[22, 27, 36], 30)] {
+fn a_deadline_goes_wherever_its_close_does() {
+    for (closes, end) in [(&[30][..], 30), (&[27], 27), (&[36], 36), (&[22, 27, 36], 36)] {
         let mut market = Market::cut_short();
         closes.iter().for_each(|it| market.close_at(*it));
         market.assert_expires_at(end);
@@ -253,7 +452,7 @@ fn a_deadline_follows_a_close_that_is_extended_and_then_brought_forward() {
 #[test]
 fn trades_settle_after_a_close_that_was_withdrawn() {
     let mut market = Market::new();
-    market.agree(20, 30);
+    market.agree(On(11), On(11));
     let hold = |market: &mut Market, hold| {
         let amendment = Amendment { hold: Some(hold), ..Amendment::default() };
         market.stage.amend_offer("a", "s", amendment).unwrap();
@@ -282,23 +481,23 @@ fn a_deadline_that_its_party_has_given_since_the_cut_stays() {
 fn a_repeat_may_not_give_a_close_that_is_earlier_than_the_deadline() {
     let mut market = Market::new();
     market.close_at(36);
-    market.agree(20, 36);
+    market.agree(On(11), On(11));
     assert_eq!(market.offer(SALE, 20, 30).unwrap_err().code, Code::IdConflict);
     assert_eq!(market.instruct("a", 20, 30).unwrap_err().code, Code::IdConflict);
 }
 
 #[test]
-fn an_alleged_offer_is_pushed_again_only_if_its_offset_has_gone_to_another_date() {
+fn an_alleged_offer_is_not_pushed_again_however_its_day_moves() {
     let mut market = Market::new();
-    market.offer(SALE, 20, 99).unwrap();
-    let pushed = |market: &Market| {
-        let changes = market.stage.offer_changes("b", market.start).unwrap();
-        Vec::from_iter(changes.iter().map(|it| (it.number, it.is_withdrawn)))
-    };
+    market.offer(SALE, On(11), 99).unwrap();
     market.list(&[(10, 0, 24), (11, 26, 30)]);
-    assert_eq!(pushed(&market), [(1, false)]);
     market.list(&[(10, 0, 8), (11, 12, 18), (12, 26, 30)]);
-    assert_eq!(pushed(&market), [(1, false), (1, true), (2, false)]);
+    market.pass_to(1);
+    let changes = market.stage.offer_changes("b", market.start).unwrap();
+    assert_eq!(
+        Vec::from_iter(changes.iter().map(|it| (it.number, it.controls.settle_on))),
+        [(1, Some(date(11)))]
+    );
 }
 
 #[test]
@@ -382,7 +581,7 @@ fn an_instruction_that_is_out_of_time_can_be_listed_until_the_stream_has_its_end
 fn a_close_that_is_withdrawn_while_a_node_is_down_ends_none_of_its_trades() {
     for (down, is_crossing) in [("a", false), ("b", false), ("a", true), ("b", true)] {
         let mut market = Market::new();
-        market.agree(20, 30);
+        market.agree(On(11), On(11));
         market.pass_to(3);
         if is_crossing {
             market.stage.delay(down);
@@ -403,14 +602,16 @@ impl Market {
     /// Only `a` has given the close of the 11th, and it holds both trades.
     fn held_until_the_close() -> Self {
         let mut market = Self::new();
-        market.agree(20, 99);
-        market.amend_both("a", Some(true), 30);
+        market.agree(On(11), 99);
+        market.amend_both("a", Some(true), On(11));
         market.pass_to(3);
         market
     }
 
-    fn amend_both(&mut self, side: &str, hold: Option<bool>, by: u64) {
-        let amendment = Amendment { hold, settle_by: Some(self.at(by)), ..Amendment::default() };
+    fn amend_both(&mut self, side: &str, hold: Option<bool>, by: impl Into<When>) {
+        let (settle_by, until) = self.deadline(by);
+        let amendment =
+            Amendment { hold, settle_by: Some(settle_by), until, ..Amendment::default() };
         self.stage.amend_offer(side, if side == "a" { "s" } else { "p" }, amendment).unwrap();
         self.stage.amend(side, "c/t", amendment).unwrap();
     }
@@ -434,8 +635,8 @@ impl Market {
 }
 
 #[test]
-fn the_deadline_of_a_counterparty_that_is_down_follows_its_close_as_far_as_it_has_consented() {
-    for (closes, end) in [(&[24][..], 24), (&[24, 27], 27), (&[24, 36], 30), (&[36], 30)] {
+fn the_deadline_of_a_counterparty_that_is_down_follows_its_close() {
+    for (closes, end) in [(&[24][..], 24), (&[24, 27], 27), (&[24, 36], 36), (&[36], 36)] {
         let mut market = Market::held_until_the_close();
         market.stage.pause("a");
         closes.iter().for_each(|it| market.close_at(*it));
@@ -455,11 +656,11 @@ fn a_counterparty_learns_that_a_cut_deadline_has_become_the_partys_own() {
 #[test]
 fn a_deadline_follows_the_close_of_a_day_that_is_dropped_and_listed_again() {
     for (cuts_first, close, end) in
-        [(true, 30, 30), (true, 36, 30), (true, 22, 22), (false, 24, 24)]
+        [(true, 30, 30), (true, 36, 36), (true, 22, 22), (false, 24, 24)]
     {
         let mut market = Market::new();
-        market.offer(PURCHASE, 20, 30).unwrap();
-        market.instruct("b", 20, 30).unwrap();
+        market.offer(PURCHASE, On(11), On(11)).unwrap();
+        market.instruct("b", On(11), On(11)).unwrap();
         if cuts_first {
             market.close_at(24);
         }
@@ -473,7 +674,7 @@ fn a_deadline_follows_the_close_of_a_day_that_is_dropped_and_listed_again() {
 fn no_calendar_changes_whether_a_trade_was_due_in_the_past() {
     for days in [&[][..], &[(10, 0, 10), (11, 25, 30)]] {
         let mut market = Market::new();
-        market.instruct("b", 20, 99).unwrap();
+        market.instruct("b", On(11), 99).unwrap();
         market.pass_to(23);
         market.list(days);
         assert!(market.stage.instruction("b", "c/t").unwrap().was_due(market.at(22)), "{days:?}");
@@ -539,7 +740,7 @@ fn both_sides_count_an_expiry_to_the_close_which_is_never_before_its_list() {
 fn what_was_given_after_a_close_in_the_past_is_no_fail_of_that_day() {
     let mut market = Market::new();
     market.pass_to(25);
-    market.instruct("b", 20, 30).unwrap();
+    market.instruct("b", On(11), On(11)).unwrap();
     market.close_at(24);
     assert!(market.at(25) < market.stage.instruction("b", "c/t").unwrap().deadline());
 }
@@ -652,30 +853,6 @@ fn a_list_that_is_played_again_keeps_the_closed_days_before_it() {
 }
 
 #[test]
-fn a_holiday_never_had_an_opening_that_comes_after_it() {
-    let monday = Offset(1_931_500_800_000_000);
-    for (opens_at, may_be_saturdays) in
-        [(monday, false), (monday.minus(Duration::from_secs(60 * 3600)), true)]
-    {
-        let closes_at = monday.plus(Duration::from_secs(3600));
-        let day =
-            BusinessDay { date: "2031-03-17".into(), opens_at, cash_cut_off: closes_at, closes_at };
-        let past = monday.minus(Duration::from_secs(72 * 3600));
-        let friday = BusinessDay {
-            date: "2031-03-14".into(),
-            opens_at: Offset(past.0 - 9),
-            cash_cut_off: past,
-            closes_at: past,
-        };
-        let calendar = ledger::Calendar::try_from(vec![friday, day]).unwrap();
-        assert_eq!(
-            calendar.may_have_been_on("2031-03-15".parse().unwrap(), opens_at),
-            may_be_saturdays
-        );
-    }
-}
-
-#[test]
 fn a_side_counts_an_expiry_to_the_deadline_of_a_party_with_which_it_has_no_leg() {
     let mut market = Market::of_three_sides(false);
     market.pass_to(11);
@@ -735,7 +912,8 @@ fn what_is_left_after_a_part_that_settles_past_the_deadline_expires_as_an_instru
 fn an_undated_offer_that_matched_under_an_earlier_close_follows_it_back_while_its_node_is_down() {
     let mut market = Market::new();
     let [sale, purchase] = ["a delivers b 20 BOND", "b receives a 20 BOND"];
-    market.stage.make_offer(Offer { settle_by: market.at(10), ..offer("p", purchase) }).unwrap();
+    let controls = Controls { until: Until::Close(date(10)), ..Controls::default() };
+    market.stage.make_offer(Offer { controls, ..offer("p", purchase) }).unwrap();
     market.list(&[(10, 0, 5)]);
     market.stage.make_offer(offer("s", sale)).unwrap();
     market.pass_to(2);
@@ -751,10 +929,12 @@ fn an_undated_offer_that_matched_under_an_earlier_close_follows_it_back_while_it
 /// `a` owes `b` more than it has until the first close, and `b` waits for longer.
 fn short_until_the_close(name: &str) -> Market {
     let mut market = Market::new();
-    for (side, by) in [("a", 10), ("b", 99)] {
+    for (side, by) in [("a", On(10)), ("b", At(99))] {
         let legs = legs("a pays b 500 EUR");
         let side = Instruction { party: party(side), key: key(name), legs, sides: None };
-        market.stage.instruct_until(side, Term::SettleBy(market.at(by))).unwrap();
+        let (settle_by, until) = market.deadline(by);
+        let controls = Controls { until, ..Controls::default() };
+        market.stage.instruct_with(side, Term::SettleBy(settle_by), controls).unwrap();
     }
     market.pass_to(1);
     market

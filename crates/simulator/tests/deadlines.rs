@@ -443,7 +443,20 @@ fn the_deadline_of_a_side_that_has_cancelled_follows_an_earlier_close() {
     let opening = stage.now();
     let [close, early] = [HOUR, 5 * SECOND].map(|it| opening.plus(it));
     stage.set_calendar(&[[opening, close, close]]).unwrap();
-    give(&mut stage, "a", Term::SettleBy(close)).unwrap();
+    let side = ledger::Instruction {
+        party: party("a"),
+        key: key("c/t"),
+        legs: legs(PAYMENT),
+        sides: None,
+    };
+    let until = ledger::Until::Close("2031-03-10".parse().unwrap());
+    stage
+        .instruct_with(
+            side,
+            Term::SettleBy(close),
+            ledger::Controls { until, ..Default::default() },
+        )
+        .unwrap();
     give_within(&mut stage, "b", 2 * HOUR);
     stage.cancel("a", "c/t").unwrap();
     stage.set_calendar(&[[opening, early, early]]).unwrap();

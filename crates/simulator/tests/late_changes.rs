@@ -343,8 +343,10 @@ fn a_change_that_crosses_an_earlier_close_does_not_put_the_deadline_back() {
         stage.govern(&seal::Change::SetCalendar(vec![day].try_into().unwrap())).unwrap();
         closes_at
     };
-    let settle_by = close_after(&mut stage, 3600);
-    stage.make_offer(Offer { settle_by, ..offer("s", "a delivers b 1 BOND for 9 EUR") }).unwrap();
+    close_after(&mut stage, 3600);
+    let mut sale = offer("s", "a delivers b 1 BOND for 9 EUR");
+    sale.controls.until = ledger::Until::Close(ledger::Date::constant(2031, 3, 10));
+    stage.make_offer(Offer { settle_by: Offset::MAX, ..sale }).unwrap();
     stage.pause("a");
     let earlier = close_after(&mut stage, 60);
     let mut call = Call::begin(&stage, of_offer(stage.tie(), HOLD));

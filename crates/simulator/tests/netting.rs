@@ -459,8 +459,9 @@ fn a_ring_is_netted_when_its_day_opens_sooner_than_was_listed() {
     let mut stage = market("registrar");
     let (opening, close) = (stage.now().plus(HOUR / 2), stage.now().plus(HOUR));
     stage.set_calendar(&[[opening, close, close]]).unwrap();
+    let settle_on = Some(ledger::Date::constant(2031, 3, 10));
     for trade in RING {
-        agree_with(&mut stage, trade, |_| Controls { settle_from: Some(opening), ..netting() });
+        agree_with(&mut stage, trade, |_| Controls { settle_on, ..netting() });
     }
     pass(&mut stage, 2 * SECOND);
     stage.set_calendar(&[[stage.now().plus(2 * SECOND), close, close]]).unwrap();

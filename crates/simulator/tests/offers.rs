@@ -520,24 +520,25 @@ fn a_part_that_had_to_queue_for_its_priority_or_the_opening_is_still_delivered()
 #[test]
 fn offers_for_one_date_match_and_repeat_although_its_opening_has_moved_between_them() {
     let orders = [[("s", SALE), ("p", PURCHASE)], [("p", PURCHASE), ("s", SALE)]];
-    for (sides, given) in orders.into_iter().flat_map(|it| [2, 3, 4, 5].map(|given| (it, given))) {
+    for (sides, given) in orders.into_iter().flat_map(|it| [10, 11].map(|given| (it, given))) {
         let mut stage = market("10 BOND", "95 EUR");
         let start = stage.now();
         let at = |seconds| start.plus(Duration::from_secs(seconds));
-        let dated = |side: usize, seconds| {
+        let dated = |side: usize, day| {
             let mut offer = offer(sides[side].0, sides[side].1);
-            offer.controls.settle_from = Some(at(seconds));
+            offer.controls.settle_on = Some(ledger::Date::constant(2031, 3, day));
             Offer { settle_by: at(60), ..offer }
         };
-        stage.set_calendar(&[[at(3), at(99), at(99)]]).unwrap();
-        make(&mut stage, [dated(0, 3)]);
+        let days = |opening| [[at(opening), at(20), at(20)], [at(30), at(99), at(99)]];
+        stage.set_calendar(&days(3)).unwrap();
+        make(&mut stage, [dated(0, 10)]);
         for opening in [2, 4] {
-            stage.set_calendar(&[[at(opening), at(99), at(99)]]).unwrap();
+            stage.set_calendar(&days(opening)).unwrap();
         }
-        make(&mut stage, [dated(1, given), dated(0, 4)]);
-        assert_eq!(stage.make_offer(dated(0, 5)).unwrap_err().code, Code::IdConflict);
+        make(&mut stage, [dated(1, given), dated(0, 10)]);
+        assert_eq!(stage.make_offer(dated(0, 11)).unwrap_err().code, Code::IdConflict);
         pass(&mut stage, 7000);
-        let expected = if given == 5 { Unmatched } else { Settled };
+        let expected = if given == 11 { Unmatched } else { Settled };
         assert_eq!(states(&stage), [expected; 2], "{sides:?} {given}");
     }
 }

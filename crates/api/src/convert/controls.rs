@@ -3,6 +3,7 @@
 use ledger::{Amendment, BusinessDay, Calendar, Controls, Offset, Priority, Problem, Timeline};
 
 use super::invalid;
+use super::times::{optional_date, parse_start};
 use crate::v1;
 
 /// Reads a field in which 0 means "not given".
@@ -12,33 +13,36 @@ pub fn given_offset(field: u64) -> Option<Offset> {
 
 /// Parses the controls of a new instruction.
 pub fn parse_controls(
-    settle_from: u64,
+    (settle_from, settle_date): (u64, &str),
     hold: bool,
     priority: i32,
     timeline: Timeline,
 ) -> Result<Controls, Problem> {
-    let settle_from = given_offset(settle_from).map(|it| timeline.date("`settle_from`", it));
+    let (settle_from, settle_on) = parse_start(settle_from, settle_date)?;
+    let settle_from = settle_from.map(|it| timeline.date("`settle_from`", it));
     let (settle_from, priority) = (settle_from.transpose()?, parse_priority(priority)?);
-    Ok(Controls { settle_from, priority, is_held: hold, ..Controls::default() })
+    Ok(Controls { settle_from, settle_on, priority, is_held: hold, ..Controls::default() })
 }
 
 pub fn parse_amendment(
     hold: i32,
     priority: i32,
-    settle_by: u64,
+    (settle_by, settle_by_date): (u64, &str),
     if_revision: Option<u32>,
     timeline: Timeline,
 ) -> Result<Amendment, Problem> {
     let hold = v1::Hold::try_from(hold).map_err(|_| invalid("There is no such `hold`"))?.into();
     let priority = Some(parse_priority(priority)?).filter(|it| *it != Priority::Unspecified);
     let settle_by = given_offset(settle_by).map(|it| timeline.deadline("`settle_by`", it));
-    let amendment = Amendment {
-        hold,
-        priority,
-        settle_by: settle_by.transpose()?,
-        if_revision,
-        ..Amendment::NONE
-    };
+    let deadline =
+        match (settle_by.transpose()?, optional_date("`settle_by_date`", settle_by_date)?) {
+            (Some(_), Some(_)) => {
+                return Err(invalid("Give `settle_by` or `settle_by_date`, not both"));
+            }
+            (None, Some(date)) => Amendment::until_close_of(date),
+            (settle_by, None) => Amendment { settle_by, ..Amendment::NONE },
+        };
+    let amendment = Amendment { hold, priority, if_revision, ..deadline };
     amendment.check().map(|()| amendment)
 }
 
@@ -56,7 +60,7 @@ impl From<&Calendar> for v1::Calendar {
         };
         let (earlier, listed) = calendar.parts();
         let [earlier_days, days] = [earlier, listed].map(|it| it.iter().map(day).collect());
-        Self { days, earlier_days, former_openings: Vec::new() }
+        Self { days, earlier_days }
     }
 }
 

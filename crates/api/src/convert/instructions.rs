@@ -6,14 +6,15 @@ use ledger::{
 };
 
 use super::controls::given_offset;
+use super::times::{optional_date, shown_until};
 use super::trades::key;
 use super::{convert_all, garbled, optional, or_empty, try_convert_all};
 use crate::v1;
 use crate::v1::instruction_status::State;
 use crate::v1::obstacle::Kind;
 
-/// `expires_at` and `settle_by`. On the wire, 0 would ask the node for a new expiry at each send.
-pub fn term_fields(term: Term) -> (u64, u64) {
+/// `expires_at` and `settle_by` in an answer.
+fn term_fields(term: Term) -> (u64, u64) {
     match term {
         Term::Once(expires_at) => (expires_at.0.max(1), 0),
         Term::SettleBy(settle_by) => (0, settle_by.0.max(1)),
@@ -109,6 +110,8 @@ impl From<InstructionStatus> for v1::InstructionStatus {
             expires_at,
             settle_by,
             settle_from: status.controls.settle_from.unwrap_or_default().0,
+            settle_date: or_empty(status.controls.settle_on),
+            settle_by_date: or_empty(status.controls.until.date()),
             hold: status.controls.is_held,
             priority: v1::Priority::from(status.controls.priority).into(),
             revision: status.controls.revision,
@@ -143,7 +146,8 @@ impl TryFrom<v1::InstructionStatus> for InstructionStatus {
             revision: status.revision,
             net_funding: status.net_funding,
             netting: status.netting,
-            ..Controls::default()
+            settle_on: optional_date("`settle_date`", &status.settle_date)?,
+            until: shown_until(&status.settle_by_date)?,
         };
         Ok(Self {
             offset: Offset(status.offset),
@@ -249,6 +253,8 @@ impl From<Allegement> for v1::Allegement {
             names_sides: allegement.names_sides,
             withdrawn: allegement.is_withdrawn,
             settle_from: allegement.settle_from.unwrap_or_default().0,
+            settle_date: or_empty(allegement.settle_on),
+            settle_by_date: or_empty(allegement.until.date()),
             hold: allegement.is_held,
         }
     }
@@ -269,6 +275,8 @@ impl TryFrom<v1::Allegement> for Allegement {
             names_sides: allegement.names_sides,
             is_withdrawn: allegement.withdrawn,
             settle_from: given_offset(allegement.settle_from),
+            settle_on: optional_date("`settle_date`", &allegement.settle_date)?,
+            until: shown_until(&allegement.settle_by_date)?,
             is_held: allegement.hold,
         })
     }

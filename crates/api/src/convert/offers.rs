@@ -2,11 +2,12 @@
 
 use ledger::{
     Amount, Controls, NearMiss, Offer, OfferDirection, OfferFilter, OfferStatus, OfferTerms,
-    Offset, Problem,
+    Offset, Problem, Term, parse_date,
 };
 
 use super::controls::{given_offset, parse_priority};
 use super::instructions::{state, state_fields};
+use super::times::{DeadlineFields, optional_date, parse_start, shown_until, start_fields};
 use super::trades::key;
 use super::{convert_all, garbled, invalid, optional, or_empty, try_convert_all};
 use crate::v1;
@@ -56,6 +57,9 @@ macro_rules! terms {
 
 impl From<&Offer> for v1::MakeOfferRequest {
     fn from(offer @ Offer { terms, controls, .. }: &Offer) -> Self {
+        let (settle_from, settle_date) = start_fields(controls);
+        let DeadlineFields { settle_by, settle_within_us, settle_by_date, .. } =
+            DeadlineFields::new(Term::SettleBy(offer.settle_by), controls.until);
         Self {
             party: terms.party.to_string(),
             reference: offer.reference.to_string(),
@@ -64,12 +68,15 @@ impl From<&Offer> for v1::MakeOfferRequest {
             counterparty: terms.counterparty.to_string(),
             instrument: terms.instrument.to_string(),
             quantity: terms.quantity.get(),
-            settle_by: offer.settle_by.0,
+            settle_by,
+            settle_within_us,
+            settle_by_date,
             currency: or_empty(terms.currency()),
             cash_amount: terms.cash_amount(),
             tolerance: offer.tolerance,
             min_partial: offer.min_partial.map_or(0, Amount::get),
-            settle_from: controls.settle_from.unwrap_or_default().0,
+            settle_from,
+            settle_date,
             hold: controls.is_held,
             netting: controls.netting,
             priority: v1::Priority::from(controls.priority).into(),
@@ -78,10 +85,10 @@ impl From<&Offer> for v1::MakeOfferRequest {
     }
 }
 
-impl TryFrom<v1::MakeOfferRequest> for Offer {
-    type Error = Problem;
-
-    fn try_from(request: v1::MakeOfferRequest) -> Result<Self, Problem> {
+impl v1::MakeOfferRequest {
+    /// A span without its offset counts from `now`.
+    pub fn parse(self, now: Offset) -> Result<Offer, Problem> {
+        let request = self;
         for (field, account, party) in [
             ("account", &request.account, &request.party),
             ("counterparty_account", &request.counterparty_account, &request.counterparty),
@@ -92,16 +99,26 @@ impl TryFrom<v1::MakeOfferRequest> for Offer {
                 return Err(invalid(&what));
             }
         }
-        Ok(Self {
+        let (settle_from, settle_on) = parse_start(request.settle_from, &request.settle_date)?;
+        let deadline = DeadlineFields {
+            settle_by: request.settle_by,
+            settle_within_us: request.settle_within_us,
+            settle_by_date: request.settle_by_date.clone(),
+            ..DeadlineFields::default()
+        };
+        let (term, until) =
+            deadline.parse(now)?.ok_or_else(|| invalid("An offer needs `settle_by`"))?;
+        Ok(Offer {
             reference: request.reference.parse()?,
             note: request.note.parse()?,
             terms: terms!(request),
             tolerance: request.tolerance,
             min_partial: optional_amount(request.min_partial)?,
-            settle_by: given_offset(request.settle_by)
-                .ok_or_else(|| invalid("An offer needs `settle_by`"))?,
+            settle_by: term.end(),
             controls: Controls {
-                settle_from: given_offset(request.settle_from),
+                settle_from,
+                settle_on,
+                until,
                 is_held: request.hold,
                 priority: parse_priority(request.priority)?,
                 netting: request.netting,
@@ -137,6 +154,8 @@ impl From<OfferStatus> for v1::Offer {
             account: terms.party.to_string(),
             counterparty_account: or_empty(shown.map(|it| &it.counterparty)),
             settle_from: controls.settle_from.unwrap_or_default().0,
+            settle_date: or_empty(controls.settle_on),
+            settle_by_date: or_empty(controls.until.date()),
             hold: controls.is_held,
             netting: controls.netting,
             priority: v1::Priority::from(controls.priority).into(),
@@ -178,6 +197,8 @@ impl TryFrom<v1::Offer> for OfferStatus {
             counterparty_settle_by: given_offset(offer.counterparty_settle_by),
             controls: Controls {
                 settle_from: given_offset(offer.settle_from),
+                settle_on: optional_date("`settle_date`", &offer.settle_date)?,
+                until: shown_until(&offer.settle_by_date)?,
                 is_held: offer.hold,
                 priority: parse_priority(offer.priority)?,
                 revision: offer.revision,
@@ -208,6 +229,7 @@ impl From<NearMiss> for v1::NearMiss {
             NearMiss::Currency(currency) => ("currency", or_empty(currency)),
             NearMiss::CashAmount(amount) => ("cash_amount", amount.to_string()),
             NearMiss::SettleFrom(time) => ("settle_from", time.unwrap_or_default().0.to_string()),
+            NearMiss::SettleDate(date) => ("settle_date", date.to_string()),
         };
         Self { field: field.into(), theirs }
     }
@@ -228,6 +250,7 @@ impl TryFrom<v1::NearMiss> for NearMiss {
             "currency" => Self::Currency(optional(&theirs)?),
             "cash_amount" => Self::CashAmount(Amount::new(number()?)?),
             "settle_from" => Self::SettleFrom(given_offset(number()?)),
+            "settle_date" => Self::SettleDate(parse_date("`theirs`", &theirs)?),
             _ => return Err(garbled("near miss")),
         })
     }

@@ -32,13 +32,14 @@ const FREE = "free of payment";
  */
 function blankDraft(party, alleged) {
   return {
-    ...{ party, reference: "", tolerance: "", min_partial: "", date: "", last_day: "" },
+    ...{ party, reference: "", tolerance: "", min_partial: "", date: "", last_day: "", settle_by_date: "" },
     ...{ quantity: "", cash_amount: "", priority: "PRIORITY_NORMAL", hold: false, netting: false },
     direction: alleged?.direction ?? "",
     counterparty: alleged?.counterparty ?? "",
     instrument: alleged?.instrument ?? "",
     currency: alleged ? alleged.currency || FREE : "",
     settle_from: alleged?.settle_from ?? "0",
+    settle_date: alleged?.settle_date ?? "",
     settle_by: alleged?.settle_by ?? "",
   };
 }
@@ -80,6 +81,8 @@ function requestOf({ date, last_day, ...draft }, { calendar, now, alleged }) {
     tolerance: (!isFree && digitsOf(draft.tolerance, draft.currency)) || "0",
     min_partial: digitsOf(draft.min_partial, draft.instrument) || "0",
     settle_from,
+    settle_date: date || draft.settle_date,
+    settle_by_date: last_day,
     settle_by: lastDay || draft.settle_by || String(BigInt(due) + DEFAULT_SPAN),
   };
 }
@@ -166,21 +169,16 @@ function Form({ api, background: { registry, calendar, alleged }, draft, onChang
 }
 
 /**
- * Refuses a draft whose dates governance has moved since it was reviewed by that calendar.
+ * A date goes without the offset that the review has shown for it, and so follows its day.
  *
- * @param {Api} api
- * @param {Draft} draft
- * @param {BusinessDay[]} reviewed
+ * @param {OfferRequest} request
+ * @returns {OfferRequest}
  */
-async function checkDays(api, { date, last_day }, reviewed) {
-  if (!date && !last_day) return;
-  /** @param {BusinessDay[]} days */
-  const times = (days) =>
-    [date && businessDay(days, date)?.opens_at, last_day && businessDay(days, last_day)?.closes_at].join();
-  if (times((await api.call("calendar")).days) === times(reviewed)) return;
-  const message = "The calendar has changed since this review began. Go back, and review it again.";
-  throw new Problem({ code: "INVALID_REQUEST", message, retryable: false });
-}
+const asSent = (request) => ({
+  ...request,
+  ...(request.settle_date && { settle_from: "0" }),
+  ...(request.settle_by_date && { settle_by: "0" }),
+});
 
 /** @param {{api: Api, background: Background, draft: Draft, onBack: () => void}} props */
 function Review({ api, background: latest, draft, onBack }) {
@@ -202,12 +200,11 @@ function Review({ api, background: latest, draft, onBack }) {
   const completed = (found) => ({ ...request, ...(!draft.last_day && found?.term) });
   const prepare = async () => {
     await checkAmounts(api, [request.instrument, request.currency].filter(Boolean), typed);
-    await checkDays(api, draft, background.calendar);
     const fresh = await recheck();
     const message = "Something has changed since this review began. Read it again.";
     if (!fresh) throw new Problem({ code: "INVALID_REQUEST", message, retryable: false });
     sends.add(address, request.reference);
-    return completed(fresh);
+    return asSent(completed(fresh));
   };
   const send = async () => {
     if (!(await sending.send(prepare))) return;

@@ -1,6 +1,5 @@
 // One offer: its terms, what it waits for, what has settled, and the controls that its party can change.
 
-import { Problem } from "../api.js";
 import { businessDay, dateAt } from "../days.js";
 import { quantity } from "../directory.js";
 import { CheckedInput } from "../fields.js";
@@ -11,7 +10,7 @@ import { SendProblem, newChangeId, useSend } from "../sending.js";
 import { useState } from "../vendor/hooks.js";
 import { OfferState, legsOf, obstaclesOf } from "./offers.js";
 
-/** @import { Api, BusinessDay, Offer, OfferRequest, PageProps } from "../types.js" */
+/** @import { BusinessDay, Offer, OfferRequest, PageProps } from "../types.js" */
 /** @typedef {ReturnType<typeof useSend>} Sender */
 
 export const CALENDAR_EVERY_MS = 5000;
@@ -27,9 +26,9 @@ const moment = (offset) => {
   return format.isNever(offset) ? "No end" : format.exactTime(offset);
 };
 
-/** @type {(calendar: BusinessDay[], edge: "opens_at" | "closes_at", offset: string) => string} */
-const day = (calendar, edge, offset) => {
-  const date = offset !== "0" && dateAt(calendar, edge, offset);
+/** @type {(calendar: BusinessDay[], edge: "opens_at" | "closes_at", offset: string, given?: string) => string} */
+const day = (calendar, edge, offset, given) => {
+  const date = given || (offset !== "0" && dateAt(calendar, edge, offset));
   return date ? `${date}, which ${edge.replace("_", " ")} ${moment(offset)}` : moment(offset);
 };
 
@@ -51,8 +50,8 @@ export function Terms({ offer, calendar }) {
     currency
       ? ["Tolerance", `${quantity(tolerance, currency)} ${currency}`]
       : ["Payment", "None: it is free of payment"],
-    ["Settles from", day(calendar, "opens_at", offer.settle_from)],
-    ["Settles by", day(calendar, "closes_at", offer.settle_by)],
+    ["Settles from", day(calendar, "opens_at", offer.settle_from, offer.settle_date)],
+    ["Settles by", day(calendar, "closes_at", offer.settle_by, offer.settle_by_date)],
     ["In parts", min_partial === "0" ? "No" : `Of at least ${quantity(min_partial, offer.instrument)}`],
     ["Priority", format.words(offer.priority.replace("PRIORITY_", ""))],
     ["On hold", offer.hold ? "Yes" : "No"],
@@ -65,6 +64,7 @@ export function Terms({ offer, calendar }) {
 function NearMisses({ offer, calendar }) {
   const rows = offer.near_misses.map(({ field, theirs }) => {
     if (field === "settle_from") return ["Settles from", day(calendar, "opens_at", theirs)];
+    if (field === "settle_date") return ["Settles from", theirs];
     if (field === "direction") return ["Direction", "The same as yours"];
     const unit = field === "quantity" ? offer.instrument : field === "cash_amount" && offer.currency;
     return [format.words(field), unit ? quantity(theirs, unit) : theirs || "None"];
@@ -112,36 +112,22 @@ function Progress({ offer }) {
  *
  * @param {Offer} offer
  * @param {Sender} amending
- * @param {{hold?: string, priority?: string, withdraw_cancellation?: boolean}} change
- * @param {() => Promise<string>} [deadline]
+ * @param {{hold?: string, priority?: string, withdraw_cancellation?: boolean, settle_by_date?: string}} change
  */
-function amend({ party, reference, revision, offset }, amending, change, deadline) {
+function amend({ party, reference, revision, offset }, amending, change) {
   const if_revision = change.hold === "HOLD_ON" ? undefined : revision;
   const tie = { change_id: newChangeId(), if_revision, min_offset: offset };
   const hold = change.hold === "HOLD_ON" ? { party, what: `The hold of offer ${reference}` } : undefined;
-  amending.send(async () => ({ party, reference, ...tie, ...change, settle_by: await deadline?.() }), hold);
+  amending.send(async () => ({ party, reference, ...tie, ...change }), hold);
 }
 
-/**
- * Governance may have moved the close since the page last read the calendar.
- *
- * @param {Api} api
- * @param {string} date
- * @returns {Promise<string>}
- */
-async function closeOf(api, date) {
-  const found = businessDay((await api.call("calendar", { before_change: true })).days, date);
-  if (found) return found.closes_at;
-  throw new Problem({ code: "INVALID_REQUEST", message: `${date} is not a business day.`, retryable: false });
-}
-
-/** @param {{api: Api, offer: Offer, calendar: BusinessDay[], amending: Sender}} props */
-function Amendment({ api, offer, calendar, amending }) {
+/** @param {{offer: Offer, calendar: BusinessDay[], amending: Sender}} props */
+function Amendment({ offer, calendar, amending }) {
   const [[priority, setPriority], [date, setDate]] = [useState(offer.priority), useState("")];
   /** @param {Event} event */
   const submit = (event) => {
     event.preventDefault();
-    amend(offer, amending, { priority }, date ? () => closeOf(api, date) : undefined);
+    amend(offer, amending, { priority, settle_by_date: date });
   };
   /** @type {(set: (value: string) => void) => (event: {target: HTMLInputElement}) => void} */
   const into = (set) => (event) => set(event.target.value);
@@ -228,7 +214,7 @@ export function OfferPage({ api, party, mayAct, history, route }) {
       <${Progress} offer=${offer} />
     </div>
     ${offer.near_misses.length > 0 && html`<${NearMisses} offer=${offer} calendar=${calendar} />`}
-    ${mayChange && html`<${Amendment} key=${offer.revision} ...${{ api, offer, calendar, amending }} />`}
+    ${mayChange && html`<${Amendment} key=${offer.revision} ...${{ offer, calendar, amending }} />`}
   `;
   return html`
     <${Heading}

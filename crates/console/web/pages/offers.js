@@ -146,8 +146,8 @@ function Listing({ mayAct, offers, calendar }) {
     {
       title: "Due from",
       kind: "number",
-      cell: ({ settle_from: at }) =>
-        at === "0" ? "At once" : (dateAt(calendar, "opens_at", at) ?? format.time(at)),
+      cell: ({ settle_from: at, settle_date }) =>
+        at === "0" ? "At once" : settle_date || (dateAt(calendar, "opens_at", at) ?? format.time(at)),
     },
   ];
   const rowKey = (/** @type {Offer} */ it) => it.number;

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use client::Client;
 use jiff::civil::Date;
-use ledger::{Amendment, Controls, Offset, Party, Priority, Problem, Reference, TradeKey};
+use ledger::{Amendment, Controls, Offset, Priority, Problem, Until};
 
 use super::zones;
 
@@ -19,54 +19,12 @@ pub enum When {
     On(Date),
 }
 
-/// What a command would repeat, if it has been given before.
-#[derive(Clone, Copy)]
-pub enum Repeated<'a> {
-    Offer(&'a Party, &'a Reference),
-    Instruction(&'a Party, &'a TradeKey),
-}
-
-impl Repeated<'_> {
-    /// Its settlement date and its deadline, if the node shows it.
-    async fn times(self, client: &Client) -> Result<[Option<Offset>; 2], Problem> {
-        let times = match self {
-            Self::Offer(party, reference) => (client.offer(party, reference).await)
-                .map(|it| [it.controls.settle_from, Some(it.settle_by)]),
-            Self::Instruction(party, key) => (client.instruction(party, key).await)
-                .map(|it| [it.controls.settle_from, it.term.map(|it| it.end())]),
-        };
-        times.or_else(|problem| if problem.retryable() { Err(problem) } else { Ok([None; 2]) })
-    }
-}
-
 impl When {
-    /// The moment, or the opening of the day.
-    async fn start(self, client: &Client, of: Repeated<'_>) -> Result<Offset, Problem> {
-        self.edge(0, client, Some(of)).await
-    }
-
-    /// The moment, or the close of the day.
-    pub async fn end(self, client: &Client, of: Option<Repeated<'_>>) -> Result<Offset, Problem> {
-        self.edge(1, client, of).await
-    }
-
-    /// A repeat may name a day that has since become a holiday. That stands for the time which it got then.
-    async fn edge(
-        self,
-        which: usize,
-        client: &Client,
-        of: Option<Repeated<'_>>,
-    ) -> Result<Offset, Problem> {
-        let date = match self {
-            Self::At(offset) => return Ok(offset),
-            Self::On(date) => date,
-        };
-        let calendar = client.calendar().await?;
-        match (calendar.hours_of(date), of) {
-            (Err(unlisted), Some(of)) => (of.times(client).await?[which])
-                .filter(|it| calendar.may_have_been_on(date, *it))
-                .ok_or(unlisted),
-            (hours, _) => hours.map(|it| [it.start, it.end][which]),
+    /// The offset of a date is the node's to work out.
+    pub fn deadline(self) -> (Offset, Until) {
+        match self {
+            Self::At(offset) => (offset, Until::Offset),
+            Self::On(date) => (Offset::MAX, Until::Close(date)),
         }
     }
 
@@ -119,19 +77,15 @@ pub struct ControlArgs {
 }
 
 impl ControlArgs {
-    pub async fn resolve(self, client: &Client, of: Repeated<'_>) -> Result<Controls, Problem> {
-        let settle_from = match self.settle_from {
-            Some(when) => Some(when.start(client, of).await?),
-            None => None,
+    pub fn controls(self) -> Controls {
+        let (settle_from, settle_on) = match self.settle_from {
+            Some(When::At(offset)) => (Some(offset), None),
+            Some(When::On(date)) => (None, Some(date)),
+            None => (None, None),
         };
+        let Self { hold: is_held, netting, .. } = self;
         let priority = self.priority.unwrap_or_default();
-        Ok(Controls {
-            settle_from,
-            priority,
-            is_held: self.hold,
-            netting: self.netting,
-            ..Controls::default()
-        })
+        Controls { settle_from, settle_on, priority, is_held, netting, ..Controls::default() }
     }
 }
 
@@ -156,18 +110,10 @@ pub struct AmendArgs {
 }
 
 impl AmendArgs {
-    pub async fn resolve(self, client: &Client) -> Result<Amendment, Problem> {
+    pub fn amendment(self) -> Amendment {
         let Self { hold, release, priority, settle_by, if_revision } = self;
-        let settle_by = match settle_by {
-            Some(when) => Some(when.end(&client.before_change(), None).await?),
-            None => None,
-        };
-        Ok(Amendment {
-            hold: (hold || release).then_some(hold),
-            priority,
-            settle_by,
-            if_revision,
-            ..Amendment::NONE
-        })
+        let (settle_by, until) = settle_by.map(When::deadline).unzip();
+        let (hold, until) = ((hold || release).then_some(hold), until.unwrap_or_default());
+        Amendment { hold, priority, settle_by, until, if_revision }
     }
 }

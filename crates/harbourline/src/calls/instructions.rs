@@ -150,6 +150,8 @@ pub fn status_json(status: &InstructionStatus) -> Value {
         "expires_at": expires_at,
         "settle_by": settle_by,
         "settle_from": status.controls.settle_from,
+        "settle_date": status.controls.settle_on,
+        "settle_by_date": status.controls.until.date(),
         "hold": status.controls.is_held,
         "priority": status.controls.priority.to_string(),
         "revision": status.controls.revision,
@@ -192,6 +194,8 @@ pub fn allegement_json(allegement: &Allegement) -> Value {
         "expires_at": expires_at,
         "settle_by": settle_by,
         "settle_from": allegement.settle_from,
+        "settle_date": allegement.settle_on,
+        "settle_by_date": allegement.until.date(),
         "hold": allegement.is_held,
         "withdrawn": allegement.is_withdrawn,
     })

@@ -149,6 +149,7 @@ fn near_miss_text(miss: &NearMiss, terms: &OfferTerms, quantities: &Quantities) 
         NearMiss::SettleFrom(Some(time)) => {
             format!("settles from {}", super::dates::exact_time(*time))
         }
+        NearMiss::SettleDate(date) => format!("settles on {date}"),
         NearMiss::SettleFrom(None) => "has no settlement date".into(),
     };
     format!("An alleged offer would match, but it {difference}.")

@@ -11,7 +11,7 @@ use ledger::{
     TradeState, TradeStatus,
 };
 
-use super::dates::{Repeated, When, exact_time};
+use super::dates::{When, exact_time};
 use super::{Connection, instructions, render};
 use crate::failure::Failure;
 use crate::output::Output;
@@ -50,7 +50,7 @@ impl Instructing {
     pub async fn send(
         self,
         order: Order,
-        controls: Controls,
+        mut controls: Controls,
         connection: &Connection,
         output: Output,
     ) -> Result<(), Failure> {
@@ -58,8 +58,9 @@ impl Instructing {
         let deadline = match (self.settle_within, self.settle_by) {
             (Some(span), _) => Deadline::Within(Some(span)),
             (_, Some(when)) => {
-                let repeated = Repeated::Instruction(connection.party()?, key);
-                Deadline::At(when.end(client, Some(repeated)).await?)
+                let (at, until) = when.deadline();
+                controls.until = until;
+                Deadline::At(at)
             }
             (None, None) => {
                 controls.check(Term::Once(Offset::MAX))?;
@@ -72,22 +73,25 @@ impl Instructing {
                 client.instruct_with(side, Term::SettleBy(settle_by), controls, Wait::No).await
             }
             Order::Coordination(sides) => {
-                client
-                    .coordinate_with(sides, Term::SettleBy(settle_by), controls.netting, Wait::No)
-                    .await
+                client.coordinate_under(sides, Term::SettleBy(settle_by), controls, Wait::No).await
             }
             _ => unreachable!("a whole trade is not instructed"),
         };
         let (settle_by, taken) = deadline.hand_in(&order, connection, &send, pending()).await?;
-        let option = |time| format!("--settle-by {}", exact_time(time));
+        let date = controls.until.date();
+        let option = |time| match date.filter(|_| time == settle_by) {
+            Some(date) => format!("--settle-by {date}"),
+            None => format!("--settle-by {}", exact_time(time)),
+        };
+        let shown_deadline = Some(settle_by).filter(|_| date.is_none());
         let advise = |problem| advise(problem, key, settle_by, option);
         let taken = taken.map_err(advise)?;
         if matches!(taken.state, TradeState::Refused | TradeState::Overloaded) {
-            return show(key, Some(settle_by), &taken, client, output).await;
+            return show(key, shown_deadline, &taken, client, output).await;
         }
         let status = client.instruction(connection.party()?, key).await;
         if status.as_ref().is_err_and(|it| it.code == Code::PermissionDenied) {
-            return show(key, Some(settle_by), &taken, client, output).await;
+            return show(key, shown_deadline, &taken, client, output).await;
         }
         let status = status.map_err(|problem| {
             let message = format!("It has been taken, but its status cannot be read: {problem}");
@@ -218,7 +222,7 @@ fn advise(
     mut problem: Problem,
     key: &TradeKey,
     sent: Offset,
-    option: fn(Offset) -> String,
+    option: impl Fn(Offset) -> String,
 ) -> Problem {
     let standing = problem.standing_deadline.map(|it| it.at);
     if let Some(deadline) = standing.or(problem.retryable().then_some(sent)) {

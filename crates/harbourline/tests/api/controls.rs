@@ -236,10 +236,10 @@ async fn a_repeat_may_name_a_date_that_has_become_a_holiday_and_a_new_call_may_n
             command(&test, &format!("instruct --coordinator bank-b --id {terms}"), PAYMENT),
         ]
     };
-    let times = || calls("first").map(|mut it| success(&mut it)["settle_by"].clone());
+    let times = || calls("first").map(|mut it| success(&mut it)["settle_by_date"].clone());
     let first = times();
     success(&mut set_calendar(&test, json!({ "days": [later(1), later(3)] })));
-    assert_eq!(times(), first);
+    assert_eq!([times(), first], [[&date; 2]; 2].map(|it| it.map(|it| json!(it))));
     assert_eq!(calls("second").map(|mut it| failure(&mut it).0), ["INVALID_REQUEST"; 2]);
 }
 
@@ -288,4 +288,28 @@ async fn an_extension_that_crosses_the_close_is_refused() {
     };
     let refusal = tokio::join!(governance.enact(extended), resume).0.unwrap_err();
     assert!(refusal.message.contains("has closed"), "{refusal:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_may_not_read_repeats_a_date_that_has_become_a_holiday_and_a_bare_span() {
+    use api::token::{Claims, Parties};
+
+    let (test, later) = market_after_the_close().await;
+    success(&mut set_calendar(&test, json!({ "days": [later(1), later(2), later(3)] })));
+    let claims = Claims::new(Parties::Only([].into()), Parties::All, Duration::from_secs(3600));
+    let token = cluster::issue_token(&test.cluster().node_file("custodian"), &claims).unwrap();
+    let actor = Curl::of(&test, "bank-b").with_token(token);
+    let make = async |reference: &str, micros: u64| {
+        let offer = json!({
+            "party": "bank-b", "reference": reference, "direction": "DIRECTION_DELIVER", "counterparty": "bank-a",
+            "instrument": "EUR", "quantity": 5, "settle_date": later(2)["date"], "settle_within_us": micros,
+        });
+        actor.post("/v1/make-offer", &offer).await
+    };
+    let first = make("first", 99 * HOUR).await.ok();
+    assert_eq!(first["settle_date"], later(2)["date"]);
+    success(&mut set_calendar(&test, json!({ "days": [later(1), later(3)] })));
+    assert_eq!(make("first", 99 * HOUR).await.ok()["settle_by"], first["settle_by"]);
+    assert_eq!(make("first", 99 * HOUR + 1).await.error().1, "ID_CONFLICT");
+    assert_eq!(make("second", 99 * HOUR).await.error().1, "INVALID_REQUEST");
 }

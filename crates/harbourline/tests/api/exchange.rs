@@ -40,14 +40,12 @@ impl Exchange {
 /// It waits for an instruction that never comes, and expires in the far future.
 fn endless(coordinator: &str) -> Call {
     Call::Coordinate(v1::CoordinateRequest {
-        netting: false,
-        settle_by: 0,
         coordinator: coordinator.into(),
         trade_id: "endless".into(),
         sides: vec!["bank-a".into(), "bank-b".into()],
         expires_at: u64::MAX >> 1,
         wait: true,
-        close_if_refused: false,
+        ..Default::default()
     })
 }
 

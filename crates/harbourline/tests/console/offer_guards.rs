@@ -237,17 +237,17 @@ async fn a_last_day_has_the_close_that_stands_when_it_is_sent() {
     buyer.run(give_last_day).await;
     buyer.press("Review").await;
     buyer.sees("Review", &["2090-01-01"]).await;
-    close_at(&test, 17);
+    let close = close_at(&test, 17);
     buyer.press("Make offer").await;
-    buyer.sees("Review", &["The calendar has changed"]).await;
-
-    offer(&test, "bank-a", "receive 10 XS0001 --from bank-b --reference P", "995 EUR");
-    buyer.go("#/offers/P").await;
     buyer.sees("Controls", &["New last day"]).await;
+    assert_eq!(shown(&test, "P")["settle_by"], close);
+
+    command(&test, "bank-a", "offers amend P --settle-by 2090-01-01T10:00:00Z", &[]);
+    buyer.sees("Terms", &["10:00"]).await;
     buyer.run(give_last_day).await;
     let close = close_at(&test, 18);
     buyer.press("Amend").await;
-    let amended = async || Some(shown(&test, "P")).filter(|it| it["revision"] == 1);
+    let amended = async || Some(shown(&test, "P")).filter(|it| it["revision"] == 2);
     assert_eq!(eventually("it is amended", amended).await["settle_by"], close);
 }
 

@@ -186,7 +186,7 @@ impl Session {
     /// Goes on with an offer that an earlier session may have sent.
     pub(super) async fn resume(&self, case: &Case, stored: &str) -> Result<(), Stop> {
         let request = MakeOfferRequest::decode(&*hex::decode(stored).map_err(broken)?);
-        let offer = request.map_err(broken)?.try_into().map_err(broken)?;
+        let offer = request.map_err(broken)?.parse(Offset::ZERO).map_err(broken)?;
         Ok(self.make_and_answer(case, offer, true).await?)
     }
 
@@ -345,6 +345,7 @@ impl Session {
             min_partial: Amount::new(1).ok().filter(|_| given.allows_parts),
             controls: Controls {
                 settle_from,
+                settle_on: if let When::On(date) = given.settles { Some(date) } else { None },
                 priority,
                 is_held,
                 netting: given.allows_netting,

@@ -128,7 +128,7 @@ impl Described {
                     NearMiss::Currency(Some(_)) if self.currency.is_some() => "NCRR",
                     NearMiss::Currency(_) => "FRAP",
                     NearMiss::CashAmount(_) => "DMON",
-                    NearMiss::SettleFrom(_) => "DDAT",
+                    NearMiss::SettleFrom(_) | NearMiss::SettleDate(_) => "DDAT",
                 });
                 let codes = ["CMIS"].into_iter().chain(near_misses);
                 x.reasons("MtchgSts/Umtchd", &Vec::from_iter(codes.map(|it| Reason::new(it, ""))));

@@ -71,14 +71,6 @@ impl Calendar {
         }
     }
 
-    /// Whether a date that is no business day may have had that offset, when it was one.
-    pub fn may_have_been_on(&self, date: crate::Date, at: Offset) -> bool {
-        let gap = self.opening_of(midnight(date)).err();
-        gap.is_some_and(|gap| {
-            gap.contains(&at) || at == gap.end && date_in_utc(at) < date || date_in_utc(at) == date
-        })
-    }
-
     /// The close of the date with that midnight, if it is a business day.
     pub fn close_of(&self, date: Offset) -> Option<Offset> {
         self.hours_of(date_in_utc(date)).ok().map(|hours| hours.end)

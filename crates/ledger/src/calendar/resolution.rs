@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::calendar::dates::{DAY, midnight};
-use crate::{Calendar, Controls, Date, Offset, Problem, Until};
+use crate::{Calendar, Controls, Date, Offset, Problem, SettleFrom, Until};
 
 impl Calendar {
     /// From the opening of a date to its close. One that is not listed is the day in UTC, as far as that lies between
@@ -28,14 +28,21 @@ impl Calendar {
         }
     }
 
-    /// The same for a settlement date.
-    pub fn opening(&self, date: Option<Date>, at: Option<Offset>) -> Option<Offset> {
-        date.map(|it| self.resolve(it).start).or(at)
-    }
-
     /// The controls, with the offset of their settlement date.
     pub fn resolved(&self, given: Controls) -> Controls {
-        Controls { settle_from: self.opening(given.settle_on, given.settle_from), ..given }
+        let opening = given.settle_on.map(|it| self.resolve(it).start);
+        Controls { settle_from: opening.or(given.settle_from), ..given }
+    }
+
+    /// What an offer must give to match this: the same, or else the date that opens at its offset, or the opening of its date.
+    pub fn matching(&self, given: SettleFrom) -> impl Iterator<Item = SettleFrom> + use<> {
+        let other = match (given.on, given.at) {
+            (Some(date), _) => self.hours_of(date).ok().map(|it| Some(it.start).into()),
+            (None, at) => at
+                .and_then(|it| self.date_opening_at(it))
+                .map(|on| SettleFrom { at: None, on: Some(on) }),
+        };
+        std::iter::once(given.as_given()).chain(other)
     }
 
     /// The listed day that opens at that very offset, or without a list the day in UTC that does.

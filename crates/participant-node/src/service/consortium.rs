@@ -5,11 +5,10 @@ use std::sync::Arc;
 use api::token::Parties;
 use api::{ReadAt, v1};
 use commit::Roster;
-use ledger::{Calendar, Party, Problem};
+use ledger::{Party, Problem};
 use participant::LedgerSnapshot;
 use seal::Directory;
 
-use crate::service::changes::reach_present;
 use crate::service::paging::{Listing, PageSizes};
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
@@ -82,24 +81,11 @@ fn answer_with(
 /// A replica that lags would show days that governance has replaced, so it catches up first.
 pub async fn get_calendar(
     shared: &Arc<Shared>,
-    caller: Caller,
-    body: v1::GetCalendarRequest,
+    _: Caller,
+    _: v1::GetCalendarRequest,
 ) -> Result<v1::Calendar, Problem> {
-    match body.before_change {
-        true => reach_present(shared, &caller, 0).await?,
-        false => shared.catch_up().await?,
-    }
-    shared.ask(|snapshot| {
-        let former = if body.former_openings { snapshot.former_openings()? } else { Vec::new() };
-        let former = former.into_iter().map(|(opening, date)| v1::FormerOpening {
-            date: Calendar::default().date_at(date).to_string(),
-            opened_at: opening.0,
-        });
-        Ok(v1::Calendar {
-            former_openings: former.collect(),
-            ..snapshot.context().calendar().into()
-        })
-    })
+    shared.catch_up().await?;
+    shared.ask(|snapshot| Ok(snapshot.context().calendar().into()))
 }
 
 /// Keys from before a rotation would refute a genuine receipt, so it catches up first.

@@ -88,8 +88,13 @@ pub async fn amend_instruction(
     let party = caller.acting_for(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
     let v1::AmendInstructionRequest { hold, priority, settle_by, if_revision, .. } = body;
-    let amendment =
-        api::parse_amendment(hold, priority, settle_by, if_revision, shared.timeline()?)?;
+    let amendment = api::parse_amendment(
+        hold,
+        priority,
+        (settle_by, &body.settle_by_date),
+        if_revision,
+        shared.timeline()?,
+    )?;
     let tie = parse_tie(shared, &caller, &amendment, (body.change_id, body.as_of)).await?;
     let_in(shared, &party, &key).await;
     let command = || Amend::new(party.clone(), key.clone(), amendment).tied(tie.clone());

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
-use ledger::{Code, Offer, OfferStatus, Party, Problem, Reference};
+use ledger::{Code, Offer, OfferStatus, Party, Problem, Reference, Term};
 use participant::{ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, Tie, Topic, admission};
 
 use crate::deferred_calls::Subject;
 use crate::places::Purpose;
 use crate::service::changes::{parse_tie, reach_for, reach_present};
 use crate::service::paging::{Listing, PageSizes};
-use crate::service::{Caller, reach};
+use crate::service::{Caller, dates, reach};
 use crate::shared::Shared;
 
 const PAGE_SIZES: PageSizes = PageSizes { default: 100, most: 1000 };
@@ -21,9 +21,13 @@ pub async fn make_offer(
     body: v1::MakeOfferRequest,
 ) -> Result<OfferStatus, Problem> {
     caller.acting_for(&body.party)?;
-    let (waits, offer, timeline) = (body.wait, Offer::try_from(body)?, shared.timeline()?);
+    let (waits, timeline) = (body.wait, shared.timeline()?);
+    let offer = body.parse(timeline.now)?;
     timeline.deadline("`settle_by`", offer.settle_by)?;
     offer.controls.settle_from.map(|it| timeline.date("`settle_from`", it)).transpose()?;
+    let (term, controls) =
+        dates::resolve(shared, &caller, Term::SettleBy(offer.settle_by), offer.controls).await?;
+    let offer = Offer { settle_by: term.end(), controls, ..offer };
     let subject = || Some(subject(&offer.terms.party, &offer.reference));
     let outline = |context: &_| admission::of_offer(&offer, context);
     let _deferred = shared.glance(caller.terms(), subject, outline).await?;
@@ -117,13 +121,23 @@ pub async fn amend_offer(
             return Err(Problem::new(Code::InvalidRequest, rule));
         }
     };
-    let amendment =
-        api::parse_amendment(hold, body.priority, body.settle_by, body.if_revision, timeline)?;
+    let amendment = api::parse_amendment(
+        hold,
+        body.priority,
+        (body.settle_by, &body.settle_by_date),
+        body.if_revision,
+        timeline,
+    )?;
     let reference = body.reference.parse()?;
     let tie = parse_tie(shared, &caller, &amendment, (body.change_id.clone(), body.as_of)).await?;
     let_in(shared, &party, &reference).await;
-    reach_for(Purpose::of_amendment(body.hold(), body.settle_by), shared, &caller, body.min_offset)
-        .await?;
+    reach_for(
+        Purpose::of_amendment(body.hold(), body.settle_by, &body.settle_by_date),
+        shared,
+        &caller,
+        body.min_offset,
+    )
+    .await?;
     let command = || {
         ChangeOffer::amend(party.clone(), reference.clone(), amendment)
             .keeping_own_hold_if(body.withdraw_cancellation)

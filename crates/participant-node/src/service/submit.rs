@@ -3,9 +3,9 @@
 
 use std::sync::Arc;
 
-use api::v1;
+use api::{DeadlineFields, v1};
 use ledger::{
-    Code, Controls, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey,
+    Controls, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey, Until,
 };
 use participant::snapshot::submissions::admission;
 use participant::state::schema::Role;
@@ -15,8 +15,24 @@ use stream::AdmissionRequest;
 
 use crate::deferred_calls::Deferred;
 use crate::pairing::{Half, Release};
-use crate::service::{Caller, Taken};
+use crate::service::{Caller, Taken, dates};
 use crate::shared::Shared;
+
+/// The node is to choose the expiry.
+const DEFAULT_TERM: Term = Term::Once(Offset::ZERO);
+
+/// An instruction and a coordination have the same names for them.
+macro_rules! deadline_fields {
+    ($body:ident) => {
+        DeadlineFields {
+            expires_at: $body.expires_at,
+            expires_in_us: $body.expires_in_us,
+            settle_by: $body.settle_by,
+            settle_within_us: $body.settle_within_us,
+            settle_by_date: $body.settle_by_date.clone(),
+        }
+    };
+}
 
 pub async fn submit(shared: &Arc<Shared>, mut caller: Caller, body: v1::SubmitRequest) -> Taken {
     caller.trading_for(&body.submitter)?;
@@ -57,17 +73,22 @@ pub async fn instruct(
 ) -> Taken {
     caller.trading_for(&body.party)?;
     let closes = body.close_if_refused;
-    let (waits, given) = (body.wait, (body.expires_at, body.settle_by));
-    let controls = match (body.settle_from, body.hold, body.priority) {
-        (0, false, 0) => Controls::default(),
-        (from, hold, priority) => api::parse_controls(from, hold, priority, shared.timeline()?)?,
+    let (waits, given) = (body.wait, deadline_fields!(body));
+    let (term, until) = term(&given, shared)?;
+    let controls = match (body.settle_from, body.settle_date.as_str(), body.hold, body.priority) {
+        (0, "", false, 0) => Controls::default(),
+        (from, date, hold, priority) => {
+            api::parse_controls((from, date), hold, priority, shared.timeline()?)?
+        }
     };
-    let controls = Controls { net_funding: body.net_funding, netting: body.netting, ..controls };
+    let controls =
+        Controls { until, net_funding: body.net_funding, netting: body.netting, ..controls };
+    let (term, controls) = dates::resolve(shared, &caller, term, controls).await?;
     let instruction = Instruction::try_from(body)?;
-    let term = term(given)?;
     let outline = |context: &_| admission::of_instruction(&instruction, term, context);
     let role = (&instruction.party, &instruction.key, Role::Side);
     let _deferred = admit(shared, &caller, role, outline).await?;
+    let term_is_default = term == DEFAULT_TERM;
     let term = or_default(term, shared)?;
     let mut trade_command = shared.ask(|it| it.instruct_with(instruction, term, controls))?;
     let mut release = None;
@@ -77,7 +98,8 @@ pub async fn instruct(
         trade_command.carry(rider);
         release = Some(waiting);
     }
-    let command = command(shared, trade_command, waits, given == (0, 0))?.closing_if(closes);
+    let command = command(shared, trade_command, waits, term_is_default)?
+        .closing_if(closes || given.has_no_offset());
     run(shared, caller, command, release).await
 }
 
@@ -89,19 +111,23 @@ pub async fn coordinate(
 ) -> Taken {
     caller.trading_for(&body.coordinator)?;
     let closes = body.close_if_refused;
-    let (waits, given, netting) = (body.wait, (body.expires_at, body.settle_by), body.netting);
+    let (waits, given) = (body.wait, deadline_fields!(body));
+    let (term, until) = term(&given, shared)?;
+    let controls = Controls { until, netting: body.netting, ..Controls::default() };
+    let (term, controls) = dates::resolve(shared, &caller, term, controls).await?;
     let coordination = Coordination::try_from(body)?;
-    let term = term(given)?;
     let key = &coordination.key;
     let outline = |context: &_| admission::of_coordination(&coordination, term, context);
     let _deferred = admit(shared, &caller, (&key.submitter, key, Role::Submitter), outline).await?;
+    let term_is_default = term == DEFAULT_TERM;
     let term = or_default(term, shared)?;
     let trade_command =
-        shared.ask(|snapshot| snapshot.coordinate_with(coordination, term, netting))?;
+        shared.ask(|snapshot| snapshot.coordinate_under(coordination, term, controls))?;
     // An instruction that takes it along has only its own ticket checked.
     let may_ride = || shared.ask(|it| Ok(it.context().check_ticket(caller.ticket)?)).is_ok();
     let rider = half.as_ref().and_then(|_| trade_command.as_rider()).filter(|_| may_ride());
-    let mut command = command(shared, trade_command, waits, given == (0, 0))?.closing_if(closes);
+    let mut command = command(shared, trade_command, waits, term_is_default)?
+        .closing_if(closes || given.has_no_offset());
     if let (Some(Half::Coordination(carried)), Some(rider)) = (half, rider) {
         command = command.carried_if(carried.ride(rider, || caller.claims.check_live()).await?);
     }
@@ -158,10 +184,6 @@ fn or_default(term: Term, shared: &Shared) -> Result<Term, Problem> {
     if let Term::Once(given) = term { expiry(given.0, shared).map(Term::Once) } else { Ok(term) }
 }
 
-fn term(expiry_and_settle_by: (u64, u64)) -> Result<Term, Problem> {
-    match expiry_and_settle_by {
-        (expires_at, 0) => Ok(Term::Once(Offset(expires_at))),
-        (0, settle_by) => Ok(Term::SettleBy(Offset(settle_by))),
-        _ => Err(Problem::new(Code::InvalidRequest, "Give `expires_at` or `settle_by`, not both")),
-    }
+fn term(given: &DeadlineFields, shared: &Shared) -> Result<(Term, Until), Problem> {
+    Ok(given.parse(shared.now())?.unwrap_or((DEFAULT_TERM, Until::Offset)))
 }

@@ -61,7 +61,7 @@ fn look(
     Ok(match next {
         Next::Send if !is_ending => {
             if let Some(at) = amendment.settle_by.filter(|_| !is_met && !change.has_sent_change()) {
-                snapshot.check_new_deadline(party, key, at)?;
+                snapshot.check_new_deadline(party, key, at, amendment)?;
             }
             // A release that finds no hold must not lift one with which a coordinator instructs meanwhile.
             let hold = amendment.hold.filter(|holds| *holds || controls.is_held);

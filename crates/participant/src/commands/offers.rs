@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::{
     Amendment, Amount, Code, Deadline, InstructionState, Offer, OfferStatus, Offset, Party,
-    Problem, Reference,
+    Problem, Reference, Term,
 };
 use rand::CryptoRng;
 
@@ -12,6 +12,7 @@ use super::closing::Closing;
 use super::revising::{Found, Next, Revising};
 use super::{Command, Node, ReadBarrier, Step};
 use crate::offer_notice::OfferChange;
+use crate::snapshot::queries::dates::{repeats_deadline, repeats_start, timeless};
 use crate::snapshot::queries::offers::unknown;
 use crate::snapshot::submissions::admission;
 use crate::state::change_log::Changeable;
@@ -42,15 +43,22 @@ impl MakeOffer {
     }
 
     /// A repeat gives the offer as it was made, or as it stands now.
-    fn check_repeats(given: Offer, record: &OfferRecord) -> Result<(), Problem> {
-        let (settle_by, controls) = record.made_with;
-        let controls =
-            ledger::Controls { settle_from: record.offer.controls.settle_from, ..controls };
-        let made = Offer { settle_by, controls, ..record.offer.clone() };
-        if given == made || given == record.offer.as_filed() {
+    fn check_repeats(given: &Offer, record: &OfferRecord, present: &Offer) -> Result<(), Problem> {
+        let (settle_by, first) = record.made_with;
+        let rest =
+            |it: &Offer, controls| Offer { settle_by, controls: timeless(controls), ..it.clone() };
+        let has = |controls| rest(given, given.controls) == rest(present, controls);
+        let ends = |known| repeats_deadline((given.controls.until, given.settle_by), known);
+        let starts =
+            repeats_start(given.controls.start(), [first.start(), present.controls.start()]);
+        let ends_now = ends((present.controls.until, present.settle_by));
+        if starts
+            && (has(first) && (ends((first.until, settle_by)) || ends_now)
+                || has(present.controls) && ends_now)
+        {
             return Ok(());
         }
-        if (Offer { settle_by, ..given }) != made {
+        if !starts || !has(first) {
             let message = "The reference is taken by an offer with other terms. To retry, give the \
                            same terms. Take a new reference only for another trade.";
             return Err(Problem { message: message.into(), ..Code::IdConflict.into() });
@@ -84,6 +92,9 @@ impl Command for MakeOffer {
         age: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<OfferStatus>, Problem> {
+        let given = (Term::SettleBy(self.offer.settle_by), self.offer.controls);
+        let (term, controls) = node.ask(|it| Ok(it.resolved(given.0, given.1)))?;
+        (self.offer.settle_by, self.offer.controls) = (term.end(), controls);
         let offer = &self.offer;
         // Format 5 took any tolerance. So this may repeat an offer that stands, and that a twin has yet to read.
         let bad_tolerance = Amount::new(offer.tolerance.max(1)).err();
@@ -100,12 +111,13 @@ impl Command for MakeOffer {
             if let Some((key, record)) =
                 snapshot.find_offer(&offer.terms.party, &offer.reference)?
             {
-                let mut given = snapshot.with_dates_of(&record, offer)?;
+                let present = snapshot.retimed(&record)?;
                 if snapshot.awaits_thaw(&record)? {
                     // It is given again with whatever hold its party now wants.
+                    let mut given = offer.clone();
                     let mut repeats_with = |is_held| {
                         given.controls.is_held = is_held;
-                        Self::check_repeats(given.clone(), &record)
+                        Self::check_repeats(&given, &record, &present)
                     };
                     repeats_with(record.offer.controls.is_held)
                         .or_else(|_| repeats_with(record.made_with.1.is_held))?;
@@ -114,7 +126,7 @@ impl Command for MakeOffer {
                         (!is_on_its_way).then(|| snapshot.thaw_of_offer(offer)).transpose()?,
                     ));
                 }
-                Self::check_repeats(given, &record)?;
+                Self::check_repeats(offer, &record, &present)?;
                 return Ok(match self.waits && !record.state.is_final() {
                     true => (waiting, None),
                     false => (Step::Done(snapshot.describe_offer(&key, record, &|_| false)?), None),
@@ -126,6 +138,7 @@ impl Command for MakeOffer {
             }
             bad_tolerance.map_or(Ok(()), Err)?;
             snapshot.check_offer(offer)?;
+            snapshot.check_new_times(&offer.controls, offer.settle_by)?;
             if offer.settle_by <= snapshot.offset() {
                 let message = "The offer was not in the log by its settle-by time. Make it again \
                                with a later one.";
@@ -258,12 +271,12 @@ fn look(
         Next::Send if !is_ending => {
             change.iter().try_for_each(|it| check_release(it, &record))?;
             // A date may have moved beyond the deadline, and that must not block a hold.
-            if let Some(change) = change.filter(|it| it.settle_by != status.settle_by) {
+            if let Some(change) = change.filter(|_| call.amendment.settle_by.is_some()) {
                 if change.settle_by <= now {
                     let what = "The new `settle_by` has passed. To end the offer now, cancel it";
                     return Err(Problem::new(Code::InvalidRequest, what).into());
                 }
-                controls.check_settle_by(change.settle_by)?;
+                snapshot.check_new_deadline_of(controls, &call.amendment)?;
             }
             let change = change.unwrap_or_else(|| OfferChange::standing(&record));
             Found::Send(

@@ -158,6 +158,8 @@ impl Revising {
         snapshot: &LedgerSnapshot,
         rng: &mut impl CryptoRng,
     ) -> Result<(), CallError> {
+        let Amendment { settle_by, until, .. } = &mut self.amendment;
+        *settle_by = settle_by.map(|at| snapshot.context().calendar().deadline(*until, at));
         let nonce = self.nonce.or_else(|| self.shared_nonce(snapshot));
         let nonce = *self.nonce.insert(nonce.unwrap_or_else(|| rng.next_u64()));
         self.last = snapshot.last_change(self.subject)?;

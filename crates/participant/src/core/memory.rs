@@ -13,7 +13,7 @@ use crate::core::trade::queues::Queues;
 use crate::core::trade::reserve::queue_up;
 use crate::scheduler::Scheduler;
 use crate::state::cache::Cache;
-use crate::state::schema::{PENDING_REQUESTS, oldest_possible};
+use crate::state::schema::{PENDING_REQUESTS, RETIMING, oldest_possible};
 
 /// The requests in flight, what they have reserved, and the accounts that they draw on.
 #[derive(Default)]
@@ -26,6 +26,8 @@ pub struct Funds {
 /// When instructions end, and what they have yet to send.
 pub struct Instructions {
     pub expiries: Expiries,
+    /// When the next rows catch up with a new [calendar](crate::core::calendar).
+    pub retiming_at: Option<Offset>,
     pub scheduler: Scheduler,
     pub reminders: Reminders,
 }
@@ -50,13 +52,14 @@ impl Funds {
 impl Instructions {
     pub fn load(db: &dyn Read, position: Offset) -> Result<Self, StoreError> {
         let (expiries, scheduler) = (expiries::load(db, position)?, Scheduler::load(db)?);
-        Ok(Self { expiries, scheduler, reminders: Reminders::default() })
+        let retiming_at = RETIMING.get(db, &())?.map(|it| it.next_at);
+        Ok(Self { expiries, retiming_at, scheduler, reminders: Reminders::default() })
     }
 }
 
 impl Default for Instructions {
     fn default() -> Self {
         let (scheduler, reminders) = Default::default();
-        Self { expiries: Expiries::new(None), scheduler, reminders }
+        Self { expiries: Expiries::new(None), retiming_at: None, scheduler, reminders }
     }
 }

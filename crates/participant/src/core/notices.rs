@@ -11,7 +11,7 @@ use super::{Step, Topic};
 use crate::core::recovery::retransmit::Question;
 use crate::core::trade::look_ahead::Opened;
 use crate::state::announcements;
-use crate::state::schema::BARRIERS;
+use crate::state::schema::{BARRIERS, InstructionKey};
 use crate::{Context, CoordinatorSignal, Notice, SideState, overload};
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
@@ -42,6 +42,7 @@ impl OpenedNotices {
             | Notice::ControlledInstruction { instruction, .. }
             | Notice::CoordinatedInstruction { instruction, .. } => &instruction.key,
             Notice::Coordination { coordination, .. }
+            | Notice::CoordinationUntil { coordination, .. }
             | Notice::BriefCoordination { coordination, .. } => &coordination.key,
             Notice::Contribution(side) => &side.key,
             Notice::Turn { key, .. } => key,
@@ -49,6 +50,20 @@ impl OpenedNotices {
             _ => return None,
         })
     }
+}
+
+fn dated_case(notice: &Notice) -> Option<InstructionKey> {
+    let (party, key, controls) = match notice {
+        Notice::ControlledInstruction { instruction, controls, .. }
+        | Notice::CoordinatedInstruction { instruction, controls, .. } => {
+            (&instruction.party, &instruction.key, controls)
+        }
+        Notice::CoordinationUntil { coordination: it, controls, .. } => {
+            (&it.key.submitter, &it.key, controls)
+        }
+        _ => return None,
+    };
+    controls.settle_on.or(controls.until.date()).map(|_| (party.clone(), key.clone()))
 }
 
 /// A build without that feature cannot read any of a part that has the notice.
@@ -68,9 +83,10 @@ fn feature_of(notice: &Notice) -> Option<Feature> {
         Notice::OptIn { .. } | Notice::ToSides { word: CoordinatorSignal::AllOptedIn, .. } => {
             Feature::NettingConsent
         }
-        Notice::BriefCoordination { .. } | Notice::Side(_) | Notice::Recheck { .. } => {
-            Feature::LiveRules
-        }
+        Notice::BriefCoordination { .. }
+        | Notice::CoordinationUntil { .. }
+        | Notice::Side(_)
+        | Notice::Recheck { .. } => Feature::LiveRules,
         _ => return None,
     })
 }
@@ -130,13 +146,24 @@ impl Step<'_> {
                 Notice::Coordination { coordination, settle_by }
                     if is_own(&coordination.key.submitter) =>
                 {
-                    self.file_coordination(coordination, Term::SettleBy(*settle_by), false, now)?;
+                    self.file_coordination(
+                        coordination,
+                        Term::SettleBy(*settle_by),
+                        Controls::default(),
+                        now,
+                    )?;
                 }
                 Notice::NettingCoordination { coordination, settle_by }
                     if is_own(&coordination.key.submitter)
                         && self.context.protocol().allows(Feature::Netting) =>
                 {
-                    self.file_coordination(coordination, Term::SettleBy(*settle_by), true, now)?;
+                    let controls = Controls { netting: true, ..Controls::default() };
+                    self.file_coordination(
+                        coordination,
+                        Term::SettleBy(*settle_by),
+                        controls,
+                        now,
+                    )?;
                 }
                 Notice::CoordinatedInstruction {
                     instruction,
@@ -159,7 +186,17 @@ impl Step<'_> {
                 Notice::BriefCoordination { coordination, expires_at }
                     if is_own(&coordination.key.submitter) =>
                 {
-                    self.file_coordination(coordination, Term::Once(*expires_at), false, now)?;
+                    self.file_coordination(
+                        coordination,
+                        Term::Once(*expires_at),
+                        Controls::default(),
+                        now,
+                    )?;
+                }
+                Notice::CoordinationUntil { coordination, term, controls }
+                    if is_own(&coordination.key.submitter) =>
+                {
+                    self.file_coordination(coordination, *term, *controls, now)?;
                 }
                 Notice::Refusal { party, key, role, is_overloaded, named } if is_own(party) => {
                     let row = ((party.clone(), key.clone()), *role);
@@ -225,6 +262,12 @@ impl Step<'_> {
                 Notice::Offer(notice) => self.on_offer_notice(notice, delivery)?,
                 other => self.questions.extend(Question::of(other, delivery, self.context)),
             }
+        }
+        // A date may have crossed a calendar. Any release that came with it has been filed by now.
+        if let Some(case) =
+            notices.first().and_then(dated_case).filter(|_| delivery.sender == self.context.me())
+        {
+            self.retime_instruction(&case, now)?;
         }
         Ok(())
     }

@@ -141,8 +141,7 @@ impl Step<'_> {
     fn take_out(&mut self, key: &OfferKey, record: &OfferRecord) -> Result<(), StoreError> {
         let terms = &record.offer.terms;
         let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
-        Book::of_own_offers(terms, record.offer.controls.settle_from)
-            .remove(&mut self.db, entry)?;
+        Book::of_own_offers(terms, record.offer.controls.start()).remove(&mut self.db, entry)?;
         if let Some(at) = next_timer(record) {
             self.clear_expiry(&timer(at, &key.0, Timer::Offer(key.1)));
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{Leg, Offset, Party, Term, TradeKey};
+use ledger::{Leg, Offset, Party, Term, TradeKey, Until};
 use serde::{Deserialize, Serialize};
 
 use crate::state::schema::Timing;
@@ -17,6 +17,8 @@ pub struct SideRecord {
     pub from: Party,
     pub key: TradeKey,
     pub term: Term,
+    /// The date that the term of a cancelled side follows. An open one has that in its timing.
+    pub until: Until,
     /// A release may be out that lasts until then, if the party has since given an earlier deadline.
     pub released_until: Offset,
     pub state: SideState,
@@ -43,8 +45,6 @@ pub enum SideState {
 pub struct OpenSide {
     /// Its `as_of` is the record's revision.
     pub timing: Timing,
-    /// The deadline that the party gave, if an earlier close has taken its place.
-    pub given: Option<Offset>,
     /// The instruction names the sides of the whole trade.
     pub names_sides: bool,
     /// Only the coordinator's node is told.
@@ -59,7 +59,16 @@ impl SideRecord {
         to: BTreeMap<Party, Vec<Leg>>,
     ) -> Self {
         let ballast = vec![0; BALLAST_BYTES * to.len().saturating_sub(1)];
-        Self { from, key, term, released_until: Offset::ZERO, state, to, ballast }
+        Self {
+            from,
+            key,
+            term,
+            until: Until::Offset,
+            released_until: Offset::ZERO,
+            state,
+            to,
+            ballast,
+        }
     }
 
     pub(crate) fn pays_for_its_rows(&self) -> bool {

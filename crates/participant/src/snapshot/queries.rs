@@ -1,6 +1,6 @@
 //! The calls that only read: holdings, history, instructions and receipts.
 
-mod dates;
+pub(crate) mod dates;
 pub(crate) mod history;
 pub(crate) mod holdings;
 pub(crate) mod instructions;

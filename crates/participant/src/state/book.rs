@@ -10,10 +10,11 @@
 use std::cmp::Ordering;
 
 use commit::codec::encode;
-use ledger::{OfferTerms, Offset};
+use ledger::{OfferTerms, SettleFrom};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError, Transaction};
 
+use crate::state::context::Context;
 use crate::state::openings;
 use crate::state::schema::{BOOK_PAGES, Serial};
 
@@ -110,7 +111,7 @@ impl BookPage {
 
 impl Book {
     /// The party's own offers that have these terms, but for the amount of cash.
-    pub fn of_own_offers(terms: &OfferTerms, settle_from: Option<Offset>) -> Self {
+    pub fn of_own_offers(terms: &OfferTerms, settle_from: SettleFrom) -> Self {
         Self::of(terms, settle_from, None)
     }
 
@@ -118,13 +119,13 @@ impl Book {
     /// of cash and that field. An alleged offer is in one book for each field, so a near miss costs no search.
     pub fn of_alleged_offers(
         terms: &OfferTerms,
-        settle_from: Option<Offset>,
+        settle_from: SettleFrom,
         but_for: MatchingField,
     ) -> Self {
         Self::of(terms, settle_from, Some(but_for))
     }
 
-    fn of(terms: &OfferTerms, settle_from: Option<Offset>, but_for: Option<MatchingField>) -> Self {
+    fn of(terms: &OfferTerms, settle_from: SettleFrom, but_for: Option<MatchingField>) -> Self {
         let counts = |field| but_for != Some(field);
         let hash = blake3::hash(&encode(&(
             (&terms.party, but_for.is_some()),
@@ -133,7 +134,7 @@ impl Book {
             counts(MatchingField::Instrument).then_some(&terms.instrument),
             counts(MatchingField::Quantity).then_some(terms.quantity),
             counts(MatchingField::Currency).then_some(terms.currency()),
-            counts(MatchingField::SettleFrom).then_some(settle_from),
+            counts(MatchingField::SettleFrom).then_some(settle_from.as_given()),
         )));
         Self(u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
     }
@@ -154,14 +155,27 @@ impl Book {
         self.edit(db, entry, |leaf| leaf.slots.retain(|slot| slot.first != entry))
     }
 
-    /// The [closest](Self::closest) entry among the books for all offsets that stand for the same date.
+    /// The settlement dates of the offers that match one with this.
+    pub fn dates_matching(
+        db: &dyn Read,
+        context: &Context,
+        from: SettleFrom,
+    ) -> Result<Vec<SettleFrom>, StoreError> {
+        Ok(match context.is_live() {
+            true => context.calendar().matching(from).collect(),
+            false => openings::equivalents(db, from.at)?.into_iter().map(Into::into).collect(),
+        })
+    }
+
+    /// The [closest](Self::closest) entry among the books for all of those.
     pub fn closest_for_date(
         db: &dyn Read,
-        (settle_from, cash): (Option<Offset>, u64),
-        book: impl Fn(Option<Offset>) -> Self,
+        context: &Context,
+        (settle_from, cash): (SettleFrom, u64),
+        book: impl Fn(SettleFrom) -> Self,
     ) -> Result<Option<BookEntry>, StoreError> {
         let mut found = Vec::new();
-        for from in openings::equivalents(db, settle_from)? {
+        for from in Self::dates_matching(db, context, settle_from)? {
             found.extend(book(from).closest(db, cash)?);
         }
         Ok(found.into_iter().min_by_key(|it| it.distance(cash)))

@@ -1,4 +1,4 @@
-//! The deadlines that parties gave, while an earlier close has taken their place.
+//! Until format 7: the deadlines that parties gave, while an earlier close has taken their place.
 //!
 //! **Invariant:** a row is no later than any deadline that its party has given since the cut. So a close that is
 //! put back never takes a trade beyond its party's consent.
@@ -7,8 +7,7 @@ use ledger::{Offer, Offset, Party};
 use store::{Read, StoreError, Transaction};
 
 use crate::state::schema::{
-    CUT_ALLEGED_DEADLINES, CUT_DEADLINES, CUT_OFFER_DEADLINES, InstructionKey, OFFERS, OfferLink,
-    OfferName,
+    CUT_ALLEGED_DEADLINES, CUT_DEADLINES, CUT_OFFER_DEADLINES, InstructionKey, OfferName,
 };
 use crate::state::table::{Key, Table};
 
@@ -18,15 +17,12 @@ pub enum Subject<'a> {
     Allegement(&'a (InstructionKey, Party)),
 }
 
-/// For an instruction, which has a `link` if an offer has filed it.
-pub fn given(
-    db: &dyn Read,
-    case: &InstructionKey,
-    link: Option<&OfferLink>,
-) -> Result<Option<Offset>, StoreError> {
-    let Some(link) = link else { return CUT_DEADLINES.get(db, case) };
-    let record = OFFERS.get(db, &(case.0.clone(), link.serial))?;
-    record.map_or(Ok(None), |it| CUT_OFFER_DEADLINES.get(db, &name(&it.offer)))
+pub fn get(db: &dyn Read, subject: &Subject) -> Result<Option<Offset>, StoreError> {
+    match subject {
+        Subject::Instruction(case) => CUT_DEADLINES.get(db, case),
+        Subject::Offer(offer) => CUT_OFFER_DEADLINES.get(db, &name(offer)),
+        Subject::Allegement(row) => CUT_ALLEGED_DEADLINES.get(db, row),
+    }
 }
 
 pub fn put(db: &mut Transaction, subject: &Subject, given: Offset) {

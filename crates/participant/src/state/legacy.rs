@@ -1,3 +1,4 @@
 //! Types as earlier formats encoded them.
 
+pub mod dates;
 pub mod v4;

@@ -1,4 +1,4 @@
-//! The offsets that have stood for each date. Clients give a date as its opening or its close, which governance may move.
+//! The offsets that stood for each date until format 7, when clients gave a date as its opening or its close.
 //!
 //! **Invariant:** an offset stands for at most one date, which is the last that has opened at it.
 //! A date is named by its midnight in UTC.
@@ -110,11 +110,6 @@ pub fn equivalents(
         Some(date) => Ok(OPENINGS.get(db, &date)?.into_iter().flatten().map(Some).collect()),
         None => Ok(vec![settle_from]),
     }
-}
-
-/// Whether the two are the same time, or one date has closed at each.
-pub fn is_same_deadline(db: &dyn Read, one: Offset, other: Offset) -> Result<bool, StoreError> {
-    Ok(one == other || common_date(db, one, other)?.is_some())
 }
 
 /// The opening that this `settle_from` stands for under the calendar. A time stands for itself. So does a date

@@ -36,8 +36,8 @@ use stream::{DedupKey, EpochHistory, MemberId, Position};
 
 pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
 pub use self::controls::{
-    Chance, Contention, ControlRecord, HighNeeds, Lane, Rank, Seniority, SumsByHours, Timing,
-    WaitKey,
+    Chance, Contention, ControlRecord, HighNeeds, Lane, Rank, Retiming, RetimingPlace, Seniority,
+    SumsByHours, Timing, WaitKey,
 };
 pub use self::directory::{
     INSTRUMENT_TABLES, PARTY_TABLES, SectionTables, all_parties, hosted_parties, read_details,
@@ -326,7 +326,15 @@ pub const OFFER_CHANGES: Table<(Party, u64), OfferStatus> = Table::new(b'9');
 pub const OFFER_COUNTS: Table<Party, OfferCounts> = Table::new(b':');
 /// How many of those changes have been pruned, and the offset of the last one that was.
 pub const OFFER_CHANGES_PRUNED: Table<Party, (u64, Offset)> = Table::new(b'`');
-/// The offsets at which each date has opened under any calendar. A date is named by its midnight in UTC.
+/// The offset from which rows keep their dates, and whether the calendar was empty then.
+pub const LIVE_DATES_SINCE: Table<(), (Offset, bool)> = Table::new(0xb1);
+/// How far what is open has caught up with a new calendar.
+pub const RETIMING: Table<(), Retiming> = Table::new(0xb2);
+/// How an open coordination's deadline was given, unless that was as an offset.
+pub const COORDINATED_UNTIL: Table<TradeKey, ledger::Until> = Table::new(0xb3);
+/// The date that was to close at each offset when format 7 began.
+pub const CLOSES_AT_UPGRADE: Table<Offset, Offset> = Table::new(0xb4);
+/// Until format 7: the offsets at which each date has opened under any calendar. A date is named by its midnight in UTC.
 pub const OPENINGS: Table<Offset, Vec<Offset>> = Table::new(b',');
 /// The date of each of those offsets.
 pub const OPENING_DATES: Table<Offset, Offset> = Table::new(b'/');

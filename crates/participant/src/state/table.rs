@@ -127,6 +127,19 @@ impl<K: Key, V: Row> Table<K, V> {
         })
     }
 
+    /// The keys of so many rows from the encoded key `first` on, and the encoding of the next.
+    pub fn page(
+        &self,
+        db: &dyn Read,
+        first: Vec<u8>,
+        rows: usize,
+    ) -> Result<(Vec<K>, Option<Vec<u8>>), StoreError> {
+        let found = self.scan(db, first..just_after(vec![self.tag])).take(rows + 1);
+        let mut keys = found.map(|row| Ok(row?.0)).collect::<Result<Vec<_>, StoreError>>()?;
+        let next = keys.drain(rows.min(keys.len())..).next().map(|it| self.encode(&it));
+        Ok((keys, next))
+    }
+
     pub fn encode(&self, key: &impl Key) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(64);
         bytes.push(self.tag);

@@ -138,8 +138,9 @@ impl Desks {
         let now = env.witness.log.head().offset.max(crate::nodes::EPOCH);
         let settle_from =
             env.dice.chance(20).then(|| now.plus(env.dice.span(millis(5), millis(3_000))));
-        let settle_from = some_opening(env).or(settle_from);
-        self.record.note_date(quantity, settle_from);
+        let from @ ledger::SettleFrom { at: settle_from, on: settle_on } =
+            some_opening(env).unwrap_or(settle_from.into());
+        self.record.note_date(quantity, from);
         let price = env.dice.pick(&[0, 7, 9 * quantity + 5, 9 * quantity + 5]);
         let is_hostile = env.scenario.has_hostile_member() && env.dice.chance(40);
         let partial_percent = env.dice.pick(&[0, 50, 100]);
@@ -172,6 +173,18 @@ impl Desks {
                 env.dice.chance(partial_percent).then(|| amount(env.dice.pick(&[2, 15])));
             (offer.controls.settle_from, offer.controls.is_held) =
                 (settle_from, env.dice.chance(20));
+            offer.controls.settle_on = settle_on;
+            // The last day has no end to speak of.
+            let is_followed = |date: &ledger::Date| {
+                env.witness
+                    .days_at(now)
+                    .in_force
+                    .last()
+                    .is_some_and(|it| date.to_string() < it.date)
+            };
+            if let Some(date) = settle_on.filter(is_followed).filter(|_| env.dice.chance(40)) {
+                offer.controls.until = ledger::Until::Close(date);
+            }
             offer.controls.netting = has_agent && env.dice.chance(90);
             let (tasks, delay) = (second_thoughts(env, offer, now), some_pause(env));
             self.begin(env, desk, tasks, delay);
@@ -412,6 +425,10 @@ impl Task {
     fn may_meet(&self, code: Code) -> bool {
         match self {
             Self::Instruct(_) | Self::Coordinate(_) => code == Code::Cancelled,
+            // Its day may have moved beyond its deadline, or the node may not have read the calendar.
+            Self::Make(it) if it.controls.settle_on.is_some() && code == Code::InvalidRequest => {
+                true
+            }
             Self::Make(_) => code == Code::Expired,
             // Only what is still open may be given again with another hold.
             Self::MakeAgain(_) => matches!(code, Code::IdConflict | Code::Expired),

@@ -48,7 +48,7 @@ struct Plan {
     /// The deadline for which each party's amendment has asked, confirmed or not.
     may_end_at: BTreeMap<PartyId, Offset>,
     /// The settlement dates that its sides have given.
-    dates: Vec<Offset>,
+    dates: Vec<ledger::SettleFrom>,
     /// For each party that has had a hold confirmed: the head of the log when it first asked to lift that.
     held_through: BTreeMap<PartyId, Offset>,
     /// These are the plans of its ring, if all of them allow netting.
@@ -199,7 +199,7 @@ impl Clients {
                 let due = days.due_at(date);
                 require!(
                     due <= at,
-                    "{id} settled at {at}, before its date {date}, which is due at {due}"
+                    "{id} settled at {at}, before its date {date:?}, which is due at {due}"
                 );
                 require!(
                     days.allow(Some(date), true, at),
@@ -257,8 +257,9 @@ impl Treasuries {
                 if !is_brief && controls.settle_from.is_some() {
                     opening = some_opening(env);
                 }
-                controls.settle_from = opening.or(controls.settle_from);
-                plan.dates.extend(controls.settle_from);
+                let from = opening.unwrap_or(controls.start());
+                (controls.settle_from, controls.settle_on) = (from.at, from.on);
+                plan.dates.extend(from.at.map(|_| from));
                 let own = trade.legs.iter().filter(|leg| leg.from == party || leg.to == party);
                 let (party, legs) =
                     (names.party(party), own.map(|it| to_ledger(env, it)).collect());
@@ -354,6 +355,9 @@ impl Treasuries {
                 script.tasks.pop_front();
             }
             Err(problem) if problem.retryable() => {}
+            // Its node has yet to read the calendar, which a real one does before it refuses a date.
+            Err(Problem { code: Code::InvalidRequest, .. }) if matches!(task, Task::Instruct(_, _, it) if it.settle_on.is_some()) =>
+                {}
             Err(problem) => {
                 narrate!(env, "{} is given up by {party:?}: {problem}", plan.key.id);
                 let has_run_out = plan.earliest_end() <= env.witness.log.head().offset;

@@ -150,6 +150,20 @@ impl Stage {
         self.call(coordinator, |snapshot, _| snapshot.coordinate_with(coordination, term, netting))
     }
 
+    pub fn coordinate_under(
+        &mut self,
+        term: Term,
+        name: &str,
+        sides: &[&str],
+        controls: Controls,
+    ) -> Result<TradeState, Problem> {
+        let coordination =
+            Coordination { key: key(name), sides: sides.iter().copied().map(party).collect() };
+        self.call(&key(name).submitter, |snapshot, _| {
+            snapshot.coordinate_under(coordination, term, controls)
+        })
+    }
+
     fn glance(
         &mut self,
         party: &Party,

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use base::version::Feature;
-use ledger::{BusinessDay, Calendar, Offset};
+use ledger::{BusinessDay, Calendar, Offset, SettleFrom};
 use stream::Submission;
 
 use super::TrueLog;
@@ -18,8 +18,6 @@ pub struct Calendars(Vec<(base::Fingerprint, Vec<BusinessDay>)>);
 #[derive(Default)]
 pub struct Days {
     pub in_force: Vec<BusinessDay>,
-    /// Every opening that a date has had.
-    openings: Vec<(Offset, String)>,
 }
 
 impl Calendars {
@@ -36,9 +34,7 @@ impl Calendars {
                 true => days.replace_all_but_the_closed(listed, at),
                 false => days.in_force.clone_from(listed),
             }
-            days.openings.extend(days.in_force.iter().map(|it| (it.opens_at, it.date.clone())));
         }
-        days.openings.retain(|_| offset > follow_after);
         days
     }
 }
@@ -66,18 +62,17 @@ impl Days {
         }
     }
 
-    /// When something is due whose party gave this `settle_from`.
-    pub fn due_at(&self, given: Offset) -> Offset {
-        let Some(date) = self.openings.iter().filter(|it| it.0 == given).map(|it| &it.1).max()
-        else {
-            return given;
+    /// When something is due whose party gave this. An offset stays as it is.
+    pub fn due_at(&self, given: SettleFrom) -> Offset {
+        let Some(date) = given.on.map(|it| it.to_string()) else {
+            return given.at.unwrap_or_default();
         };
-        self.in_force.iter().find(|it| it.date >= *date).map_or(Offset::MAX, |it| it.opens_at)
+        self.in_force.iter().find(|it| it.date >= date).map_or(Offset::MAX, |it| it.opens_at)
     }
 
     /// For something that has settled.
-    pub fn count_move(&self, given: Offset, tally: &mut Tally) {
-        match self.due_at(given).cmp(&given) {
+    pub fn count_move(&self, given: SettleFrom, tally: &mut Tally) {
+        match self.due_at(given).cmp(&given.at.unwrap_or_default()) {
             Ordering::Less => {
                 tally.count(Group::Instructions, "settled on a day that was brought forward")
             }
@@ -89,7 +84,7 @@ impl Days {
     }
 
     /// Whether a trade with this `settle_from` may be requested at that offset.
-    pub fn allow(&self, given: Option<Offset>, has_cash: bool, at: Offset) -> bool {
+    pub fn allow(&self, given: Option<SettleFrom>, has_cash: bool, at: Offset) -> bool {
         let is_open = |day: &BusinessDay| {
             (day.opens_at..if has_cash { day.cash_cut_off } else { day.closes_at }).contains(&at)
         };

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use base::version::Feature;
 use ledger::{
     InstructionState as State, Instrument, Obstacle, Offer, OfferFilter, OfferStatus, Offset,
-    Outcome, Party, Reference, TradeKey, Update,
+    Outcome, Party, Reference, SettleFrom, TradeKey, Update,
 };
 use participant::{CallError, Holdings, LedgerSnapshot, OfferQuery, Participant, Subscription};
 
@@ -32,7 +32,7 @@ pub struct Record {
     /// The offers that their desks had stopped, and have not given again after a loss.
     pub left_frozen: BTreeSet<Reference>,
     /// The settlement date that the offers of each quantity were given.
-    dates: BTreeMap<u64, Offset>,
+    dates: BTreeMap<u64, SettleFrom>,
 }
 
 /// One party's stream, from a replay of the whole log.
@@ -67,11 +67,11 @@ impl Record {
         self.answers.retain(|(_, it)| it.reference.as_ref() != Some(reference));
     }
 
-    pub fn note_date(&mut self, quantity: u64, settle_from: Option<Offset>) {
-        self.dates.extend(settle_from.map(|it| (quantity, it)));
+    pub fn note_date(&mut self, quantity: u64, from: SettleFrom) {
+        self.dates.extend(from.at.map(|_| (quantity, from)));
     }
 
-    fn date_of(&self, offer: &OfferStatus) -> Option<Offset> {
+    fn date_of(&self, offer: &OfferStatus) -> Option<SettleFrom> {
         self.dates.get(&offer.terms.quantity.get()).copied()
     }
 

@@ -35,6 +35,8 @@ pub fn read(path: &Path) -> Result<Calendar, Failure> {
 /// An object without `days` must not pass for the empty calendar, which opens the ledger at all hours.
 fn parse(text: &str) -> Result<v1::Calendar, Box<dyn Error>> {
     let mut json = input::json::parse(text)?;
+    // An earlier release printed this.
+    json.as_object_mut().map(|it| it.remove("former_openings"));
     let zone = json.as_object_mut().and_then(|it| it.remove("zone"));
     let zone =
         zone.as_ref().map(|it| it.as_str().ok_or("the `zone` is a name, such as Europe/Berlin"));

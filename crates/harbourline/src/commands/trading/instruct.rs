@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use ledger::{Controls, Instruction, Party, Sides, SidesSecret, TradeId, TradeKey};
 
 use crate::calls::Caller;
-use crate::calls::dates::{ControlArgs, Repeated};
+use crate::calls::dates::ControlArgs;
 use crate::calls::legs::Legs;
 use crate::calls::order::Instructing;
 use crate::failure::Failure;
@@ -67,9 +67,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let sides = (!sides.is_empty()).then(|| Sides { parties: sides.into_iter().collect(), secret });
     caller.call(async |connection| {
         let instruction = Instruction { party: connection.party()?.clone(), key, legs, sides };
-        let repeated = Repeated::Instruction(&instruction.party, &instruction.key);
-        let controls =
-            Controls { net_funding, ..controls.resolve(&connection.client, repeated).await? };
+        let controls = Controls { net_funding, ..controls.controls() };
         sending.send(instruction.into(), controls, &connection, output).await
     })
 }

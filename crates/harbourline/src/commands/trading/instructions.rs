@@ -74,7 +74,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             act_on(one, output, async |client, party, key| client.instruction(party, key).await)
         }
         Action::Amend { one, amendment } => act_on(one, output, async |client, party, key| {
-            client.amend_instruction(party, key, amendment.resolve(client).await?).await
+            client.amend_instruction(party, key, amendment.amendment()).await
         }),
         Action::Cancel(one) => act_on(one, output, async |client, party, key| {
             client.cancel_instruction(party, key).await

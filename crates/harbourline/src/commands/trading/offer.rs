@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use client::Wait;
 use ledger::{
-    Amount, Code, InstructionState, Instrument, Offer, OfferDirection, OfferTerms, Offset, Party,
+    Amount, Code, Controls, InstructionState, Instrument, Offer, OfferDirection, OfferTerms, Party,
     Problem, Reference,
 };
 
-use crate::calls::dates::{ControlArgs, Repeated, When};
+use crate::calls::dates::{ControlArgs, When};
 use crate::calls::offers::{offer_json, status_text};
 use crate::calls::{Caller, amount};
 use crate::failure::Failure;
@@ -105,12 +105,8 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     details.caller.call(async |connection| {
         let (client, party) = (&connection.client, connection.party()?.clone());
         let terms = OfferTerms { party, direction, counterparty, instrument, quantity, cash };
-        let repeated = Repeated::Offer(&terms.party, &reference);
-        let controls = details.controls.resolve(client, repeated).await?;
-        let settle_by = match details.settle_by {
-            Some(when) => when.end(client, Some(repeated)).await?,
-            None => Offset::ZERO,
-        };
+        let (settle_by, until) = details.settle_by.map(When::deadline).unwrap_or_default();
+        let controls = Controls { until, ..details.controls.controls() };
         let offer = Offer { reference, terms, tolerance, min_partial, settle_by, controls, note };
         let status = match details.settle_within {
             Some(span) => client.make_offer_within(&offer, span, wait).await?,

@@ -100,7 +100,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let (client, party) = (&connection.client, connection.party()?);
         client.resume_from(Offset(min_offset.unwrap_or_default()));
         let status = match amendment {
-            Some(it) => client.amend_offer(party, &reference, it.resolve(client).await?).await?,
+            Some(it) => client.amend_offer(party, &reference, it.amendment()).await?,
             None if cancels => client.cancel_offer(party, &reference).await?,
             None => client.offer(party, &reference).await?,
         };

@@ -14,7 +14,7 @@ use crate::matching::window;
 use crate::state::change_log::Changeable;
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::schema::{
-    INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, MadeChange, Timer, Timing,
+    INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, MadeChange, Role, Timer, Timing,
 };
 
 impl Step<'_> {
@@ -43,10 +43,14 @@ impl Step<'_> {
         given: Controls,
         now: Offset,
     ) -> Result<(), StoreError> {
+        let until =
+            self.join_deadlines((&side.party, &side.key), life, (Role::Side, given.until))?;
+        life.control.iter_mut().for_each(|it| it.controls.until = until);
         if !given.is_default() {
             let control = life.control.get_or_insert_default();
             let Controls { is_held, priority, revision, .. } = control.controls;
-            control.controls = Controls { is_held: is_held || given.is_held, revision, ..given };
+            control.controls =
+                Controls { is_held: is_held || given.is_held, revision, until, ..given };
             if self.context.protocol().allows(Feature::OrderedChanges) {
                 if given.priority == Priority::Unspecified {
                     control.controls.priority = priority;
@@ -78,6 +82,7 @@ impl Step<'_> {
         };
         let before = controls(self)?.map(|it| it.revision);
         self.on_controls_amended(case, amendment, now)?;
+        self.retime_instruction(case, now)?;
         self.review_deferral(case, now)?;
         if let Some(Controls { revision, is_held, .. }) = controls(self)?
             && Some(revision) != before
@@ -121,7 +126,7 @@ impl Step<'_> {
     }
 
     /// Gives an open instruction these controls and this deadline.
-    pub(super) fn set_controls(
+    pub(crate) fn set_controls(
         &mut self,
         case: &InstructionKey,
         life: &InstructionRecord,
@@ -148,7 +153,10 @@ impl Step<'_> {
             if old_end < end {
                 (life.released, life.is_held_back, control.extended_at) = (None, false, now);
             }
-            if (new.is_held, end) != (old.is_held, old_end) {
+            if new.settle_from != old.settle_from {
+                control.window.from = new.settle_from.unwrap_or_default();
+            }
+            if as_alleged(new, end) != as_alleged(old, old_end) {
                 (control.retimed_at, control.owes_allegement) = (now, true);
             }
         })
@@ -159,6 +167,12 @@ impl Step<'_> {
         let calendar = self.context.calendar();
         life.control.iter().any(|it| it.controls.is_held || !calendar.allows(it.window, now))
     }
+}
+
+/// What others must be told of. They resolve dates for themselves.
+fn as_alleged(controls: Controls, end: Offset) -> impl PartialEq {
+    let Controls { is_held, settle_on, until, .. } = controls;
+    (is_held, settle_on, until.of_date(), until.date().is_none().then_some(end))
 }
 
 /// The party's own allegement has come back from the log. One that has crossed an amendment is sent again.

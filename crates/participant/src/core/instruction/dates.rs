@@ -1,261 +1,147 @@
-//! A new calendar, and what it does to all that is waiting.
-//!
-//! **Invariant:** the `settle_from` of whatever is open, if it stands for a date, is that date's present opening.
-//! It is brought up to date as it is filed, and at the offset of each new calendar, which is the same at every node.
-//! So no other rule needs to know of dates. A deadline is a party's consent, and follows its day's close no further than the party gave it.
-//! Each node moves the deadlines that were alleged to it too, so that none depends on another being up.
+//! The dates and deadlines of instructions: how they follow a [calendar](crate::core::calendar), and what statements must know of them.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::time::Duration;
-
-use base::version::{Feature, Protocol};
-use ledger::{Calendar, Offset, Party, Term};
-use seal::Delta;
+use base::version::Feature;
+use ledger::{Offset, Party, TradeKey, Until};
 use store::StoreError;
 
 use crate::core::Step;
 use crate::matching::{MatchState, offer_link};
-use crate::state::cut_deadlines::{self, Subject};
-use crate::state::openings;
+use crate::state::dates::Times;
 use crate::state::schema::{
-    ALLEGEMENTS, BUSINESS_DATES_SINCE, ControlRecord, DEADLINES, DUE_DATES, EARLY_DEADLINES, ERAS,
-    EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, LATE_DEADLINES,
-    OPENING_DATES, REPLAYS, Role, Timer,
+    ALLEGEMENTS, COORDINATED_UNTIL, DEADLINES, DUE_DATES, EARLY_DEADLINES, INSTRUCTION_RECORDS,
+    InstructionKey, InstructionRecord, LATE_DEADLINES, OfferLink, Role, Timer,
 };
 use crate::state::table::Table;
 
 /// A hostile counterparty could allege one date after another.
 const MAX_DUE_DATES: usize = 256;
-/// A resumed log that is lost again within this time may not have got beyond the changes with which it began.
-const REPLAYED_WITHIN: Duration = Duration::from_secs(2);
-
-/// What a new calendar has changed, beyond what the tables of [`openings`] show.
-#[derive(Default)]
-pub struct Moves {
-    /// The offsets at which another date opens now, with the date that each stood for.
-    taken_over: BTreeMap<Offset, Offset>,
-    /// The new closes, by the old.
-    closes: BTreeMap<Offset, Offset>,
-    /// Each date was the day in UTC.
-    had_no_calendar: bool,
-    /// The last close that had passed, whose statement was final.
-    last_close: Option<Offset>,
-}
 
 impl Step<'_> {
-    /// Puts the calendar that results in the place of each that governance has listed, at those offsets.
-    /// Returns the moves, if what is waiting must [follow](Self::follow_calendar) them.
-    pub(crate) fn adopt_calendars(
+    /// For one that no offer has filed. Call it also after a notice has given it a date, which may have crossed a calendar.
+    pub(crate) fn retime_instruction(
         &mut self,
-        deltas: &mut [(Offset, Delta)],
-        protocol: Protocol,
+        case: &InstructionKey,
         now: Offset,
-    ) -> Result<Option<Moves>, StoreError> {
-        let (mut since, mut moves) = (BUSINESS_DATES_SINCE.get(&self.db, &())?, None);
-        if since.is_none() && protocol.allows(Feature::BusinessDates) {
-            BUSINESS_DATES_SINCE.put(&mut self.db, &(), &now);
-            (since, moves) = (Some(now), Some(Moves::default()));
+    ) -> Result<(), StoreError> {
+        let life = INSTRUCTION_RECORDS.get(&self.db, case)?;
+        let Some(life) = life.filter(|it| self.context.is_live() && it.term.retries()) else {
+            return Ok(());
+        };
+        if offer_link(&self.db, case)?.is_some() {
+            return Ok(());
         }
-        let mut old = self.context.directory.calendar.clone();
-        for (at, delta) in deltas {
-            let Some(new) = &mut delta.calendar else { continue };
-            if since.is_some_and(|it| it <= *at) {
-                let founding = ERAS.with_prefix(&self.db, &()).next().transpose()?;
-                let founded_at = founding.map_or(*at, |it| it.0);
-                // A list that is played again may be from after the close of a day that it leaves out.
-                let listed_at = self.listed_at(*at)?.max(old.last_close_before(new, *at));
-                *new = Arc::new(match protocol.allows(Feature::LiveRules) {
-                    true => old.followed_by(new, founded_at, listed_at),
-                    false => old.followed_in_format_6(new, founded_at, listed_at),
-                });
-                moves = Some(Moves {
-                    taken_over: openings::note(&mut self.db, &old, new)?,
-                    closes: openings::note_closes(&mut self.db, &old, new)?,
-                    had_no_calendar: old.days().is_empty(),
-                    last_close: old.closed_by(listed_at).last().map(|it| it.closes_at),
-                });
-            } else {
-                openings::note(&mut self.db, &old, new)?;
-            }
-            self.instructions.scheduler.waitlists.on_new_calendar();
-            old = new.clone();
-        }
-        Ok(moves)
-    }
-
-    /// A change that is played again counts as of the loss. No day has closed on this log during the halt.
-    fn listed_at(&self, delivered_at: Offset) -> Result<Offset, StoreError> {
-        let mut losses = self.context.abandoned.iter().rev().filter(|it| it.before <= delivered_at);
-        let last = REPLAYS.get(&self.db, &delivered_at)?.and_then(|()| losses.next());
-        let Some(last) = last else { return Ok(delivered_at) };
-        Ok(losses.fold(last.after, |at, lost| {
-            let replay = lost.before..lost.before.plus(REPLAYED_WITHIN);
-            if replay.contains(&at) { lost.after } else { at }
-        }))
-    }
-
-    /// What becomes of the deadline of something that is open.
-    pub(crate) fn moved_deadline(
-        &mut self,
-        subject: &Subject,
-        in_force: Offset,
-        moves: &Moves,
-        now: Offset,
-    ) -> Result<Offset, StoreError> {
-        let close = moves.closes.get(&in_force).filter(|_| now < in_force);
-        let Some(close) = close else { return Ok(in_force) };
-        let given = cut_deadlines::take(&mut self.db, subject)?.unwrap_or(in_force);
-        let end = given.min(now.max(*close));
-        if end < given {
-            cut_deadlines::put(&mut self.db, subject, given);
-        }
-        Ok(end)
+        let stored = Times::of_instruction(&self.db, case, &life)?;
+        let times = stored.resolved(self.context, now);
+        if times.offsets() == stored.offsets() { Ok(()) } else { self.set_times(case, times, now) }
     }
 
     /// It is no amendment, so the revision stays.
-    pub(crate) fn move_deadline(
+    pub(crate) fn set_times(
         &mut self,
         case: &InstructionKey,
-        end: Offset,
+        times: Times,
         now: Offset,
     ) -> Result<(), StoreError> {
-        match INSTRUCTION_RECORDS.get(&self.db, case)? {
-            Some(life) if !life.state.is_final() && now < life.term.end() => {
-                self.set_controls(case, &life, life.controls(), end, now)
-            }
-            _ => Ok(()),
+        let is_open = |it: &InstructionRecord| !it.state.is_final() && now < it.term.end();
+        let Some(life) = INSTRUCTION_RECORDS.get(&self.db, case)?.filter(is_open) else {
+            return Ok(());
+        };
+        if times.deadline < life.term.end() {
+            self.note_shortening(case, life.term.end())?;
         }
+        self.set_controls(case, &life, times.apply_to(life.controls()), times.deadline, now)
     }
 
-    pub(crate) fn follow_calendar(&mut self, moves: &Moves, now: Offset) -> Result<(), StoreError> {
-        let timers: Vec<_> = EXPIRIES.with_prefix(&self.db, &()).collect::<Result<_, _>>()?;
-        let (mut moved, mut ends) = (BTreeSet::new(), Vec::new());
-        for ((_, case, timer), ()) in timers {
-            let has_moved = match timer {
-                Timer::InstructionRecord => self.move_instruction(&case, moves, &mut ends, now)?,
-                Timer::AllegementFrom(from) => {
-                    self.move_allegement(&(case.clone(), from), moves, now)?
-                }
-                _ => false,
-            };
-            moved.extend(has_moved.then_some(case));
-        }
-        ends.iter().try_for_each(|(case, end)| self.move_deadline(case, *end, now))?;
-        moved.iter().try_for_each(|case| self.reconsider(case, now))?;
-        self.move_offers(moves, now)
-    }
-
-    /// Returns whether its date has moved, and adds any new deadline to `ends`. An offer moves its own.
-    fn move_instruction(
-        &mut self,
-        case: &InstructionKey,
-        moves: &Moves,
-        ends: &mut Vec<(InstructionKey, Offset)>,
-        now: Offset,
-    ) -> Result<bool, StoreError> {
-        let life = INSTRUCTION_RECORDS.get(&self.db, case)?;
-        let Some(mut life) = life.filter(|it| it.term.retries()) else { return Ok(false) };
-        let (old_end, mut has_moved) = (life.term.end(), false);
-        if let Some(control) = &mut life.control {
-            let before = (control.controls.settle_from, control.window);
-            control.controls.settle_from = self.moved_date(before.0, moves)?;
-            self.keep_to_date(control)?;
-            if let Some((old, new)) = before.0.zip(control.controls.settle_from)
-                && old != new
-                && old.min(new) <= now
-            {
-                self.keep_first_due_date(case, (life.filed_at, old))?;
-            }
-            has_moved = before != (control.controls.settle_from, control.window);
-            // The party may have made a cut deadline its own, which the others would take for a cut one still.
-            if control.first_deadline.is_some() && moves.closes.contains_key(&old_end) {
-                (control.retimed_at, control.owes_allegement, has_moved) = (now, true, true);
-            }
-        }
-        self.note_past_close(case, old_end, moves, now)?;
-        if offer_link(&self.db, case)?.is_none() {
-            let end = self.moved_deadline(&Subject::Instruction(case), old_end, moves, now)?;
-            let end = self.cut_by_other_role(case, &life, end, moves, now)?;
-            ends.extend((end != old_end).then(|| (case.clone(), end)));
-        }
-        if has_moved {
-            INSTRUCTION_RECORDS.put(&mut self.db, case, &life);
-        }
-        Ok(has_moved)
-    }
-
-    /// A party with both roles ends at the earlier of its two deadlines, which a new close may make of the later one.
-    fn cut_by_other_role(
-        &mut self,
-        case: &InstructionKey,
-        life: &InstructionRecord,
-        mut end: Offset,
-        moves: &Moves,
-        now: Offset,
-    ) -> Result<Offset, StoreError> {
-        let is_as_given = life.control.as_ref().is_none_or(|it| it.first_deadline.is_none());
-        for role in Role::ALL.into_iter().filter(|_| is_as_given && life.has_both_roles()) {
-            let given = DEADLINES.get(&self.db, &(case.clone(), role))?;
-            if let Some(close) =
-                given.and_then(|it| moves.closes.get(&it.at)).filter(|it| now.max(**it) < end)
-            {
-                cut_deadlines::put(&mut self.db, &Subject::Instruction(case), life.term.end());
-                end = now.max(*close);
-            }
-        }
-        Ok(end)
-    }
-
-    fn move_allegement(
+    /// Each node resolves the dates that were alleged to it, so that none depends on another being up.
+    pub(crate) fn retime_allegement(
         &mut self,
         row @ (case, sender): &(InstructionKey, Party),
-        moves: &Moves,
-        now: Offset,
-    ) -> Result<bool, StoreError> {
-        let alleged = ALLEGEMENTS.get(&self.db, row)?;
-        let Some(mut alleged) = alleged.filter(|it| it.term.retries()) else {
-            return Ok(false);
-        };
-        // An issuer keeps a withdrawal for as long as the release that it revokes.
-        if alleged.is_withdrawn && !MatchState::awaits(&self.db, case, sender, now)? {
-            return Ok(false);
-        }
-        let before @ (old_from, old_end) =
-            (alleged.timing.and_then(|it| it.settle_from), alleged.term.end());
-        let from = self.moved_date(old_from, moves)?;
-        let end = self.moved_deadline(&Subject::Allegement(row), old_end, moves, now)?;
-        if (from, end) == before {
-            return Ok(false);
-        }
-        if MatchState::awaits(&self.db, case, sender, now)? {
-            self.note_past_close(case, old_end, moves, now)?;
-        }
-        if end != old_end {
-            let timer = |at| (at, case.clone(), Timer::AllegementFrom(sender.clone()));
-            self.clear_expiry(&timer(old_end));
-            self.set_expiry(timer(end));
-        }
-        alleged.term = Term::SettleBy(end);
-        alleged.timing.iter_mut().for_each(|it| it.settle_from = from);
-        ALLEGEMENTS.put(&mut self.db, row, &alleged);
-        Ok(true)
-    }
-
-    /// A deadline cannot move into the past with its close, but statements count it there.
-    fn note_past_close(
-        &mut self,
-        case: &InstructionKey,
-        deadline: Offset,
-        moves: &Moves,
         now: Offset,
     ) -> Result<(), StoreError> {
-        match moves.closes.get(&deadline).copied() {
-            Some(close) if moves.last_close < Some(close) && close < now && now < deadline => {
-                self.keep_earliest(&EARLY_DEADLINES, case, close)
-            }
-            _ => Ok(()),
+        let alleged = ALLEGEMENTS.get(&self.db, row)?;
+        let Some(mut alleged) = alleged.filter(|it| self.context.is_live() && it.term.retries())
+        else {
+            return Ok(());
+        };
+        let stored = Times::of_allegement(&self.db, row, &alleged)?;
+        let times = stored.resolved(self.context, now);
+        // An issuer keeps a withdrawal for as long as the release that it revokes.
+        if times.offsets() == stored.offsets()
+            || alleged.is_withdrawn && !MatchState::awaits(&self.db, case, sender, now)?
+        {
+            return Ok(());
         }
+        if times.deadline != stored.deadline {
+            let timer = |at| (at, case.clone(), Timer::AllegementFrom(sender.clone()));
+            self.clear_expiry(&timer(stored.deadline));
+            self.set_expiry(timer(times.deadline));
+        }
+        alleged.set_times(times);
+        ALLEGEMENTS.put(&mut self.db, row, &alleged);
+        self.reconsider(case, now)
+    }
+
+    /// A side that has just cancelled ends the trade at its deadline, which goes on following this date.
+    pub(super) fn date_withdrawal(
+        &mut self,
+        row: &(InstructionKey, Party),
+        until: Until,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let withdrawal =
+            until.date().map(|_| ALLEGEMENTS.get(&self.db, row)).transpose()?.flatten();
+        let Some(mut withdrawal) = withdrawal.filter(|it| it.at == now) else { return Ok(()) };
+        withdrawal.timing.get_or_insert_default().until = until;
+        ALLEGEMENTS.put(&mut self.db, row, &withdrawal);
+        self.retime_allegement(row, now)
+    }
+
+    /// The party has just become the coordinator, with a deadline that it gave so.
+    pub(super) fn file_coordinated_until(
+        &mut self,
+        key: &TradeKey,
+        life: &mut InstructionRecord,
+        given: Until,
+    ) -> Result<(), StoreError> {
+        if given == Until::Offset && life.control.is_none() {
+            return Ok(());
+        }
+        let until = self.join_deadlines((&key.submitter, key), life, (Role::Submitter, given))?;
+        life.control.get_or_insert_default().controls.until = until;
+        // No call repeats the coordination that an offer has filed.
+        if given == Until::Offset || OfferLink::is_reserved(&key.id) {
+            return self.forget_coordinated_until(key);
+        }
+        COORDINATED_UNTIL.put(&mut self.db, key, &given);
+        Ok(())
+    }
+
+    pub(super) fn forget_coordinated_until(&mut self, key: &TradeKey) -> Result<(), StoreError> {
+        if !OfferLink::is_reserved(&key.id) && COORDINATED_UNTIL.get(&self.db, key)?.is_some() {
+            COORDINATED_UNTIL.delete(&mut self.db, key);
+        }
+        Ok(())
+    }
+
+    /// The party has taken this role, with a deadline that it gave so. In both roles, it has the earlier under any calendar.
+    pub(super) fn join_deadlines(
+        &mut self,
+        (party, key): (&Party, &TradeKey),
+        life: &InstructionRecord,
+        (role, given): (Role, Until),
+    ) -> Result<Until, StoreError> {
+        let standing = life.controls().until;
+        if !life.has_both_roles() || standing.date().or(given.date()).is_none() {
+            return Ok(given.of_date());
+        }
+        let mut both = [(standing, life.term.end()); 2];
+        for (side, it) in both.iter_mut().zip(Role::ALL) {
+            let at = DEADLINES
+                .get(&self.db, &((party.clone(), key.clone()), it))?
+                .map_or(side.1, |it| it.at);
+            *side = (if it == role { given } else { standing }, at);
+        }
+        Ok(Until::earlier(both))
     }
 
     /// The allegement is about to go. If its time is over, statements must still know when that was.
@@ -320,40 +206,6 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// What becomes of a `settle_from` that was filed before these moves.
-    pub(crate) fn moved_date(
-        &mut self,
-        settle_from: Option<Offset>,
-        moves: &Moves,
-    ) -> Result<Option<Offset>, StoreError> {
-        let Some(from) = settle_from else { return Ok(None) };
-        if let Some(date) = moves.taken_over.get(&from) {
-            return Ok(Some(match self.context.calendar().opening_of(*date) {
-                Ok(opening) => opening,
-                Err(gap) if gap.end == Offset::MAX => gap.start,
-                Err(gap) => gap.end,
-            }));
-        }
-        // A first calendar need not list the date, and a later one may.
-        if moves.had_no_calendar
-            && Calendar::is_midnight(from)
-            && OPENING_DATES.get(&self.db, &from)?.is_none()
-        {
-            openings::note_opening(&mut self.db, from, from)?;
-        }
-        self.present_date(settle_from)
-    }
-
-    /// What is filed for a `settle_from` that arrives, which may have been written under an earlier calendar.
-    pub(crate) fn present_date(&self, given: Option<Offset>) -> Result<Option<Offset>, StoreError> {
-        match given {
-            Some(from) if self.context.protocol().allows(Feature::BusinessDates) => {
-                openings::present(&self.db, self.context.calendar(), from).map(Some)
-            }
-            _ => Ok(given),
-        }
-    }
-
     /// Statements must know which date counted at each close, though allegements come later and are not kept.
     pub(super) fn note_due_date(
         &mut self,
@@ -367,30 +219,6 @@ impl Step<'_> {
             dates.truncate(MAX_DUE_DATES - 1);
             dates.push((now, date));
             DUE_DATES.put(&mut self.db, &match_state.case, &dates);
-        }
-        Ok(())
-    }
-
-    /// The party's own date is moving, so it no longer says when the trade was due at `first`.
-    fn keep_first_due_date(
-        &mut self,
-        case: &InstructionKey,
-        first @ (filed_at, _): (Offset, Offset),
-    ) -> Result<(), StoreError> {
-        let mut dates = DUE_DATES.get(&self.db, case)?.unwrap_or_default();
-        if dates.first().is_none_or(|(since, _)| filed_at < *since) {
-            dates.insert(0, first);
-            DUE_DATES.put(&mut self.db, case, &dates);
-        }
-        Ok(())
-    }
-
-    /// Sets the start of the window by which the node votes.
-    pub(super) fn keep_to_date(&self, control: &mut ControlRecord) -> Result<(), StoreError> {
-        if let Some(from) = control.controls.settle_from
-            && self.context.protocol().allows(Feature::BusinessDates)
-        {
-            control.window.from = openings::earliest(&self.db, self.context.calendar(), from)?;
         }
         Ok(())
     }

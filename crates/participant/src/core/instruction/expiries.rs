@@ -123,15 +123,21 @@ impl Step<'_> {
     pub(crate) fn expire(&mut self, has_passed: impl Fn(Offset) -> bool) -> Result<(), StoreError> {
         loop {
             let next = self.instructions.expiries.next_due(&self.db, &has_passed)?;
-            let Some((end, case, timer)) = next else { return Ok(()) };
-            let clock = EXPIRY_CLOCK.get(&self.db, &())?.unwrap_or_default();
-            let clock = clock.max(end.minus(BURST)).plus(SPACING);
-            let at = clock.max(end);
-            if !has_passed(at) {
-                return Ok(());
+            let retiming = self.instructions.retiming_at.filter(|at| has_passed(*at));
+            let mut due = None;
+            if let Some(expiry @ (end, ..)) = next {
+                let clock = EXPIRY_CLOCK.get(&self.db, &())?.unwrap_or_default();
+                let clock = clock.max(end.minus(BURST)).plus(SPACING);
+                due = Some((expiry, clock, clock.max(end))).filter(|(.., at)| has_passed(*at));
             }
+            if let Some(first) = retiming.filter(|it| due.as_ref().is_none_or(|(.., at)| it <= at))
+            {
+                self.retime_some(first)?;
+                continue;
+            }
+            let Some((expiry, clock, at)) = due else { return Ok(()) };
             EXPIRY_CLOCK.put(&mut self.db, &(), &clock);
-            self.end_timer((end, case, timer), at)?;
+            self.end_timer(expiry, at)?;
         }
     }
 

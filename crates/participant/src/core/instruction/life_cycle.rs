@@ -78,7 +78,7 @@ impl Step<'_> {
         &mut self,
         Coordination { key, sides }: &Coordination,
         term: Term,
-        netting: bool,
+        Controls { netting, until, .. }: Controls,
         now: Offset,
     ) -> Result<(), StoreError> {
         let case = (key.submitter.clone(), key.clone());
@@ -93,6 +93,7 @@ impl Step<'_> {
         };
         let Some(mut life) = claimed else { return Ok(()) };
         self.add_coordination(&mut life, key, (sides, netting), now)?;
+        self.file_coordinated_until(key, &mut life, until)?;
         if life.side.is_none() {
             life.filed_at = now;
             if !is_correction {
@@ -146,7 +147,8 @@ impl Step<'_> {
         let Some(mut life) = claimed else {
             self.file_instruction(instruction, term, controls, release, now)?;
             let coordination = Coordination { key: key.clone(), sides: sides.clone() };
-            return self.file_coordination(&coordination, term, *netting, now);
+            let controls = Controls { netting: *netting, ..Controls::default() };
+            return self.file_coordination(&coordination, term, controls, now);
         };
         self.add_side(&mut life, instruction, (controls, release), now)?;
         self.keep_deadlines(&case, &life, Deadline { at: settle_by, given_at: now });
@@ -610,6 +612,9 @@ impl Step<'_> {
             }
             if Book::concerns(&life) {
                 self.change_consent(case, |it| *it = Default::default())?;
+            }
+            if life.coordinates.is_some() && life.control.is_some() {
+                self.forget_coordinated_until(&case.1)?;
             }
             if life.has_both_roles() {
                 for role in Role::ALL {

@@ -17,8 +17,6 @@ use stream::{Delivery, MemberId};
 use crate::core::Step;
 use crate::core::instruction::allegements::Key;
 use crate::core::instruction::controls::note_allegement;
-use crate::state::cut_deadlines::{self, Subject};
-use crate::state::openings;
 use crate::state::schema::{
     ALLEGED_LEGS, ALLEGEMENTS, Alleged, CHARGES, InstructionKey, InstructionRecord, Recorded,
     ShownLegs, Side, TRADES, Timing,
@@ -50,7 +48,9 @@ impl Step<'_> {
                 self.note_cancellation(&sender, now)?;
                 let end = (*term, record.released_until);
                 to.keys().try_for_each(|to| {
-                    self.withdraw_side(&(case_of(to), from.clone()), end, sent, false)
+                    let row = (case_of(to), from.clone());
+                    self.withdraw_side(&row, end, sent, false)?;
+                    self.date_withdrawal(&row, record.until, now)
                 })
             }
             SideState::SideCancelled if *from == key.submitter => {
@@ -72,19 +72,16 @@ impl Step<'_> {
         sent @ (_, now): (MemberId, Offset),
     ) -> Result<(), StoreError> {
         open.timing.as_of = open.timing.as_of.min(now);
-        open.timing.settle_from = self.present_date(open.timing.settle_from)?;
-        let (sender, mut term) = ((from.clone(), key.clone()), *term);
+        let (sender, term) = ((from.clone(), key.clone()), *term);
         self.amend(&sender, now, |life| note_allegement(life, term, open.timing, now))?;
-        // It may have crossed another calendar.
-        if let Some(given) = open.given {
-            let calendar = self.context.calendar();
-            term =
-                Term::SettleBy(openings::present_deadline(&self.db, calendar, term.end(), given)?);
-        }
         self.correct_allegement(&sender, term.end(), now)?;
         for (party, legs) in to {
             let row = ((party.clone(), key.clone()), from.clone());
             self.keep_open_side(&row, (term, *released_until), open, legs, sent)?;
+            // It may have crossed a calendar.
+            if open.timing.settle_on.or(open.timing.until.date()).is_some() {
+                self.retime_allegement(&row, now)?;
+            }
             self.answer_latecomer(&row.0, from, term.end(), now)?;
         }
         Ok(())
@@ -93,8 +90,8 @@ impl Step<'_> {
     fn keep_open_side(
         &mut self,
         row @ (case @ (to, key), from): &Key,
-        end @ (term, _): (Term, Offset),
-        OpenSide { timing, given, names_sides, allows_netting }: OpenSide,
+        end: (Term, Offset),
+        OpenSide { timing, names_sides, allows_netting }: OpenSide,
         legs: &[Leg],
         sent @ (_, now): (MemberId, Offset),
     ) -> Result<(), StoreError> {
@@ -120,9 +117,6 @@ impl Step<'_> {
                 legs.sort();
                 ALLEGED_LEGS.put(&mut self.db, row, &legs);
             }
-        }
-        if let Some(given) = given.filter(|it| term.end() < *it) {
-            cut_deadlines::put(&mut self.db, &Subject::Allegement(row), given);
         }
         // A party that has neither legs with the sender nor its coordination is told only as an issuer.
         (new.is_shown, new.recorded) = (!legs.is_empty() || *to == key.submitter, Some(recorded));

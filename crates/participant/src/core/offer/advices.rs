@@ -117,10 +117,11 @@ impl Step<'_> {
         Offer { terms, controls, .. }: &Offer,
         now: Offset,
     ) -> Result<(), StoreError> {
-        let wanted @ (_, cash) = (controls.settle_from, terms.cash_amount());
+        let wanted @ (_, cash) = (controls.start(), terms.cash_amount());
         for _ in 0..TWINS_PER_MATCH {
-            let found =
-                Book::closest_for_date(&self.db, wanted, |it| Book::of_own_offers(terms, it))?;
+            let found = Book::closest_for_date(&self.db, self.context, wanted, |it| {
+                Book::of_own_offers(terms, it)
+            })?;
             let Some(twin) = found.filter(|it| it.cash == cash) else { break };
             self.allege_again(&(terms.party.clone(), twin.serial), now)?;
         }
@@ -187,14 +188,15 @@ impl Step<'_> {
         record: &mut OfferRecord,
         now: Offset,
     ) -> Result<bool, StoreError> {
-        let (terms, settle_from) = (&record.offer.terms, record.offer.controls.settle_from);
+        let (terms, settle_from) = (&record.offer.terms, record.offer.controls.start());
         let cash = terms.cash_amount();
         let book = |from| Book::of_alleged_offers(terms, from, MatchingField::Cash);
         let must_ask = self.has_agreeing_ends()
             && record.offer.tolerance > 0
             && crate::offer_notice::asks(&self.db, self.context, record, now)?;
         let tolerance = if must_ask { 0 } else { record.offer.tolerance };
-        while let Some(found) = Book::closest_for_date(&self.db, (settle_from, cash), book)?
+        while let Some(found) =
+            Book::closest_for_date(&self.db, self.context, (settle_from, cash), book)?
             && found.cash.abs_diff(cash) <= tolerance
         {
             let theirs = (key.0.clone(), found.serial);
@@ -226,7 +228,9 @@ impl Step<'_> {
     fn closest_own(&self, advice: &Advice) -> Result<Option<OfferKey>, StoreError> {
         let terms = advice.terms.mirrored();
         let wanted = (advice.settle_from, terms.cash_amount());
-        let found = Book::closest_for_date(&self.db, wanted, |it| Book::of_own_offers(&terms, it))?;
+        let found = Book::closest_for_date(&self.db, self.context, wanted, |it| {
+            Book::of_own_offers(&terms, it)
+        })?;
         Ok(found.map(|it| (terms.party, it.serial)))
     }
 
@@ -267,7 +271,7 @@ impl Step<'_> {
         Ok(has_room)
     }
 
-    pub(super) fn keep_alleged_offer(
+    pub(crate) fn keep_alleged_offer(
         &mut self,
         advice: &Advice,
         now: Offset,

@@ -1,21 +1,77 @@
-//! Offers follow a new calendar [as instructions do](crate::core::instruction::dates).
+//! The dates of offers: how they follow a [calendar](crate::core::calendar), and when a match counts for statements.
 
 use base::version::Feature;
-use ledger::{Obligation, Offset};
+use ledger::{Obligation, Offset, SettleFrom};
 use store::StoreError;
 
 use crate::core::Step;
-use crate::core::instruction::dates::Moves;
 use crate::core::offer::life_cycle::case_of;
 use crate::state::book::{Book, BookEntry, MatchingField};
-use crate::state::cut_deadlines::Subject;
-use crate::state::openings;
+use crate::state::dates::Times;
 use crate::state::schema::{
-    ALLEGED_OFFERS, Advice, InstructionKey, InstructionRecord, MATCH_TIMES, OFFERS, OPEN_OFFERS,
-    OfferKey, OfferRecord,
+    ALLEGED_OFFERS, AllegedOffer, InstructionKey, InstructionRecord, MATCH_TIMES, OFFERS, OfferKey,
+    OfferRecord,
 };
 
 impl Step<'_> {
+    /// An offer to receive that is unmatched also looks for its match again, since an offset may now be a date's opening.
+    pub(crate) fn retime_offer(&mut self, key: &OfferKey, now: Offset) -> Result<(), StoreError> {
+        let record = OFFERS.get(&self.db, key)?;
+        let Some(record) = record.filter(|it| self.context.is_live() && !it.state.is_final())
+        else {
+            return Ok(());
+        };
+        let stored = Times::of_offer(&self.db, &record)?;
+        let times = stored.resolved(self.context, now);
+        if times.offsets() == stored.offsets() {
+            let is_unpaired = record.pairing.is_none() && times.from.at.is_some();
+            return if is_unpaired { self.update_offer(key, now, |_, _| Ok(())) } else { Ok(()) };
+        }
+        self.update_offer(key, now, |step, record| {
+            // One from before format 7 has been alleged without its date.
+            if record.offer.controls.settle_on != times.from.on {
+                record.allege_at = None;
+            }
+            record.offer.controls = times.apply_to(record.offer.controls);
+            record.offer.settle_by = times.deadline;
+            record.pairing.iter_mut().for_each(|it| it.split_at = None);
+            case_of(record).map_or(Ok(()), |case| step.set_times(&case, times, now))
+        })
+    }
+
+    /// It keeps its number and its age, and the stream says nothing, since its date is the same.
+    pub(crate) fn retime_alleged_offer(
+        &mut self,
+        key: &OfferKey,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let Some(alleged) = ALLEGED_OFFERS.get(&self.db, key)? else { return Ok(()) };
+        let from = Times::of_alleged_offer(&self.db, &alleged)?.resolved(self.context, now).from;
+        if from.at == alleged.advice.settle_from.at {
+            Ok(())
+        } else {
+            self.redate_alleged_offer(key, alleged, from)
+        }
+    }
+
+    pub(crate) fn redate_alleged_offer(
+        &mut self,
+        key: &OfferKey,
+        mut alleged: AllegedOffer,
+        from: SettleFrom,
+    ) -> Result<(), StoreError> {
+        let (terms, before) = (alleged.advice.terms.mirrored(), alleged.advice.settle_from);
+        let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
+        for field in MatchingField::ALL.into_iter().filter(|_| before.as_given() != from.as_given())
+        {
+            Book::of_alleged_offers(&terms, before, field).remove(&mut self.db, entry)?;
+            Book::of_alleged_offers(&terms, from, field).insert(&mut self.db, entry, u64::MAX)?;
+        }
+        alleged.advice.settle_from = from;
+        ALLEGED_OFFERS.put(&mut self.db, key, &alleged);
+        Ok(())
+    }
+
     /// For statements, both sides count a match from the deliverer's answer or from the first attempt, whichever the
     /// log has first. A deliverer shows as matched before that, so its row says "never" until then.
     pub(super) fn note_match_time(
@@ -42,63 +98,6 @@ impl Step<'_> {
             Some(_) => return Ok(()),
         };
         MATCH_TIMES.put(&mut self.db, case, &time);
-        Ok(())
-    }
-
-    /// Offers for two times may now be for one date, so each offer to receive looks for its match again, the oldest first.
-    pub(crate) fn move_offers(&mut self, moves: &Moves, now: Offset) -> Result<(), StoreError> {
-        let open: Vec<_> = OPEN_OFFERS.with_prefix(&self.db, &()).collect::<Result<_, _>>()?;
-        let oldest_first = || open.iter().rev().map(|(key, ())| key);
-        oldest_first().try_for_each(|key| self.move_alleged_offer(key, moves, now))?;
-        oldest_first().try_for_each(|key| self.move_own_offer(key, moves, now))
-    }
-
-    fn move_own_offer(
-        &mut self,
-        key: &OfferKey,
-        moves: &Moves,
-        now: Offset,
-    ) -> Result<(), StoreError> {
-        let Some(record) = OFFERS.get(&self.db, key)? else { return Ok(()) };
-        let before = (record.offer.controls.settle_from, record.offer.settle_by);
-        let end = self.moved_deadline(&Subject::Offer(&record.offer), before.1, moves, now)?;
-        let after = (self.moved_date(before.0, moves)?, end);
-        if after == before && record.pairing.is_some() {
-            return Ok(());
-        }
-        self.update_offer(key, now, |step, record| {
-            (record.offer.controls.settle_from, record.offer.settle_by) = after;
-            record.pairing.iter_mut().for_each(|it| it.split_at = None);
-            let case = case_of(record).filter(|_| end != before.1);
-            case.map_or(Ok(()), |case| step.move_deadline(&case, end, now))
-        })
-    }
-
-    fn move_alleged_offer(
-        &mut self,
-        key: &OfferKey,
-        moves: &Moves,
-        now: Offset,
-    ) -> Result<(), StoreError> {
-        let Some(mut alleged) = ALLEGED_OFFERS.get(&self.db, key)? else { return Ok(()) };
-        let before = alleged.advice.settle_from;
-        let after = self.moved_date(before, moves)?;
-        if after == before {
-            return Ok(());
-        }
-        // Whoever follows the stream has the old offset, which usually still stands for the same date.
-        if !openings::equivalents(&self.db, after)?.contains(&before) {
-            let advice = self.remove_alleged_offer(key, now)?;
-            return self.keep_alleged_offer(&Advice { settle_from: after, ..advice }, now);
-        }
-        let terms = alleged.advice.terms.mirrored();
-        let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
-        for field in MatchingField::ALL {
-            Book::of_alleged_offers(&terms, before, field).remove(&mut self.db, entry)?;
-            Book::of_alleged_offers(&terms, after, field).insert(&mut self.db, entry, u64::MAX)?;
-        }
-        alleged.advice.settle_from = after;
-        ALLEGED_OFFERS.put(&mut self.db, key, &alleged);
         Ok(())
     }
 }

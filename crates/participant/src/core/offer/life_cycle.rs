@@ -14,7 +14,7 @@ use std::time::Duration;
 use base::version::Feature;
 use ledger::{
     Code, Coordination, InstructionState, Obstacle, Offer, OfferNote, OfferStatus, OfferTerms,
-    Offset, Party, Term, TradeKey,
+    Offset, Party, SettleFrom, Term, TradeKey, Until,
 };
 use seal::Release;
 use store::{Read, StoreError};
@@ -26,6 +26,7 @@ use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::state::book::{Book, BookEntry};
 use crate::state::change_log::Changeable;
 use crate::state::cut_deadlines::{self, Subject};
+use crate::state::dates::Times;
 use crate::state::schema::{
     Advice, Bond, CLOSED_REFERENCES, Expiry, INSTRUCTION_RECORDS, InstructionKey,
     InstructionRecord, MATCH_TIMES, OFFER_CHANGES, OFFER_COUNTS, OFFER_LINKS, OFFER_NOTES, OFFERS,
@@ -62,7 +63,9 @@ impl Step<'_> {
                 self.update_offer(key, now, |step, record| step.note_advice(record, *told, now))
             }
             OfferNotice::Advice { advice, asks } if speaks_for(&advice.terms.party) => {
-                let settle_from = self.present_date(advice.settle_from)?;
+                let given = Times { from: advice.settle_from, until: Until::Offset, deadline: now };
+                let from = given.resolved(self.context, now).from;
+                let settle_from = SettleFrom { at: self.present_date(from.at)?, ..from };
                 self.on_advice(&Advice { settle_from, ..Advice::clone(advice) }, *asks, now)
             }
             OfferNotice::Part { from, key, quantity, release } if speaks_for(from) => {
@@ -81,7 +84,9 @@ impl Step<'_> {
                     PUT_OFF_CHANGES.put(&mut step.db, &key, &now);
                     step.effects.touched.push(Topic::Offer(name.0.clone(), name.1.clone()));
                     Ok(())
-                })
+                })?;
+                // It may have crossed a calendar.
+                change.controls.until.date().map_or(Ok(()), |_| self.retime_offer(&key, now))
             }
             OfferNotice::Closure(name) if is_own(&name.0) => {
                 CLOSED_REFERENCES.put(&mut self.db, name, &());
@@ -135,9 +140,15 @@ impl Step<'_> {
             record.allege_at = Some(now.plus(ALLEGE_AFTER));
         }
         self.carry_offer_on(&key, None, record, now)?;
-        match offer.terms.delivers() {
-            true => self.on_advice(&advice, false, now),
-            false => Ok(()),
+        if offer.terms.delivers() {
+            self.on_advice(&advice, false, now)?;
+        }
+        // It may have crossed a calendar.
+        let times = Times::of(offer.controls, offer.settle_by);
+        if times.resolved(self.context, now) == times {
+            Ok(())
+        } else {
+            self.retime_offer(&key, now)
         }
     }
 
@@ -162,7 +173,8 @@ impl Step<'_> {
         if change.settle_by == OfferChange::SAME_DEADLINE
             && self.context.protocol().allows(Feature::OrderedChanges)
         {
-            change.settle_by = record.offer.settle_by;
+            (change.settle_by, change.controls.until) =
+                (record.offer.settle_by, record.offer.controls.until);
         }
         self.record_offer_change(record, change, sets_deadline, nonce, now)?;
         OfferChange { settle_by: change.settle_by.max(now), ..change }.apply_to(record);
@@ -423,7 +435,7 @@ impl Step<'_> {
         }
         let sides = [terms.party.clone(), terms.counterparty.clone()].into();
         let coordination = Coordination { key: instruction.key, sides };
-        self.file_coordination(&coordination, Term::SettleBy(*settle_by), controls.netting, now)
+        self.file_coordination(&coordination, Term::SettleBy(*settle_by), *controls, now)
     }
 
     pub(super) fn update_link(
@@ -457,7 +469,7 @@ impl Step<'_> {
         }
         let Offer { terms, tolerance, reference, .. } = &record.offer;
         let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
-        let date_in_book = |it| is_in_book(it).then_some(it.offer.controls.settle_from);
+        let date_in_book = |it| is_in_book(it).then_some(it.offer.controls.start().as_given());
         let (old, new) = (before.and_then(date_in_book), date_in_book(&record));
         if let Some(date) = old.filter(|_| old != new) {
             Book::of_own_offers(terms, date).remove(&mut self.db, entry)?;

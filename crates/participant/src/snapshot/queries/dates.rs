@@ -1,75 +1,91 @@
-//! Answers that go by a business date, under whichever calendar its opening or its close was given.
+//! The dates and spans that calls give: what they stand for, and whether they repeat what is on file.
+//!
+//! A date repeats the same date, and a span the same span, whatever offsets they have come to. An offset repeats
+//! whatever has stood at that offset, at first or now.
 
-use ledger::{Controls, Offer, Offset};
+use ledger::{Amendment, Controls, Offer, Offset, Problem, SettleFrom, Term, Until};
 
 use crate::snapshot::{Answer, LedgerSnapshot};
-use crate::state::openings;
-use crate::state::schema::{InstructionRecord, OPENING_DATES, OfferRecord};
+use crate::state::dates::Times;
+use crate::state::schema::{InstructionKey, InstructionRecord, OfferRecord};
 
 impl LedgerSnapshot<'_> {
-    /// Each offset that stands for a date which no longer opens at it, with that date's midnight in UTC.
-    pub fn former_openings(&self) -> Answer<Vec<(Offset, Offset)>> {
-        let mut all = OPENING_DATES.with_prefix(self.db, &()).collect::<Result<Vec<_>, _>>()?;
-        all.retain(|(opening, date)| self.context.calendar().opening_of(*date) != Ok(*opening));
-        Ok(all)
-    }
-
-    /// An offer that is over keeps the opening that its date had then.
-    pub(super) fn due_at(&self, settle_from: Option<Offset>, made_at: Offset) -> Answer<Offset> {
-        let Some(from) = settle_from else { return Ok(made_at) };
+    /// What a call has given, with the offsets of its dates.
+    pub fn resolved(&self, term: Term, controls: Controls) -> (Term, Controls) {
         let calendar = self.context.calendar();
-        Ok(openings::earliest(self.db, calendar, openings::present(self.db, calendar, from)?)?)
+        let term = match term {
+            Term::SettleBy(at) => Term::SettleBy(calendar.deadline(controls.until, at)),
+            brief => brief,
+        };
+        (term, calendar.resolved(controls))
     }
 
-    /// The offer that is `given`, with the record's offsets for the dates that the two have in common.
-    pub(crate) fn with_dates_of(&self, record: &OfferRecord, given: &Offer) -> Answer<Offer> {
-        let (mut given, (first_deadline, first)) = (given.clone(), record.made_with);
-        let settle_from = record.offer.controls.settle_from;
-        if self.is_same_date([first.settle_from, settle_from], given.controls.settle_from)? {
-            given.controls.settle_from = settle_from;
+    /// For what is no repeat. A repeat may name a date that has since become a holiday, or has moved beyond its deadline.
+    pub fn check_new_times(&self, controls: &Controls, deadline: Offset) -> Result<(), Problem> {
+        self.context.calendar().check_dates(controls.settle_on, controls.until)?;
+        controls.check_settle_by(deadline)
+    }
+
+    /// The same for an amendment of something with these controls.
+    pub(crate) fn check_new_deadline_of(
+        &self,
+        controls: Controls,
+        amendment: &Amendment,
+    ) -> Result<(), Problem> {
+        let controls = Controls { settle_on: None, until: amendment.until, ..controls };
+        amendment.settle_by.map_or(Ok(()), |at| self.check_new_times(&controls, at))
+    }
+
+    /// The offer with its present times, which its row may have yet to get.
+    pub(crate) fn retimed(&self, record: &OfferRecord) -> Answer<Offer> {
+        let mut times = Times::of_offer(self.db, record)?;
+        if !record.state.is_final() {
+            times = times.resolved(self.context, self.offset);
         }
-        let has_first_controls = given.controls == Controls { settle_from, ..first };
-        let first_deadline = has_first_controls.then_some(first_deadline);
-        let same = self.same_deadline(first_deadline, record.offer.settle_by, given.settle_by)?;
-        given.settle_by = same.unwrap_or(given.settle_by);
-        Ok(given)
+        let controls = times.apply_to(record.offer.controls);
+        Ok(Offer { controls, settle_by: times.deadline, ..record.offer.clone() })
     }
 
-    /// Whether these are the instruction's first controls or its present ones.
+    /// The same for an instruction.
+    pub(crate) fn times_of(
+        &self,
+        case: &InstructionKey,
+        life: &InstructionRecord,
+    ) -> Answer<Times> {
+        let times = Times::of_instruction(self.db, case, life)?;
+        Ok(if life.state.is_final() { times } else { times.resolved(self.context, self.offset) })
+    }
+
+    /// Whether these are the instruction's first controls or its present ones. Deadlines are compared apart.
     pub(crate) fn repeats_controls(
         &self,
+        case: &InstructionKey,
         life: &InstructionRecord,
         given: Controls,
     ) -> Answer<bool> {
         let first = life.control.as_ref().map(|it| it.first_controls).unwrap_or_default();
-        let known = [first, Controls { revision: 0, ..life.controls() }];
-        Ok(known.map(|it| Controls { settle_from: given.settle_from, ..it }).contains(&given)
-            && self.is_same_date(known.map(|it| it.settle_from), given.settle_from)?)
+        let starts = [first.start(), self.times_of(case, life)?.from];
+        Ok([first, life.controls()].map(timeless).contains(&timeless(given))
+            && repeats_start(given.start(), starts))
     }
+}
 
-    /// The first of these deadlines that means the same as the one that is `given`. An earlier close of the same
-    /// date counts only if nothing can settle after it.
-    pub(crate) fn same_deadline(
-        &self,
-        former: impl IntoIterator<Item = Offset>,
-        in_force: Offset,
-        given: Offset,
-    ) -> Answer<Option<Offset>> {
-        for deadline in former.into_iter().chain([in_force]) {
-            if deadline.min(in_force) <= given
-                && openings::is_same_deadline(self.db, deadline, given)?
-            {
-                return Ok(Some(deadline));
-            }
-        }
-        Ok(None)
-    }
+/// The controls without their times and their revision.
+pub(crate) fn timeless(controls: Controls) -> Controls {
+    Controls { settle_from: None, settle_on: None, until: Until::Offset, revision: 0, ..controls }
+}
 
-    fn is_same_date(
-        &self,
-        [first, present]: [Option<Offset>; 2],
-        given: Option<Offset>,
-    ) -> Answer<bool> {
-        Ok(given == first || openings::equivalents(self.db, present)?.contains(&given))
+pub(crate) fn repeats_start(given: SettleFrom, known: [SettleFrom; 2]) -> bool {
+    known.iter().any(|it| if given.on.is_some() { it.on == given.on } else { it.at == given.at })
+}
+
+/// Each deadline is how it was given, and its offset.
+pub(crate) fn repeats_deadline(
+    (given, at): (Until, Offset),
+    (known, known_at): (Until, Offset),
+) -> bool {
+    match given.date() {
+        Some(date) => known.date() == Some(date),
+        None => at == known_at || given == known && given != Until::Offset,
     }
 }

@@ -163,8 +163,9 @@ impl LedgerSnapshot<'_> {
             None => self.obstacles(&match_state, is_silent)?,
         };
         status.filed_at = Some(match_state.life.filed_at);
-        status.controls =
-            Controls { netting: match_state.life.allows_netting(), ..match_state.life.controls() };
+        let times = self.times_of(&case, &match_state.life)?;
+        let controls = times.apply_to(match_state.life.controls());
+        status.controls = Controls { netting: match_state.life.allows_netting(), ..controls };
         status.is_failing =
             !status.state.is_final() && match_state.is_failing(self.context, self.offset);
         status.obligation = self.obligation(&match_state)?;
@@ -178,7 +179,9 @@ impl LedgerSnapshot<'_> {
         }
         let coordinated = life.coordinates.map(|sides| sides.into_iter().collect());
         status.sides = coordinated.or(named.map(|it| it.parties)).unwrap_or_default();
-        (status.term, status.attempts) = (Some(life.term), life.attempts);
+        let term =
+            if life.term.retries() { ledger::Term::SettleBy(times.deadline) } else { life.term };
+        (status.term, status.attempts) = (Some(term), life.attempts);
         Ok(Some(status))
     }
 
@@ -252,7 +255,7 @@ impl LedgerSnapshot<'_> {
 fn allegement(key: TradeKey, from: Party, alleged: Alleged) -> Allegement {
     let omits_legs = alleged.shown_legs() == ShownLegs::Omitted;
     let Alleged { at: offset, legs, term, names_sides, is_withdrawn, timing, .. } = alleged;
-    let Timing { settle_from, is_held, .. } = timing.unwrap_or_default();
+    let Timing { settle_from, settle_on, until, is_held, .. } = timing.unwrap_or_default();
     Allegement {
         offset,
         key,
@@ -261,6 +264,8 @@ fn allegement(key: TradeKey, from: Party, alleged: Alleged) -> Allegement {
         omits_legs,
         term,
         settle_from,
+        settle_on,
+        until,
         is_held,
         names_sides,
         is_withdrawn,

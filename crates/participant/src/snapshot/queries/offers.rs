@@ -12,7 +12,7 @@ use crate::matching::{MatchState, window};
 use crate::snapshot::queries::instructions::IsSilent;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::book::{Book, MatchingField};
-use crate::state::openings;
+use crate::state::dates::Times;
 use crate::state::schema::{
     ALLEGED_OFFERS, Advice, OFFER_COUNTS, OFFER_NOTES, OFFERS, OPEN_OFFERS, OfferKey, OfferRecord,
     REFERENCES, Serial,
@@ -78,6 +78,7 @@ impl LedgerSnapshot<'_> {
         mut record: OfferRecord,
         is_silent: IsSilent,
     ) -> Answer<OfferStatus> {
+        record.offer = self.retimed(&record)?;
         if record.state.is_final() {
             return self.with_note(record.status(key.1, self.offset));
         }
@@ -136,8 +137,10 @@ impl LedgerSnapshot<'_> {
     ) -> Answer<Option<NearMiss>> {
         let Offer { terms: own, tolerance, controls, .. } = offer;
         let book = |from| Book::of_alleged_offers(own, from, field);
-        let wanted = (controls.settle_from, cash);
-        let Some(found) = Book::closest_for_date(self.db, wanted, book)? else { return Ok(None) };
+        let wanted = (controls.start(), cash);
+        let Some(found) = Book::closest_for_date(self.db, self.context, wanted, book)? else {
+            return Ok(None);
+        };
         let Some(alleged) = ALLEGED_OFFERS.get(self.db, &(own.party.clone(), found.serial))? else {
             return Ok(None);
         };
@@ -162,8 +165,11 @@ impl LedgerSnapshot<'_> {
             MatchingField::Currency => (terms.currency() != own.currency())
                 .then(|| NearMiss::Currency(terms.currency().cloned())),
             MatchingField::SettleFrom => {
-                let same = openings::equivalents(self.db, controls.settle_from)?;
-                (!same.contains(&settle_from)).then_some(NearMiss::SettleFrom(settle_from))
+                let same = Book::dates_matching(self.db, self.context, controls.start())?;
+                let miss = settle_from
+                    .on
+                    .map_or(NearMiss::SettleFrom(settle_from.at), NearMiss::SettleDate);
+                (!same.contains(&settle_from.as_given())).then_some(miss)
             }
         })
     }
@@ -198,12 +204,14 @@ impl LedgerSnapshot<'_> {
                 && filter.due_before.is_none_or(|before| due < before)
         };
         let status = if let Some(record) = OFFERS.get(self.db, key)? {
-            let due = self.due_at(record.offer.controls.settle_from, record.made_at)?;
+            let due = self.retimed(&record)?.controls.settle_from.unwrap_or(record.made_at);
             let passes = passes(&record.offer.terms.counterparty, due);
             passes.then(|| self.describe_offer(key, record, is_silent)).transpose()?
         } else {
-            let Some(it) = ALLEGED_OFFERS.get(self.db, key)? else { return Ok(None) };
-            let due = self.due_at(it.advice.settle_from, it.alleged_at)?;
+            let Some(mut it) = ALLEGED_OFFERS.get(self.db, key)? else { return Ok(None) };
+            let times = Times::of_alleged_offer(self.db, &it)?;
+            it.advice.settle_from = times.resolved(self.context, self.offset).from;
+            let due = it.advice.settle_from.at.unwrap_or(it.alleged_at);
             let passes = self.offset < it.advice.settle_by() && passes(&it.advice.terms.party, due);
             passes.then(|| it.advice.status(key.1, self.offset, false))
         };

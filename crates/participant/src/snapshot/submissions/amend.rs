@@ -36,12 +36,14 @@ impl LedgerSnapshot<'_> {
         party: &Party,
         key: &TradeKey,
         settle_by: Offset,
+        amendment: &Amendment,
     ) -> Answer<()> {
         if settle_by <= self.offset {
             let what = "The new `settle_by` has passed. To end the instruction now, cancel it";
             return Err(Problem::new(Code::InvalidRequest, what).into());
         }
-        Ok(self.instruction(party, key, &|_| false)?.controls.check_settle_by(settle_by)?)
+        Ok(self
+            .check_new_deadline_of(self.instruction(party, key, &|_| false)?.controls, amendment)?)
     }
 
     pub(crate) fn check_allows_controls(&self) -> Result<(), Problem> {
@@ -75,8 +77,7 @@ impl LedgerSnapshot<'_> {
         if let Some((side, new)) =
             side.as_ref().zip(amendment.settle_by.filter(|it| self.must_allege(end, *it)))
         {
-            let is_held = amendment.apply(controls).is_held;
-            let timing = Timing { settle_from: controls.settle_from, is_held, as_of: Offset::MAX };
+            let timing = Timing::of(amendment.apply(controls), Offset::MAX);
             let term = Term::SettleBy(new);
             notices.extend(self.open_record(side, match_state, term, timing)?);
         }

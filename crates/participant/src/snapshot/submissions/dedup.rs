@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use ledger::{
     Attempt, Code, Controls, Coordination, Deadline, Instruction, InstructionState, Offset,
-    Outcome, Party, Problem, Term, TradeKey, TradeState, Update,
+    Outcome, Party, Problem, Term, TradeKey, TradeState, Until, Update,
 };
 use seal::{Authority, CommandHash, SidesDigest};
 
 use crate::matching::contribution;
+use crate::snapshot::queries::dates::repeats_deadline;
 use crate::snapshot::{Answer, CallError, LedgerSnapshot};
 use crate::state::schema::{
-    DEADLINES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, LegsDigest, REFUSALS, Role,
-    Side, TRADES, UpdatePlace,
+    COORDINATED_UNTIL, DEADLINES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord,
+    LegsDigest, REFUSALS, Role, Side, TRADES, UpdatePlace,
 };
 
 /// An instruction and a coordination that are given together have expiries that differ by less.
@@ -94,7 +95,7 @@ impl LedgerSnapshot<'_> {
                 false => controls.is_held,
             };
             if is_same == Some(true)
-                && !self.repeats_controls(&life, Controls { is_held, ..controls })?
+                && !self.repeats_controls(&case, &life, Controls { is_held, ..controls })?
             {
                 return Err(self.claimed(&side.key, &life, other_controls).into());
             }
@@ -227,16 +228,21 @@ impl LedgerSnapshot<'_> {
     pub(crate) fn check_deadline(
         &self,
         row @ (case, role): &(InstructionKey, Role),
-        given: Offset,
+        given @ (_, at): (Until, Offset),
     ) -> Answer<()> {
-        let differs = |it: &InstructionRecord| it.has_role(*role) && it.term.end() != given;
-        let Some(life) = INSTRUCTION_RECORDS.get(self.db, case)?.filter(differs) else {
+        let life = INSTRUCTION_RECORDS.get(self.db, case)?.filter(|it| it.has_role(*role));
+        let Some(life) = life.filter(|it| given != (Until::Offset, it.term.end())) else {
             return Ok(());
         };
-        let (first, own) =
-            (life.control.as_ref().and_then(|it| it.first_deadline), DEADLINES.get(self.db, row)?);
-        let former = first.into_iter().chain(own.map(|it| it.at));
-        if self.same_deadline(former, life.term.end(), given)?.is_some() {
+        let (present, own) = (self.times_of(case, &life)?, DEADLINES.get(self.db, row)?);
+        let first_until = match role {
+            Role::Side => life.control.as_ref().map(|it| it.first_controls.until),
+            Role::Submitter => COORDINATED_UNTIL.get(self.db, &case.1)?,
+        };
+        let first = life.control.as_ref().and_then(|it| it.first_deadline);
+        let former = first.into_iter().chain(own.map(|it| it.at)).chain([life.term.end()]);
+        let former = former.map(|it| (first_until.unwrap_or_default(), it));
+        if former.chain([(present.until, present.deadline)]).any(|it| repeats_deadline(given, it)) {
             return Ok(());
         }
         let amended = life.control.as_ref().filter(|it| it.first_deadline.is_some());
@@ -246,7 +252,7 @@ impl LedgerSnapshot<'_> {
         let standing = match own {
             Some(own) if !is_replaced(own) => own,
             // It was filed by a build that kept only the earlier of the two times.
-            None if life.has_both_roles() && life.term.end() < given => return Ok(()),
+            None if life.has_both_roles() && life.term.end() < at => return Ok(()),
             _ => Deadline { at: life.term.end(), given_at: life.filed_at },
         };
         Err(Problem::other_deadline(&case.1, standing).into())

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use ledger::{Controls, Coordination, Instruction, Offset};
+use ledger::{Coordination, Instruction, Offset};
 use rand::CryptoRng;
 use stream::{Class, Submission, Work};
 
@@ -128,9 +128,8 @@ impl LedgerSnapshot<'_> {
     }
 
     fn allege(&self, side: &Instruction, match_state: &MatchState) -> Answer<Submission> {
-        let (life, Controls { settle_from, is_held, .. }) =
-            (&match_state.life, match_state.life.controls());
-        let timing = Timing { settle_from, is_held, as_of: self.offset };
+        let life = &match_state.life;
+        let timing = Timing::of(life.controls(), self.offset);
         let notices = self.open_record(side, match_state, life.term, timing)?;
         let subject = ("allegement", &side.key, &side.party, life.alleged_at);
         Ok(self.notices(notices, &subject, life.term.end())?)

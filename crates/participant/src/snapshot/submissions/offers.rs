@@ -113,11 +113,7 @@ impl LedgerSnapshot<'_> {
         let Some(found @ MatchState { side: Some(side), .. }) = &found else {
             return Ok(Vec::new());
         };
-        let timing = Timing {
-            settle_from: controls.settle_from,
-            is_held: controls.is_held,
-            as_of: Offset::MAX,
-        };
+        let timing = Timing::of(*controls, Offset::MAX);
         self.open_record(side, found, Term::SettleBy(*settle_by), timing)
     }
 

@@ -7,7 +7,6 @@ use stream::MemberId;
 
 use crate::matching::MatchState;
 use crate::snapshot::{Answer, LedgerSnapshot};
-use crate::state::cut_deadlines;
 use crate::state::schema::{FORMER_DEADLINES, Timing};
 use crate::{Notice, OpenSide, SideRecord, SideState};
 
@@ -20,9 +19,7 @@ impl LedgerSnapshot<'_> {
         term: Term,
         timing: Timing,
     ) -> Answer<Vec<(MemberId, Notice)>> {
-        let MatchState { case, life, offer, .. } = match_state;
-        let given =
-            cut_deadlines::given(self.db, case, offer.as_ref())?.filter(|_| term == life.term);
+        let MatchState { case, life, .. } = match_state;
         let released_until = self.released_until(match_state, term)?;
         let addressees = BTreeSet::from_iter(match_state.addressees().into_iter().cloned());
         let mut told = addressees.clone();
@@ -34,12 +31,12 @@ impl LedgerSnapshot<'_> {
                 && !to.iter().any(|it| addressees.contains(it) || self.context.hosts(it));
             let open = match is_for_issuers {
                 true => {
-                    let timing = Timing { as_of: timing.as_of, ..Timing::default() };
-                    OpenSide { timing, given, ..OpenSide::default() }
+                    let timing =
+                        Timing { as_of: timing.as_of, until: timing.until, ..Timing::default() };
+                    OpenSide { timing, ..OpenSide::default() }
                 }
                 false => OpenSide {
                     timing,
-                    given,
                     names_sides: side.sides.is_some(),
                     allows_netting: life.allows_netting() && to.contains(&case.1.submitter),
                 },
@@ -62,7 +59,7 @@ impl LedgerSnapshot<'_> {
         let released_until = self.released_until(match_state, life.term)?;
         self.to_hosts(told, |to| {
             let record = SideRecord::ended(case.clone(), life.term, SideState::Cancelled, to);
-            SideRecord { released_until, ..record }.into()
+            SideRecord { until: life.controls().until.of_date(), released_until, ..record }.into()
         })
     }
 

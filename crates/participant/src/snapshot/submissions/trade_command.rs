@@ -9,7 +9,7 @@ use std::time::Duration;
 use envelope::Seed;
 use ledger::{
     Code, Controls, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey,
-    TradeState, TradeStatus,
+    TradeState, TradeStatus, Until,
 };
 use rand::CryptoRng;
 use seal::{Authority, CommandHash, Draft, Opened, Sealed};
@@ -57,8 +57,8 @@ enum Task {
     },
     Instruct(Instruction, Term, Controls),
     /// It is filed, and either replica makes its attempts, in `follow_up.rs`. One that is to fail at once saves
-    /// that message if its sides are all there, and sends its one attempt itself. The flag allows netting.
-    Coordinate(Coordination, Term, bool),
+    /// that message if its sides are all there, and sends its one attempt itself. Its controls are only `netting` and `until`.
+    Coordinate(Coordination, Term, Controls),
 }
 
 pub struct Progress {
@@ -79,14 +79,15 @@ impl TradeCommand {
 
     /// Returns a coordination in the form that its coordinator's instruction can [carry](Self::carry).
     pub fn as_rider(&self) -> Option<Rider> {
-        let Task::Coordinate(it, Term::SettleBy(_), netting) = &self.task else { return None };
-        Some(Rider { sides: it.sides.clone(), netting: *netting })
+        let Task::Coordinate(it, Term::SettleBy(_), controls) = &self.task else { return None };
+        (controls.until == Until::Offset)
+            .then(|| Rider { sides: it.sides.clone(), netting: controls.netting })
     }
 
     /// Has a coordinator's own instruction take a coordination to the log, under its own id and settle-by time.
     /// The coordination's call must still be made, since the instruction may lose to a rival or leave it behind.
     pub fn carry(&mut self, rider: Rider) {
-        let waits = matches!(self.task, Task::Instruct(_, Term::SettleBy(_), _));
+        let waits = matches!(self.task, Task::Instruct(_, Term::SettleBy(_), it) if it.until.date().is_none());
         self.rider = (waits && self.is_of_the_coordinator()).then(|| rider.into());
     }
 
@@ -101,6 +102,13 @@ impl TradeCommand {
     /// Whether it is an instruction or a coordination, whose time the core keeps once it is in the log.
     pub(crate) fn is_of_instructions(&self) -> bool {
         !matches!(self.task, Task::Submit { .. })
+    }
+
+    fn controls(&self) -> Controls {
+        match self.task {
+            Task::Submit { .. } => Controls::default(),
+            Task::Instruct(.., controls) | Task::Coordinate(.., controls) => controls,
+        }
     }
 
     /// Who hands it in, under which id, and as what.
@@ -272,10 +280,21 @@ impl LedgerSnapshot<'_> {
         term: Term,
         netting: bool,
     ) -> Answer<TradeCommand> {
+        self.coordinate_under(coordination, term, Controls { netting, ..Controls::default() })
+    }
+
+    /// With the `netting` and the `until` of these controls.
+    pub fn coordinate_under(
+        &self,
+        coordination: Coordination,
+        term: Term,
+        Controls { netting, until, .. }: Controls,
+    ) -> Answer<TradeCommand> {
         self.check_hosts(&coordination.key.submitter)?;
         coordination.check()?;
-        if netting {
-            Controls { netting, ..Controls::default() }.check(term)?;
+        let controls = Controls { netting, until, ..Controls::default() };
+        if !controls.is_default() {
+            controls.check(term)?;
             self.check_allows_controls()?;
         }
         for side in &coordination.sides {
@@ -284,7 +303,7 @@ impl LedgerSnapshot<'_> {
         Ok(TradeCommand::new(
             &coordination.key.clone(),
             term.end(),
-            Task::Coordinate(coordination, term, netting),
+            Task::Coordinate(coordination, term, controls),
         ))
     }
 
@@ -295,14 +314,20 @@ impl LedgerSnapshot<'_> {
         trade_command: &mut TradeCommand,
         rng: &mut impl CryptoRng,
     ) -> Answer<Progress> {
+        if let Task::Instruct(_, term, controls) | Task::Coordinate(_, term, controls) =
+            &mut trade_command.task
+        {
+            (*term, *controls) = self.resolved(*term, *controls);
+            trade_command.expires_at = term.end();
+        }
         let this = Self { is_brief: trade_command.is_brief, ..*self };
         let standing = match &trade_command.task {
             Task::Submit { terms, .. } => {
                 this.standing_of_request(&trade_command.key, *terms, Authority::Mandates)?
             }
             Task::Coordinate(it, Term::Once(_), _) => this.standing_of_brief_coordination(it)?,
-            Task::Coordinate(it, Term::SettleBy(_), netting) => {
-                this.standing_of_coordination(it, *netting)?
+            Task::Coordinate(it, Term::SettleBy(_), controls) => {
+                this.standing_of_coordination(it, controls.netting)?
             }
             Task::Instruct(it, term, controls) => {
                 this.standing_of_instruction(it, *term, *controls)?
@@ -325,7 +350,8 @@ impl LedgerSnapshot<'_> {
                     && trade_command.is_of_instructions()
                     && !trade_command.has_default_expiry
                 {
-                    self.check_deadline(&trade_command.role(), trade_command.expires_at)?;
+                    let given = (trade_command.controls().until, trade_command.expires_at);
+                    self.check_deadline(&trade_command.role(), given)?;
                 }
                 if !state.is_final()
                     && let Some(thaw) = self.thaw_for(trade_command)?
@@ -348,7 +374,10 @@ impl LedgerSnapshot<'_> {
             let what = "An id with `offer-` and 24 hexadecimal digits is kept for offers, so choose another";
             return Err(Problem::new(Code::InvalidRequest, what).into());
         }
-        if self.offset >= trade_command.expires_at {
+        if !is_on_its_way {
+            self.check_new_times(&trade_command.controls(), trade_command.expires_at)?;
+        }
+        if self.offset >= trade_command.expires_at && !is_on_its_way {
             if trade_command.is_of_the_coordinator()
                 && self.awaits_other_role(&trade_command.key)?
             {
@@ -384,14 +413,14 @@ impl LedgerSnapshot<'_> {
                 let notice = self.instruction_notice(it, *term, *controls, rider, rng)?;
                 (notice, admission::work_of_notice(&it.key, *term))
             }
-            &Task::Coordinate(ref it, term, netting) => match self.only_attempt(it, term, rng)? {
+            &Task::Coordinate(ref it, term, controls) => match self.only_attempt(it, term, rng)? {
                 Some(request) => (request, Work::Prepared),
                 None => {
                     self.check_backlog(term.end(), rng)?;
                     if !term.retries() {
                         awaited = self.awaited_hosts(it)?;
                     }
-                    let notice = self.coordination_notice(it, term, netting)?;
+                    let notice = self.coordination_notice(it, term, controls)?;
                     (notice, admission::work_of_notice(&it.key, term))
                 }
             },
@@ -421,12 +450,15 @@ impl LedgerSnapshot<'_> {
         &self,
         it: &Coordination,
         term: Term,
-        netting: bool,
+        controls: Controls,
     ) -> Answer<Submission> {
         let coordination = it.clone();
         let notice = match term {
+            _ if controls.until != Until::Offset => {
+                Notice::CoordinationUntil { coordination, term, controls }
+            }
             Term::Once(expires_at) => Notice::BriefCoordination { coordination, expires_at },
-            Term::SettleBy(settle_by) if netting => {
+            Term::SettleBy(settle_by) if controls.netting => {
                 Notice::NettingCoordination { coordination, settle_by }
             }
             Term::SettleBy(settle_by) => Notice::Coordination { coordination, settle_by },

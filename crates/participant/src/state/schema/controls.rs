@@ -3,7 +3,7 @@
 use std::fmt;
 use std::marker::PhantomData;
 
-use ledger::{Controls, Hours, Offset, Priority, TradeKey, Window};
+use ledger::{Controls, Date, Hours, Offset, Priority, StoredTime, TradeKey, Until, Window};
 use serde::de::Visitor;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -38,11 +38,54 @@ pub struct ControlRecord {
 
 /// What an allegement says of its sender's controls. A priority is never told.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(from = "StoredTiming", into = "StoredTiming")]
 pub struct Timing {
     pub settle_from: Option<Offset>,
+    pub settle_on: Option<Date>,
+    pub until: Until,
     pub is_held: bool,
     /// How far the sender had read. An allegement replaces none that is newer.
     pub as_of: Offset,
+}
+
+impl Timing {
+    pub fn of(
+        Controls { settle_from, settle_on, until, is_held, .. }: Controls,
+        as_of: Offset,
+    ) -> Self {
+        Self { settle_from, settle_on, until: until.of_date(), is_held, as_of }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredTiming(StoredTime<(Option<Date>, Until)>, bool, Offset);
+
+impl From<Timing> for StoredTiming {
+    fn from(Timing { settle_from, settle_on, until, is_held, as_of }: Timing) -> Self {
+        Self(StoredTime::new(settle_from, (settle_on, until)), is_held, as_of)
+    }
+}
+
+impl From<StoredTiming> for Timing {
+    fn from(StoredTiming(times, is_held, as_of): StoredTiming) -> Self {
+        let (settle_from, (settle_on, until)) = times.into_parts();
+        Self { settle_from, settle_on, until, is_held, as_of }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Retiming {
+    pub next_at: Offset,
+    /// It must be over by then.
+    pub due_by: Offset,
+    pub place: RetimingPlace,
+}
+
+/// The key of the next row.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum RetimingPlace {
+    Timers(Vec<u8>),
+    Offers(Vec<u8>),
 }
 
 /// Where an instruction stands among those that wait for the same funds.

@@ -332,10 +332,17 @@ impl Alleged {
     /// Whether a party that was shown this row would learn nothing from the other.
     pub(crate) fn shows_as(&self, other: &Self) -> bool {
         let shown = |it: &Self| {
-            let Timing { settle_from, is_held, .. } = it.timing.unwrap_or_default();
+            let Timing { settle_from, settle_on, until, is_held, .. } =
+                it.timing.unwrap_or_default();
             let legs = it.recorded.map_or_else(|| Side::of(&it.legs, None).legs, |it| it.legs);
             let flags = [is_held, it.names_sides, it.is_withdrawn, it.is_shown];
-            (it.term, settle_from, flags, legs, it.shown_legs() == ShownLegs::Omitted)
+            (
+                it.term,
+                (settle_from, settle_on, until),
+                flags,
+                legs,
+                it.shown_legs() == ShownLegs::Omitted,
+            )
         };
         shown(self) == shown(other)
     }

@@ -6,7 +6,7 @@ use base::version::{Feature, Protocol};
 use commit::codec::encode;
 use ledger::{
     Amount, Controls, Instruction, InstructionState, Leg, Obstacle, Offer, OfferStatus, OfferTerms,
-    Offset, Party, TradeId, TradeKey,
+    Offset, Party, SettleFrom, TradeId, TradeKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -153,7 +153,7 @@ pub struct Advice {
     pub id: OfferId,
     /// As the party that made the offer sees them.
     pub terms: OfferTerms,
-    pub settle_from: Option<Offset>,
+    pub settle_from: SettleFrom,
     pub min_partial: Option<Amount>,
     pub revision: u32,
     pub disclosure: Disclosure,
@@ -329,7 +329,7 @@ impl OfferRecord {
 
     pub fn advice(&self) -> Advice {
         let Offer { terms, min_partial, controls, .. } = self.offer.clone();
-        let Controls { settle_from, revision, .. } = controls;
+        let (settle_from, revision) = (controls.start(), controls.revision);
         let (id, disclosure) = (self.id, self.disclosure());
         Advice { id, terms, settle_from, min_partial, revision, disclosure }
     }
@@ -430,7 +430,11 @@ impl Advice {
             tolerance: 0,
             min_partial: self.min_partial,
             settle_by: self.settle_by(),
-            controls: Controls { settle_from: self.settle_from, ..Controls::default() },
+            controls: Controls {
+                settle_from: self.settle_from.at,
+                settle_on: self.settle_from.on,
+                ..Controls::default()
+            },
             state: InstructionState::Alleged,
             waiting_for,
             is_failing: false,

@@ -1,7 +1,6 @@
 package harbourline;
 
 import com.google.protobuf.Message;
-import harbourline.v1.LedgerOuterClass.Deadline;
 import harbourline.v1.LedgerOuterClass.Problem;
 import harbourline.v1.LedgerOuterClass.SetMandatesRequest;
 import harbourline.v1.LedgerOuterClass.Status;
@@ -9,7 +8,6 @@ import harbourline.v1.LedgerOuterClass.TradeStatus;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -18,9 +16,6 @@ import java.util.function.Supplier;
  */
 final class Change<Q extends Message, A extends Message> {
   static final Duration LIFETIME = Duration.ofSeconds(30);
-
-  /** A client's reckoning of the ledger's time is taken to run ahead by this much at most. */
-  private static final long CLOCK_TOLERANCE_MICROS = 1_000_000;
 
   private final Calls calls;
   private final MethodDescriptor<Q, A> method;
@@ -44,8 +39,11 @@ final class Change<Q extends Message, A extends Message> {
   A makeWithin(Duration span) {
     return explained(
         () -> {
-          long deadline = mark(calls.timeAfter(span), span);
-          A answer = sendBy("settle_by", deadline, it -> mayHaveSpan(it, span));
+          long deadline = calls.timeAfter(span);
+          long micros = Math.max(0, TimeUnit.MICROSECONDS.convert(span));
+          request = Fields.with(request, "settle_by", deadline);
+          request = Fields.with(request, "settle_within_us", micros);
+          A answer = send();
           return answer instanceof TradeStatus it && hasMissed(it, deadline) ? close() : answer;
         });
   }
@@ -86,7 +84,7 @@ final class Change<Q extends Message, A extends Message> {
     }
     long began = System.nanoTime();
     while (true) {
-      A answer = sendBy("expires_at", expiresAt, standing -> true);
+      A answer = sendBy(expiresAt);
       if (!(answer instanceof TradeStatus trade) || !hasMissed(trade, expiresAt)) {
         return answer;
       }
@@ -99,19 +97,17 @@ final class Change<Q extends Message, A extends Message> {
     }
   }
 
-  /**
-   * Sends a deadline of this client's choosing, which gives way to that of an earlier such call.
-   */
-  private A sendBy(String field, long deadline, Predicate<Deadline> isOfSuchCall) {
-    request = Fields.with(request, field, deadline);
+  /** Sends an expiry of this client's choosing, which gives way to the one that stands. */
+  private A sendBy(long expiry) {
+    request = Fields.with(request, "expires_at", expiry);
     try {
       return send();
     } catch (ProblemException failure) {
       Problem problem = failure.problem();
-      if (!problem.hasStandingDeadline() || !isOfSuchCall.test(problem.getStandingDeadline())) {
+      if (!problem.hasStandingDeadline()) {
         throw failure;
       }
-      request = Fields.with(request, field, problem.getStandingDeadline().getAt());
+      request = Fields.with(request, "expires_at", problem.getStandingDeadline().getAt());
       return send();
     }
   }
@@ -125,20 +121,5 @@ final class Change<Q extends Message, A extends Message> {
 
   private A send() {
     return calls.persist(method, request, doubt);
-  }
-
-  /** Moves a deadline back by under 64 ms, so that its last digits name the span, as in Rust. */
-  private static long mark(long deadline, Duration span) {
-    return deadline - Math.floorMod(deadline - 2 * span.toMillis() - 1, 64_000);
-  }
-
-  /**
-   * Says whether a call reckoned it as this span ahead, and reached the log within its lifetime.
-   */
-  static boolean mayHaveSpan(Deadline deadline, Duration span) {
-    long took = TimeUnit.MICROSECONDS.convert(span) - (deadline.getAt() - deadline.getGivenAt());
-    boolean isNear =
-        -CLOCK_TOLERANCE_MICROS <= took && took <= TimeUnit.MICROSECONDS.convert(LIFETIME);
-    return isNear && mark(deadline.getAt(), span) == deadline.getAt();
   }
 }

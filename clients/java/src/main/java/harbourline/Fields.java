@@ -69,7 +69,14 @@ final class Fields {
   static boolean lacksDeadline(Message request) {
     return has(request, "expires_at")
         && !isSet(request, "expires_at")
-        && !isSet(request, "settle_by");
+        && !isSet(request, "expires_in_us")
+        && !hasSettleBy(request);
+  }
+
+  /** Says whether it gives a settle-by time, as an offset, a date or a span. */
+  static boolean hasSettleBy(Message request) {
+    return Stream.of("settle_by", "settle_by_date", "settle_within_us")
+        .anyMatch(name -> isSet(request, name));
   }
 
   /** Returns what a caller needs in order to find out what became of a request. */
@@ -81,7 +88,8 @@ final class Fields {
             "trade_id",
             "change_id",
             "expires_at",
-            "settle_by")
+            "settle_by",
+            "settle_by_date")
         .filter(name -> isSet(request, name))
         .map(name -> name + "=" + get(request, name))
         .collect(Collectors.joining(", "));

@@ -35,7 +35,7 @@ final class Ties {
     }
     return request instanceof SetMandatesRequest change
         ? change.getGrantCount() > 0
-        : Fields.isSet(request, "settle_by") || !has(request, Hold.HOLD_ON);
+        : Fields.hasSettleBy(request) || !has(request, Hold.HOLD_ON);
   }
 
   /** Says whether a change may take consent back. The read before it then has the same quota. */
@@ -44,7 +44,7 @@ final class Ties {
       return change instanceof CancelOfferRequest || change instanceof CancelInstructionRequest;
     }
     return has(change, Hold.HOLD_ON)
-        || Fields.isSet(change, "settle_by") && !has(change, Hold.HOLD_OFF);
+        || Fields.hasSettleBy(change) && !has(change, Hold.HOLD_OFF);
   }
 
   private static boolean has(Message change, Hold hold) {

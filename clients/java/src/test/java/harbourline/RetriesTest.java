@@ -12,7 +12,6 @@ import static harbourline.Cluster.profile;
 import static harbourline.v1.LedgerOuterClass.Status.STATUS_COMMITTED;
 import static harbourline.v1.LedgerOuterClass.Status.STATUS_PENDING;
 import static harbourline.v1.LedgerOuterClass.Status.STATUS_REFUSED;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -20,7 +19,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import harbourline.v1.LedgerOuterClass.CancelOfferRequest;
 import harbourline.v1.LedgerOuterClass.CoordinateRequest;
-import harbourline.v1.LedgerOuterClass.Deadline;
 import harbourline.v1.LedgerOuterClass.ExchangeRequest;
 import harbourline.v1.LedgerOuterClass.ExchangeResponse;
 import harbourline.v1.LedgerOuterClass.GetOffsetResponse;
@@ -45,7 +43,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -152,18 +149,6 @@ class RetriesTest {
           assertFails("ID_CONFLICT", () -> side.instruct(request.build(), HOUR.plusSeconds(1)))
               .hasStandingDeadline());
     }
-  }
-
-  @Test
-  void onlyTheSameSpanPassesForRepeatAsInTheOtherClients() {
-    long end = 1_800_000_000_000_000L;
-    Deadline standing =
-        Deadline.newBuilder().setAt(end - 53_999).setGivenAt(end - 4_990_000).build();
-    assertArrayEquals(
-        new long[] {5000},
-        LongStream.range(0, 70_000)
-            .filter(ms -> Change.mayHaveSpan(standing, Duration.ofMillis(ms)))
-            .toArray());
   }
 
   @Test
