@@ -8,6 +8,10 @@
 
 **The fix.** Neither a status nor a stream shows a withdrawal of a trade that has committed. The row stays, so this needs no new format.
 
-**Which test shows it.** `a_cancellation_that_came_too_late_is_not_shown_as_a_withdrawal`, in `simulator/tests/agreement.rs`, failed without the fix.
+**What that left.** A follower that read while the attempt was in flight still got the withdrawal, and then the commit.
 
-**What it cost.** One read for each withdrawal that is shown. A follower that reads while the attempt is in flight still gets the withdrawal, and then the commit.
+**The second fix.** None is shown while the party's own instruction is in flight. If the attempt aborts, the row takes that offset, so followers get it then. Holding the cancellation back at its sender would not do, since it can cross the attempt.
+
+**Which test shows it.** `a_cancellation_during_an_attempt_is_shown_as_a_withdrawal_only_once_that_has_aborted`, in `simulator/tests/agreement.rs`.
+
+**What it cost.** Two reads for each withdrawal that is shown, and one for each abort.

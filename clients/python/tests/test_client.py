@@ -53,7 +53,7 @@ def issue(
     holder = client(owner)
     until = holder.offset(HOUR)
     holder.grant(
-        issuer, [instrument], rights=["receive"], limit=amount, total_limit=amount, until=until
+        issuer, [instrument], rights=["receive"], limit=amount, total_limit=amount, until=until, renew=True
     )
     leg = Leg(issuer, owner, instrument, amount, "issue", contracts=parts)
     trade = client(issuer).submit(trade_id, [leg])

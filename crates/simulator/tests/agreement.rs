@@ -49,20 +49,33 @@ fn a_side_that_extends_and_then_cancels_ends_nobody_at_its_old_deadline() {
 }
 
 #[test]
-fn a_cancellation_that_came_too_late_is_not_shown_as_a_withdrawal() {
-    let mut stage = Stage::default();
-    stage.fund("a", "10 EUR");
-    ["a", "b"].into_iter().for_each(|side| instruct(&mut stage, side, "c/t", HOUR));
-    pass(&mut stage, SECOND);
-    stage.pause("mint");
-    stage.coordinate_within(Some(HOUR), "c/t", &["a", "b"]).unwrap();
-    assert!(!stage.cancel("a", "c/t").unwrap());
-    assert_eq!(state(&stage, "b", "c/t"), Ok(InFlight));
-    stage.wake("mint");
-    let (b, status) = (party("b"), stage.instruction("b", "c/t").unwrap());
-    assert_eq!((status.state, status.allegements.len()), (Settled, 0));
-    let (pushed, _) = stage.ask(&b, |it| it.allegements(&b, Offset::ZERO, it.offset())).unwrap();
-    assert!(pushed.is_empty());
+fn a_cancellation_during_an_attempt_is_shown_as_a_withdrawal_only_once_that_has_aborted() {
+    for commits in [true, false] {
+        let mut stage = Stage::default();
+        stage.fund("a", "10 EUR");
+        ["a", "b"].into_iter().for_each(|side| instruct(&mut stage, side, "c/t", HOUR));
+        pass(&mut stage, SECOND);
+        stage.pause("mint");
+        stage.coordinate_within(Some(HOUR), "c/t", &["a", "b"]).unwrap();
+        let (b, mut read_through) = (party("b"), stage.now());
+        let mut follow = |stage: &Stage| {
+            let (pushed, through) =
+                stage.ask(&b, |it| it.allegements(&b, read_through, it.offset())).unwrap();
+            read_through = through;
+            pushed.iter().filter(|it| it.is_withdrawn).count()
+        };
+        assert!(!stage.cancel("a", "c/t").unwrap());
+        assert_eq!((state(&stage, "b", "c/t"), follow(&stage)), (Ok(InFlight), 0));
+        if !commits {
+            stage.pass_to(stage.registry.roster.deadline(stage.now()));
+        }
+        stage.wake("mint");
+        let (status, shown) = (stage.instruction("b", "c/t").unwrap(), usize::from(!commits));
+        assert_eq!((status.state == Settled, status.allegements.len()), (commits, shown));
+        assert_eq!(follow(&stage), shown);
+        let (all, _) = stage.ask(&b, |it| it.allegements(&b, Offset::ZERO, it.offset())).unwrap();
+        assert_eq!(all.len(), shown);
+    }
 }
 
 #[test]

@@ -110,10 +110,11 @@ async fn an_offer_is_made_corrected_held_and_cancelled_as_json() {
         assert_eq!(seller.post(&format!("/v1/{call}"), body).await.error().1, "PERMISSION_DENIED");
     }
     assert_eq!(seller.get("/v1/offers?party=bank-a").await.error().1, "PERMISSION_DENIED");
-    assert_eq!(
-        change(&buyer, "/v1/cancel-offer", own.clone()).await.error(),
-        (404, "UNKNOWN_OFFER")
-    );
+    let early = json!({ "reference": "early" });
+    let cancelled = change(&buyer, "/v1/cancel-offer", with(own.clone(), early.clone())).await;
+    assert_eq!(cancelled.error(), (404, "UNKNOWN_OFFER"));
+    let late = change(&buyer, "/v1/make-offer", with(purchase.clone(), early)).await;
+    assert_eq!(late.error().1, "CANCELLED");
 
     let mistyped = json!({ "reference": "mistyped", "cash_amount": 959 });
     change(&seller, "/v1/make-offer", with(sale.clone(), mistyped)).await.ok();

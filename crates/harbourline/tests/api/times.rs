@@ -29,7 +29,7 @@ fn calls(time: u64) -> [Vec<(&'static str, Value)>; 2] {
         ("receipt", at(&trade, "min_offset")),
         ("instructions", at(&own, "min_offset")),
         ("instruction", at(&instruction, "min_offset")),
-        ("cancel-instruction", at(&instruction, "min_offset")),
+        ("cancel-instruction", at(&with(&instruction, "trade_id", json!("closed")), "min_offset")),
     ];
     let others = vec![
         ("balances", with(&own, "at", json!({ "exactly": time }))),

@@ -119,6 +119,27 @@ impl Step<'_> {
         self.reconsider(case, now)
     }
 
+    /// The case's attempt has aborted, so the withdrawals that were not shown during it have withdrawn something.
+    pub(super) fn show_withdrawals(
+        &mut self,
+        case @ (to, trade): &InstructionKey,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        for from in ALLEGERS.get(&self.db, case)?.unwrap_or_default() {
+            let key = (case.clone(), from.clone());
+            let alleged = self.indexed(&key)?;
+            if alleged.is_withdrawn && alleged.is_shown {
+                let dated = |at| ((to.clone(), at), trade.clone(), from.clone());
+                ALLEGED_AT.delete(&mut self.db, &dated(alleged.at));
+                ALLEGED_AT.put(&mut self.db, &dated(now), &());
+                ALLEGEMENTS.put(&mut self.db, &key, &Alleged { at: now, ..alleged });
+                LAST_ALLEGED_AT.put(&mut self.db, to, &now);
+                self.effects.touched.push(Topic::Updates(to.clone()));
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn discard(
         &mut self,
         key @ (case @ (to, trade), from): &Key,

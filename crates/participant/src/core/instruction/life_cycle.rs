@@ -649,6 +649,12 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         self.note_contention(case, &life, &found, now)?;
+        if life.state == InstructionState::InFlight
+            && !matches!(found.state, InstructionState::InFlight | InstructionState::Settled)
+            && self.context.is_live()
+        {
+            self.show_withdrawals(case, now)?;
+        }
         let Assessment {
             state,
             waiting_for,

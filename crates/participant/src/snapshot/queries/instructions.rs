@@ -185,7 +185,7 @@ impl LedgerSnapshot<'_> {
         Ok(Some(status))
     }
 
-    /// A withdrawal that a commit has overtaken has withdrawn nothing, so it is not shown.
+    /// A withdrawal that a commit has overtaken has withdrawn nothing, so none is shown until the attempt has aborted.
     pub(super) fn shown_allegement(
         &self,
         case: InstructionKey,
@@ -194,7 +194,12 @@ impl LedgerSnapshot<'_> {
     ) -> Answer<Option<Allegement>> {
         let has_committed = |it: TradeRecord| matches!(it.decided, Some((Outcome::Committed, _)));
         let is_void = match alleged.is_withdrawn {
-            true => TRADES.get(self.db, &case.1)?.is_some_and(has_committed),
+            true => {
+                TRADES.get(self.db, &case.1)?.is_some_and(has_committed)
+                    || INSTRUCTION_RECORDS
+                        .get(self.db, &case)?
+                        .is_some_and(|it| it.state == InstructionState::InFlight)
+            }
             false => self.has_expired_with(&case, &from)?,
         };
         if is_void || !alleged.is_shown {
