@@ -50,6 +50,7 @@ The patch kept that offset as the subject's last change, which would have made t
 - That hold then took a revision, so that `if_revision` alone would guard it too. Nearly every seed with treasuries failed, since they release at revision 0 what they have just given, as any program may.
   It takes none. A caller that releases a coordination which is not on hold, and names only its revision, can therefore lift the hold of an instruction that overtakes the request. With `as_of` it cannot.
 - A hold that names a revision and has no id takes another revision at each retry. Telling a retry from a new hold was what `LIKENESS` did. The answer has the new revision, and an id prevents it.
+  But 20,000 such retries at once then took a revision each, one after another, and the test of bug 2462 ran out of time. A hold that loses its turn now reads a barrier, and is content with any later revision that leaves its subject held.
 - A hold with a deadline that found its work done was first always taken, and could then pass for a change that had seen everything. Refusing it always broke a retry that names only a revision. It conflicts only with its `as_of`.
 
 ## What it cost

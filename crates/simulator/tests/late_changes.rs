@@ -371,6 +371,30 @@ fn a_new_hold_that_names_the_revision_before_still_ends_a_release_that_was_given
 }
 
 #[test]
+fn a_crowd_of_holds_needs_few_revisions_and_still_ends_a_release_that_was_given_up() {
+    let mut stage = held();
+    stage.pause("a");
+    assert!(!stage.amend("a", "c/t", HOLD).unwrap());
+    let decided = tie("late", stage.now());
+    let mut crowd =
+        Vec::from_iter((0..30).map(|_| Call::begin(&stage, of_instruction(Tie::default(), HOLD))));
+    for round in 0..6 {
+        stage.delay("a");
+        crowd.retain_mut(|call| {
+            let polled = stage.poll_at(member("a"), &mut call.0, Duration::ZERO).unwrap();
+            matches!(polled, Poll::Pending(_))
+        });
+        stage.let_through("a");
+        if round == 0 {
+            stage.wake("a");
+        }
+        pass(&mut stage, 1);
+    }
+    assert!(crowd.is_empty() && standing(&stage)[0].1 <= 3, "{:?}", standing(&stage));
+    assert_eq!(run(&mut stage, of_instruction(decided, RELEASE)), Err(Code::IdConflict));
+}
+
+#[test]
 fn a_coordinator_that_instructs_on_hold_ends_a_release_that_was_given_up() {
     for was_held in [true, false] {
         let mut stage = Stage::default();

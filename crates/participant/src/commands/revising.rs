@@ -53,6 +53,7 @@ pub(super) struct Revising {
     receipt_until: Option<Offset>,
     barrier: ReadBarrier,
     is_fresh: bool,
+    was_fresh_when_sent: bool,
 }
 
 impl Revising {
@@ -70,6 +71,7 @@ impl Revising {
             receipt_until: None,
             barrier,
             is_fresh: false,
+            was_fresh_when_sent: false,
         }
     }
 
@@ -103,13 +105,16 @@ impl Revising {
         made_at: Offset,
         turn @ (revision, _): Turn,
         is_met: bool,
-    ) -> Result<Next, Problem> {
+    ) -> Result<Next, CallError> {
         if self.is_made {
             return Ok(Next::Answer);
         }
         if self.sent.is_some_and(|(sent_for, until)| sent_for == turn && snapshot.offset() < until)
         {
             return Ok(Next::Wait);
+        }
+        if is_met && self.insists() && self.may_share_revision(snapshot, revision)? {
+            return Ok(Next::Answer);
         }
         let (as_of, if_revision) = (self.tie.as_of, self.amendment.if_revision);
         let (stops, insists) = (self.stops(), self.insists());
@@ -129,9 +134,18 @@ impl Revising {
                 let message = format!(
                     "{why}, so nothing was amended. Read the status again before you decide."
                 );
-                Err(Problem { message, ..Code::IdConflict.into() })
+                Err(Problem { message, ..Code::IdConflict.into() }.into())
             }
         }
+    }
+
+    /// For a hold that has lost its turn, and finds its subject held. Any revision that came after the call began
+    /// ends the same releases as its own would. So a crowd of holds reads a barrier, and then needs one revision.
+    fn may_share_revision(&self, snapshot: &LedgerSnapshot, revision: u32) -> Result<bool, CallError> {
+        let has_lost = self.sent.is_some_and(|((sent_for, _), _)| sent_for < revision);
+        Ok(has_lost
+            && (self.was_fresh_when_sent || !self.is_fresh)
+            && !snapshot.is_held_to_cancel_at(self.subject, revision)?)
     }
 
     /// That of a change which has an id.
@@ -206,7 +220,7 @@ impl Revising {
                 }
                 let until = whole.expires_at;
                 node.send(whole)?;
-                self.sent = Some((turn, until));
+                (self.sent, self.was_fresh_when_sent) = (Some((turn, until)), self.is_fresh);
                 alone.map_or(Ok(()), |it| node.send(it))?;
             }
             Ok(Found::Waits) => {}

@@ -62,7 +62,11 @@ impl LedgerSnapshot<'_> {
     /// Any change after the request may have been meant as a hold.
     pub(crate) fn is_held_only_to_cancel(&self, offer: &Offer) -> Answer<bool> {
         let subject = Changeable::offer(&offer.terms.party, &offer.reference);
-        Ok(subject.held_to_cancel_at(self.db)? == Some(offer.controls.revision))
+        self.is_held_to_cancel_at(subject, offer.controls.revision)
+    }
+
+    pub(crate) fn is_held_to_cancel_at(&self, subject: Changeable, revision: u32) -> Answer<bool> {
+        Ok(subject.held_to_cancel_at(self.db)? == Some(revision))
     }
 
     /// Whether the rule refuses one of the change's grants. What the change itself has done so far does not count.
