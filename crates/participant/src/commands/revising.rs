@@ -141,7 +141,11 @@ impl Revising {
 
     /// For a hold that has lost its turn, and finds its subject held. Any revision that came after the call began
     /// ends the same releases as its own would. So a crowd of holds reads a barrier, and then needs one revision.
-    fn may_share_revision(&self, snapshot: &LedgerSnapshot, revision: u32) -> Result<bool, CallError> {
+    fn may_share_revision(
+        &self,
+        snapshot: &LedgerSnapshot,
+        revision: u32,
+    ) -> Result<bool, CallError> {
         let has_lost = self.sent.is_some_and(|((sent_for, _), _)| sent_for < revision);
         Ok(has_lost
             && (self.was_fresh_when_sent || !self.is_fresh)
