@@ -15,10 +15,11 @@ So a kill took its position back behind what it had reported. With old disks put
 | --- | --- |
 | Sync the store before each answer | Not built. A flush for each batch would write every row that open trades have, which today mostly never reaches the disk |
 | Sync before each vote | Not built. It puts a participant's disk into every trade, which was [5004](bugs/5004-cancellations-made-a-member-with-a-slow-disk-silent.md) |
-| A quiet node syncs a small file first. A busy one writes it first, and syncs within 50 ms | Built as FORM2. It outlasts a kill. A loss of power at every informed member still loses up to 50 ms |
-| **Every node syncs that file first** | Built as FORM1, and kept. It leaves no window, and is 50 lines shorter |
+| A quiet node syncs a small file first. A busy one writes it first, and syncs within 50 ms | Built as `59bc50dc`. It outlasts a kill. A loss of power at every informed member still loses up to 50 ms |
+| **Every node syncs that file first** | Built as `98e916ed`, and kept. It leaves no window, and is 50 lines shorter |
 
-RESULTS
+The script of 5100 runs under `checks/breaches/power.py`. The release of format 6 broke it under a kill and under a loss of power, and both forms held under both.
+It cannot reach the first form's window: that needs a copy of the sequencers' disks from within those 50 ms. The second form was to stay unless it cost the main job a tenth. The two commits differ in nothing else, so that they can be timed.
 
 ## How it is built
 

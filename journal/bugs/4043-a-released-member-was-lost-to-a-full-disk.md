@@ -10,7 +10,7 @@
 
 **What was rejected.** Waiting for any member that is connected would let a hostile one fill the archive by reading, which is what a release is to end. For that reason there has to be a bound, and a member that exceeds it is still lost.
 
-**Which tests show it.** `a_released_member_that_cannot_write_loses_nothing_until_half_of_the_spare_room_is_taken`, and the script 4043. The test of a hostile member that is released now has little spare room, so that it still loses an envelope.
+**Which tests show it.** `a_released_member_that_cannot_write_loses_nothing_until_half_of_the_spare_room_is_taken`. Its script went when [4495](4495-a-released-member-that-outgrows-the-spare-room-is-lost.md) ended the release of members that trade. The test of a hostile member that is released now has little spare room, so that it still loses an envelope.
 
 **What it cost.** A released member can keep up to half of that room on each sequencer. No format changed.
 

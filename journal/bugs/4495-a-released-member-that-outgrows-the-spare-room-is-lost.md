@@ -6,6 +6,7 @@
 
 **The cause.** The sequencers bound their spare copies for released members, lest a hostile one fill them.
 
-**This bug is open.** No further fix has been tried.
+**The fix.** `govern` releases only a suspended member, and restores none that is released. So a member that may trade is never released. A ledger that already has such a member keeps it until governance undoes that.
+What is left for a suspended one [cannot be fixed](../what-a-member-cannot-get-back.md).
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which tests show it.** Its script, and the test of a hostile member that holds the archive, in `harbourline/tests/hostile/quotas.rs`.

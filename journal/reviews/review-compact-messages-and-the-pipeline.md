@@ -24,7 +24,7 @@ Three things remain, and none lets a wrong trade commit.
 - A preamble says in the clear whether a client or a node sealed the request. SECURITY.md now lists that.
 - AES-GCM-SIV does not commit to its key. So a submitter who works hard could make one header open in two ways under two salts. The roots then differ, as with a decoy of format 4.
 - The root that a client gives its node checks only the names in that node's view. If a resumed log has renumbered a name in a hidden leg, a client with the old numbers gets an abort and not `STALE_REGISTRY`,
-  and the leg's node may show the aborted leg to the party that now has the number. This was not tried.
+  and the leg's node may show the aborted leg to the party that now has the number. A later try [showed no such leg](../bugs/6200-a-count-of-resumptions-came-again.md).
 
 ## The pipeline
 

@@ -30,6 +30,11 @@ impl Context {
         self.keyring.roster().ticket()
     }
 
+    /// It changes whenever names may have got other numbers. A count would come again if a resumption were lost too.
+    pub fn numbering(&self) -> u32 {
+        self.ticket().map_or(self.abandoned.len() as u32, |ticket| ticket.0 as u32 | 1 << 31)
+    }
+
     /// For each snapshot at which a call that may change something takes a step.
     pub fn check_ticket(&self, named: Option<Ticket>) -> Result<(), Problem> {
         let what = match self.keyring.roster().last_resumption {

@@ -17,7 +17,6 @@ use stream::{DedupKey, MemberId};
 
 pub use self::side_record::{OpenSide, SideRecord, SideState};
 use crate::Statement;
-use crate::core::recovery::resumption::Thawed;
 use crate::state::change_log::Changeable;
 use crate::state::schema::{MadeChange, Role, TimeLimit, Timing};
 
@@ -285,6 +284,13 @@ pub enum Notice {
         term: Term,
         controls: Controls,
     },
+}
+
+/// What a party gives again after a resumption. A mandate is simply granted again.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Thawed {
+    Instruction(TradeKey),
+    Offer(Reference),
 }
 
 /// What a coordination adds to its coordinator's own instruction, which has the same id and settle-by time.

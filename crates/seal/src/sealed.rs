@@ -206,7 +206,7 @@ pub struct Sealed {
     pub preamble: Bytes,
     /// A client gives this, so that its node notices if their directories number the names differently.
     pub root: Option<Root>,
-    /// How often the log had been resumed when a client read the directory. That may renumber the names in legs
+    /// What the node said of resumptions when a client read the directory. One may renumber the names in legs
     /// which its node cannot see. It is written after all else, where a node of format 5 passes over it.
     #[serde(skip)]
     pub resumptions: Option<u32>,

@@ -74,3 +74,25 @@ fn a_notice_from_an_abandoned_history_instructs_for_no_other_party() {
     assert!(abandoned.instruction("x", "c/t1").is_ok());
     assert!(resumed.instruction("y", "c/t1").is_err());
 }
+
+#[test]
+fn no_party_is_shown_a_leg_of_another_after_a_resumption_has_itself_been_lost() {
+    let mut stages = renumbered();
+    for (stage, seconds) in stages.iter_mut().zip([2, 1]) {
+        let (after, at) = (stage.now(), stage.now().plus(std::time::Duration::from_secs(seconds)));
+        stage.resume_log(at);
+        stage.abandon(stream::Abandoned::between(after, at));
+    }
+    let [mut resumed, abandoned] = stages;
+    let (key, rng) = (seal::SealingKey::random(&mut resumed.rng), &mut resumed.rng.clone());
+    // The submitter's node is not shown this leg, and so cannot check its names.
+    let (hidden, channels) = (trade("a/t1", "c pays x 1 EUR"), Default::default());
+    let sealed = seal::seal(&hidden, Offset::MAX, &abandoned.registry, &key, &channels, rng).unwrap();
+    let sealed = Sealed { resumptions: Some(abandoned.core("a").context().numbering()), ..sealed };
+    let progress = resumed.ask(&party("a"), |snapshot| {
+        snapshot.advance(&mut snapshot.submit_sealed(&party("a"), sealed)?, rng)
+    });
+    let refusal = progress.map(|it| resumed.send(member("a"), it.send.unwrap().0)).err();
+    assert_eq!(resumed.updates("y", Offset::ZERO), []);
+    assert_eq!(refusal.map(|it| it.code), Some(Code::StaleRegistry));
+}

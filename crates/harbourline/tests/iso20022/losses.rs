@@ -366,6 +366,7 @@ async fn a_void_sorts_between_what_it_voids_and_what_is_told_in_its_place() {
     for party in ["central-bank", "bank-a"] {
         has_the_resumed_log(&test, party).await;
     }
+    trust(test.cluster(), "bank-a", "central-bank", &["EUR"]).await;
     run(&test, "issue 400 EUR --to bank-a --as central-bank");
 
     bank.restart();

@@ -73,7 +73,7 @@ fn answer_with(
     (bare.charter.protocol, bare.netting_agent) = (roster.protocol(), roster.netting_agent);
     let roster = if without_members { &bare } else { roster };
     v1::GetRegistryResponse {
-        resumptions: context.abandoned.len() as u32,
+        resumptions: context.numbering(),
         ..v1::GetRegistryResponse::of_parts(roster, directory, snapshot.offset(), context.me())
     }
 }

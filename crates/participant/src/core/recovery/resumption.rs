@@ -8,11 +8,11 @@
 
 use base::Bound;
 use ledger::{Amendment, Offset, Party, Reference, TradeKey};
-use serde::{Deserialize, Serialize};
 use store::StoreError;
 
 use crate::core::Step;
 use crate::core::offer::life_cycle::{case_of, offer_key};
+use crate::notice::Thawed;
 use crate::offer_notice::OfferChange;
 use crate::state::change_log::Changeable;
 use crate::state::schema::{EXPIRIES, FREEZE_SHOWN_TO, INSTRUCTION_RECORDS, Timer};
@@ -20,13 +20,6 @@ use crate::{Topic, freeze};
 
 /// Of the timers, of which each open instruction and offer has one. The offsets in the streams depend on it.
 const PAGE: Bound = Bound::allowance(512, 2);
-
-/// What a party gives again. A mandate is simply granted again.
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Thawed {
-    Instruction(TradeKey),
-    Offer(Reference),
-}
 
 impl Step<'_> {
     pub(crate) fn on_resumption(&mut self, now: Offset) -> Result<(), StoreError> {

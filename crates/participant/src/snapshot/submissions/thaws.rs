@@ -3,7 +3,7 @@
 use ledger::{Offer, Offset, Party};
 use stream::Submission;
 
-use crate::core::recovery::resumption::Thawed;
+use crate::notice::Thawed;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
     FREEZE_SHOWN_TO, INSTRUCTION_RECORDS, InstructionKey, OfferRecord, Role,
