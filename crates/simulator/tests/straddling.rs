@@ -87,7 +87,8 @@ fn no_party_is_shown_a_leg_of_another_after_a_resumption_has_itself_been_lost() 
     let (key, rng) = (seal::SealingKey::random(&mut resumed.rng), &mut resumed.rng.clone());
     // The submitter's node is not shown this leg, and so cannot check its names.
     let (hidden, channels) = (trade("a/t1", "c pays x 1 EUR"), Default::default());
-    let sealed = seal::seal(&hidden, Offset::MAX, &abandoned.registry, &key, &channels, rng).unwrap();
+    let sealed =
+        seal::seal(&hidden, Offset::MAX, &abandoned.registry, &key, &channels, rng).unwrap();
     let sealed = Sealed { resumptions: Some(abandoned.core("a").context().numbering()), ..sealed };
     let progress = resumed.ask(&party("a"), |snapshot| {
         snapshot.advance(&mut snapshot.submit_sealed(&party("a"), sealed)?, rng)

@@ -214,8 +214,7 @@ impl LedgerSnapshot<'_> {
         self.check_hosts(submitter)?;
         let (edition, key_ids) = (sealed.edition, sealed.key_ids.clone());
         let is_current = sealed.is_current(self.context.keyring.roster(), &self.context.directory);
-        let may_be_renumbered =
-            sealed.resumptions.is_some_and(|it| it != self.context.numbering());
+        let may_be_renumbered = sealed.resumptions.is_some_and(|it| it != self.context.numbering());
         let vouched = self.vouch(sealed).map_err(|it| if is_current { it } else { stale() });
         let (request, Opened { header, terms, .. }) = vouched?;
         if header.key.submitter != *submitter {
