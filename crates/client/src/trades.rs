@@ -30,7 +30,7 @@ tokio::task_local! {
 pub enum Wait {
     /// Once the trade has committed, aborted or expired.
     ForOutcome,
-    /// Once the node has taken it. A crash of the node can still lose it, so ask again later.
+    /// Once the log has it, so that either replica sees it through.
     No,
 }
 

@@ -16,7 +16,7 @@ use ledger::{
     Amendment, Amount, BusinessDay, Code, Controls, Coordination, Instruction, MandateTerms,
     Obstacle, Offset, Outcome, Rights, Term,
 };
-use participant::{PendingCommand, Poll, ReadBarrier};
+use participant::{Notice, PendingCommand, Poll, ReadBarrier};
 use seal::Change;
 use sequencer::Sequenced;
 
@@ -124,6 +124,24 @@ fn no_attempt_is_made_and_no_verdict_given_however_long_the_upgrade_is_put_off()
         stage.upgrade();
         pass(&mut stage, 3 * SECOND);
         assert_eq!(stage.instruction("a", "c/instructed").unwrap().state, Settled);
+    }
+}
+
+/// An earlier format may have dropped any allegement, and its sender cannot know.
+#[test]
+fn each_open_side_sends_its_record_once_and_a_party_that_knew_is_not_told_again() {
+    for mut stage in [5, 6].map(|format| recorded("ring", format)) {
+        let shown = |stage: &Stage| stage.instruction("c", "b/2").unwrap().allegements;
+        let (before, length) = (shown(&stage), stage.log.len());
+        assert_eq!(before[0].legs, legs("b pays c 100 EUR"));
+        stage.upgrade();
+        pass(&mut stage, 5 * SECOND);
+        assert_eq!(shown(&stage), before);
+        let (c, directory) = (stage.keyring(member("c")), &stage.registry.directory);
+        let sent = stage.log[length..].iter().filter(|it| it.sender == member("b"));
+        let sent = sent.filter_map(|it| it.submission.delivery_to(c.me(), it.sender, it.timestamp));
+        let notices = sent.flat_map(|it| Notice::open(&it, &c, directory).unwrap_or_default());
+        assert_eq!(notices.filter(|it| matches!(it, Notice::Side(_))).count(), 1);
     }
 }
 

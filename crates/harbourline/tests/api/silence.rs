@@ -124,6 +124,8 @@ async fn a_coordinator_does_not_wait_for_the_instruction_of_a_silent_node() {
 
     test.nodes.pause("custodian").unwrap();
     client.instruct(&side("bank-a"), expires_at, Wait::No).await.unwrap();
+    // A coordination that was logged before the silence showed would stand.
+    refusal(&client).await;
     assert_eq!(failed(client.send(&order, expires_at, Wait::ForOutcome).await), Code::NodeSilent);
 
     test.nodes.resume("custodian").unwrap();

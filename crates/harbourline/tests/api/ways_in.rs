@@ -53,16 +53,17 @@ async fn a_plain_trade_is_taken_only_if_every_leg_concerns_the_node() {
 }
 
 #[tokio::test]
-async fn a_trade_that_is_not_waited_for_settles_all_the_same() {
+async fn a_trade_that_is_not_waited_for_is_pending_only_once_the_log_has_it() {
     let test = market().await;
     let (client, trade) = (test.client("bank-a").await, purchase("t1", 900));
     let sealed = client.seal(&trade, client.expiry().await.unwrap()).await.unwrap();
-    // Without the log, there can be no outcome yet.
     let sequencers = ["sequencer-0", "sequencer-1", "sequencer-2"];
     sequencers.iter().for_each(|node| test.nodes.pause(node).unwrap());
-    let status = client.send_sealed(&trade.key.submitter, sealed, Wait::No).await;
-    assert_eq!(status.unwrap().state, TradeState::Pending);
+    let unheard = client.send_sealed(&trade.key.submitter, sealed.clone(), Wait::No).await;
+    assert_eq!(failed(unheard), Code::Unavailable);
     sequencers.iter().for_each(|node| test.nodes.resume(node).unwrap());
+    let send = async || client.send_sealed(&trade.key.submitter, sealed.clone(), Wait::No).await.ok();
+    assert_ne!(eventually("it is taken", send).await.state, TradeState::Unknown);
 
     let outcome = eventually("it is decided", async || {
         match state_at(&test, "bank-a", &trade.key, Offset::ZERO).await {

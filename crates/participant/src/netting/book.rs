@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use base::FlatSet;
-use base::version::Feature;
 use hashbrown::HashMap;
 use ledger::{Instruction, InstructionState, Obstacle, Offset, Party, Priority};
 use store::{Read, StoreError};
@@ -179,7 +178,7 @@ impl Entry {
 
     /// Whether it could be part of a batch that is made now.
     pub fn is_free(&self, context: &Context, now: Offset) -> bool {
-        (self.may_be_named || !context.protocol().allows(Feature::NettingConsent))
+        self.may_be_named
             && self.is_open
             && self.rests_until <= now
             && context.calendar().allows(self.standing.rank.window, now)

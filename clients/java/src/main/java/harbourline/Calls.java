@@ -128,7 +128,7 @@ record Calls(Transport transport, String party, Duration patience, AtomicLong se
             || trade.getStatus() == Status.STATUS_UNKNOWN);
   }
 
-  /** Fills in what the client knows. A trade that a crash of the node could lose is waited for. */
+  /** Fills in what the client knows. A trade without a settle-by time is waited for. */
   <Q extends Message> Q complete(Q given) {
     if (given.getSerializedSize() > MAX_REQUEST_BYTES) {
       throw ProblemException.of("TOO_LARGE", "A request has at most 4 MiB.");
