@@ -62,7 +62,8 @@ async fn a_trade_that_is_not_waited_for_is_pending_only_once_the_log_has_it() {
     let unheard = client.send_sealed(&trade.key.submitter, sealed.clone(), Wait::No).await;
     assert_eq!(failed(unheard), Code::Unavailable);
     sequencers.iter().for_each(|node| test.nodes.resume(node).unwrap());
-    let send = async || client.send_sealed(&trade.key.submitter, sealed.clone(), Wait::No).await.ok();
+    let send =
+        async || client.send_sealed(&trade.key.submitter, sealed.clone(), Wait::No).await.ok();
     assert_ne!(eventually("it is taken", send).await.state, TradeState::Unknown);
 
     let outcome = eventually("it is decided", async || {
