@@ -6,10 +6,8 @@ One sequencer of three is down. A payment is COMMITTED, and every node dies a mo
 that moment, and halt, since the object store is away. The operator puts one real disk back, and then brings the store and the members up.
 Nothing had been ordered meanwhile. Yet the log goes on from the old disks, the real one is overwritten, and the same cash is paid a second time.
 
-The cause: the old disks have held an election, so theirs is the greatest log. The commit is newer than the real disk's mark, so in
-`Survey::loss_among_old_disks` (sequencer/src/consensus/rollback/survey.rs) that disk is only one unwilling replica, which the other two outvote.
-`would_lose_stamps_to` (recovery.rs) shields it only until the leader's audit ends, and `was_absent_from_a_cold_start` does not apply, as no other
-disk has made a mark in its seat.
+The cause: the old disks had held an election, so theirs was the greatest log. The commit was newer than the real disk's mark, so the other two
+outvoted that disk. A cold start now goes on from the latest stamp (sequencer/src/consensus/rollback/cold_start.rs).
 
 It holds if the payment survives, by itself or through `govern resume-log`. With CONTROL=1 the real disk is back before the first start."""
 from harness import *

@@ -19,3 +19,5 @@ The storm in `survivors.rs` kills a minority for good amid ordinary faults. It h
 **What it cost.** A leader's messages are eight bytes longer during an audit.
 
 **A second reading** found nothing. A storm of ordinary faults with one disaster, on 1,600 seeds, left no leader in an audit that could not end while a witness was there.
+
+**Since then** a cold start has become [one unanimous election](../a-cold-start-is-one-election.md), which keeps such entries with no halt. The second test is now `real_disks_that_outnumber_an_old_leader_keep_their_last_commit`.

@@ -10,3 +10,5 @@ But that rule compares only logs that end in one term, and the greatest log now 
 
 **Which tests show it.** `half_of_an_even_count_put_back_after_an_election_among_old_disks_halt_loudly_and_keep_their_commit` is in `sequencer/src/tests/put_back.rs`.
 Without the fix it ends worse than the seed did: the resumed log has given up a commit that the real disks had.
+
+**Since then** a cold start has become [one unanimous election](../a-cold-start-is-one-election.md), which keeps the commit with no halt. The test is now `half_of_an_even_count_put_back_after_an_election_among_old_disks_keep_their_commit`.

@@ -15,3 +15,5 @@ has vouched for its log, or an operator has resumed it, the entries go as before
 **A second reading** found that this rule halted the log for good after ordinary faults, which is [bug 127](127-a-follower-kept-an-audit-from-ending.md). It also missed a disk that joined before the leader's first commit,
 as one does whenever all are started together, and one that was sent a snapshot. A follower now takes neither entries nor a snapshot from a leader in doubt whose log ends earlier than its own, whatever that leader has committed.
 `a_disk_that_is_put_back_at_a_start_of_all_keeps_its_last_commit` failed before that.
+
+**Since then** a cold start has become [one unanimous election](../a-cold-start-is-one-election.md), which goes on from such a disk. The first test is now `a_disk_that_is_put_back_while_the_leader_waits_for_a_witness_keeps_its_last_commit`.

@@ -14,3 +14,5 @@
 The last is still wider than at `85bf3a9d`, which had no such case: a confirmed cancellation now outlasts the loss of the log, even if the resumed log matches the offer.
 
 **Which test shows it.** `a_tail_that_comes_back_may_end_a_replica_only_if_it_missed_a_cold_start` has the empty entry. The other rules have no test of their own, and no second reader yet.
+
+**Since then** the rule for 1142 and that test have been deleted. A cold start is [one unanimous election](../a-cold-start-is-one-election.md), and no tail may end a replica.

@@ -94,3 +94,4 @@ The attempt was taken back. It would have saved no entry: both ways keep the las
 ## A limit
 
 The rule for the last 24 entries is deleted, since it was bug 1192. Every such disk is now refilled, keeps the copy, and raises `LOG_DAMAGED`. See [the proof](../what-no-rule-can-tell-apart.md#628-a-real-disk-turns-up-after-a-fork).
+`a_commit_that_a_real_disk_has_yet_to_mark_is_set_aside_with_an_alarm_after_old_disks_have_gone_on` has taken the place of the tests of that rule.
