@@ -28,4 +28,4 @@ In a ring, where bonds go to one party and the cash comes from another, the deli
 ## What it cost
 
 About 170 lines, in `postings.rs`, of which 45 moved there. Nothing was deleted, and no node does more. A pending leg is described as an offer is, so the reasons' codes are written once.
-A bank now gets sese.025 that answer none of its instructions. Nine of our own scripts had taken any sese.025 for that of their trade, so the changelog warns of it.
+A bank now gets sese.025 that answer none of its instructions. Ten of our own scripts had taken any sese.025 for that of their trade, so the changelog warns of it.
