@@ -383,7 +383,8 @@ fn an_update_brings_back_no_key_that_has_been_replaced_since_it_was_made() {
         [[participant]]\nname = 'bank'\nparties = ['bank']\n\
         replicas = [{ machine = 'm3', api = 9103, health = 9104 }]\n\
         [[instrument]]\nname = 'EUR'\nkind = 'cash'\nissuer = 'bank'\n";
-    fs::write(path("first.toml"), String::from_iter([1, 2, 3].map(sequencer)) + others).unwrap();
+    let first = String::from_iter([1, 2, 3].map(sequencer));
+    fs::write(path("first.toml"), format!("for_tests = true\n{first}{others}")).unwrap();
     fs::write(path("more.toml"), sequencer(4)).unwrap();
     success(&mut command("init first.toml"));
     let listing = fs::read(path("estate/machines/m1/cluster.toml")).unwrap();

@@ -9,7 +9,7 @@ use client::{Client, Holdings};
 use cluster::Consortium;
 use serde_json::{Value, json};
 
-use crate::support::links::link;
+use crate::support::links::read_in_place_of;
 use crate::support::trading::{commit, leg, party, trade, trust};
 use crate::support::{TestCluster, consortium, eventually, failure, harbourline, success};
 
@@ -146,15 +146,7 @@ async fn an_edited_file_issues_nothing_that_a_killed_run_has_in_flight() {
     let registrar = test.client("registrar").await;
     trust(test.cluster(), "bank-a", "registrar", &["XS0001"]).await;
     save(&test, "bank-a,XS0001,10");
-    // This reads in the place of bank-a's node and never votes, so the trade is neither turned away nor decided.
-    let (sender, mut events) = link(&test, "bank-a");
-    let reader = tokio::spawn(async move {
-        while let Some(event) = events.recv().await {
-            if let stream::Event::Batch(batch) = event {
-                sender.has_read(&batch);
-            }
-        }
-    });
+    let reader = read_in_place_of(&test, "bank-a").await;
     test.nodes.pause("bank-a").unwrap();
     let mut killed = import(&test).spawn().unwrap();
     eventually("it is in flight", async || has_in_flight(&registrar, 1).await).await;
@@ -164,7 +156,7 @@ async fn an_edited_file_issues_nothing_that_a_killed_run_has_in_flight() {
     save(&test, "bank-a,XS0001,10\nregistrar,XS0001,5");
     assert_eq!(failure(&mut import(&test)).0, "CONTENDED");
 
-    reader.abort();
+    drop(reader);
     test.nodes.resume("bank-a").unwrap();
     eventually("its trade is decided", async || has_in_flight(&registrar, 0).await).await;
     success(&mut import(&test));

@@ -6,6 +6,7 @@ use ledger::{Code, Instruction, Offset, Outcome, Problem};
 
 use crate::business::{Business, Objects, consortium};
 use crate::disks::{bytes_in, limit_files};
+use crate::support::links::read_in_place_of;
 use crate::support::trading::{leg, party, trade};
 use crate::support::{PATIENCE, TestCluster, eventually};
 
@@ -43,14 +44,10 @@ async fn a_sequencers_disk_stays_bounded_while_a_member_is_down_and_the_archive_
     // It cannot be paid for, so this ends at once, and leaves bank-c an envelope that no backup covers.
     let gift = trade("bank-b", "gift", vec![leg("bank-b", "bank-c", "XS0001", 1 << 60)]);
     let giver = business.test.client("bank-b").await;
-    // It is handed in while bank-c is up, or it would be turned away, and sequenced once that is down.
-    let (nodes, expires_at) = (&business.test.nodes, giver.expiry().await.unwrap());
-    let sealed = giver.seal(&gift, expires_at).await.unwrap();
-    sequencers(&business).iter().for_each(|node| nodes.pause(node).unwrap());
-    giver.send_sealed(&gift.key.submitter, sealed, Wait::No).await.unwrap();
-    nodes.kill("bank-c").unwrap();
-    sequencers(&business).iter().for_each(|node| nodes.resume(node).unwrap());
-    giver.settle_with_expiry(&gift.into(), expires_at).await.unwrap();
+    let reader = read_in_place_of(&business.test, "bank-c").await;
+    business.test.nodes.kill("bank-c").unwrap();
+    giver.settle(gift).await.unwrap();
+    drop(reader);
     let missed = business.more_commits(1).await;
 
     let mut largest_disk = 0;
