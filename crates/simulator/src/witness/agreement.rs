@@ -64,6 +64,8 @@ fn false_belief(
         {
             None
         }
+        // A party that has not instructed is shown no obstacles, but only that the coordinator's allegement has gone.
+        None if own.state == State::Alleged && is_called_off(other, sides) => None,
         None => Some("an instruction"),
         Some(it) if Some(it.term) != other.term => Some("a deadline"),
         Some(it) if it.is_held != other.controls.is_held => Some("a hold"),
