@@ -134,8 +134,11 @@ impl Record {
             // No copy of a change takes effect after the desk's last answer.
             let is_ordered = env.witness.log.start_of(Feature::OrderedChanges) < life[0].offset
                 && !env.witness.log.has_had_a_disaster();
-            let settings =
-                |it: &OfferStatus| (it.controls.revision, it.controls.priority, it.settle_by);
+            // A deadline that was given as a date follows that day's close.
+            let settings = |it: &OfferStatus| {
+                let deadline = it.controls.until.date().ok_or(it.settle_by);
+                (it.controls.revision, it.controls.priority, deadline)
+            };
             let came_late = end.reference.as_ref().is_some_and(|it| self.too_late.contains(it));
             require!(
                 !is_ordered || came_late || settings(told) == settings(end),
