@@ -2,7 +2,7 @@
 
 The archive now skips a backlog that the store has no room for, once backups cover it, and goes on from a fresh checkpoint.
 
-**How it showed.** The object store was away until the backlog was full, and came back with less room than that. Trades stopped for good, although every member was up and had a new backup. It is what [602](602-a-full-archive-stays-full.md) left.
+**How it showed.** The object store was away until the backlog was full, and came back with less room than that. Trades stopped for good, although every member was up and had a new backup. It is what [602](602-a-full-archive-stayed-full.md) left.
 
 **The cause.** The archive keeps all that follows a member's anchor, which is its newest backup within the archive. No backup is stored during an outage, so the next anchor lies beyond the whole backlog.
 
