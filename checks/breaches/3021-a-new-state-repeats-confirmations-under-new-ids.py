@@ -17,6 +17,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from gateway import ticketed
 from harness import BINARY, Broken, Cluster, leg, run, until
 
 SEQUENCERS = [f"sequencer-{n}" for n in range(4)]
@@ -118,8 +119,8 @@ def scenario():
         go_on_from_the_copies(c)
         assert until(lambda: buyer.got("admi.007", "VOID"), 30), buyer.log()
     seller = Gateway(c, "bank-b")
-    seller.put(sese023("S-1", "bank-b", "bank-a", "DELI", 100, day(), 900))
-    buyer.put(sese023("P-1", "bank-a", "bank-b", "RECE", 100, day(), 900))
+    seller.put(ticketed(c, sese023("S-1", "bank-b", "bank-a", "DELI", 100, day(), 900)))
+    buyer.put(ticketed(c, sese023("P-1", "bank-a", "bank-b", "RECE", 100, day(), 900)))
     assert until(lambda: buyer.got("sese.025"), 30), buyer.log()
     time.sleep(2)
 

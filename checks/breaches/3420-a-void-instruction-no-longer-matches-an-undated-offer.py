@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 import harness
-from gateway import undated
+from gateway import ticketed, undated
 from harness import FAR, Broken, Cluster, run, until
 
 SEQUENCERS = [f"sequencer-{n}" for n in range(4)]
@@ -128,7 +128,7 @@ def scenario():
     assert until(lambda: seller.got("sese.024", "VOID"), 30), seller.log()
     assert c.balance("bank-a", "XS1") == 0
     buy()
-    seller.put(sale)
+    seller.put(ticketed(c, sale))
     if not until(lambda: c.balance("bank-a", "XS1") == 100, 15):
         status = c.call("bank-b", "offer", party="bank-b", reference="S-1")
         raise Broken(f"the instruction that had settled was sent again, and is {status['state']} with the near misses {status['near_misses']}")

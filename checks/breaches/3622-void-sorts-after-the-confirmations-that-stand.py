@@ -18,6 +18,7 @@ import time
 from pathlib import Path
 
 import harness
+from gateway import ticketed
 from harness import Broken, Cluster, run, until
 
 SEQUENCERS = [f"sequencer-{n}" for n in range(4)]
@@ -117,7 +118,8 @@ def scenario():
     c = Cluster({"registrar": 1, "bank-a": 1, "bank-b": 1}, sequencers=4)
     c.up()
     buyer = Gateway(c, "bank-a")
-    c.cli("offer", "deliver", "100", "XS1", "--to", "bank-a", "--reference", "S-1", "--settle-from", day(), "--settle-by", day(1), "--as", "bank-b")
+    sale = ["offer", "deliver", "100", "XS1", "--to", "bank-a", "--reference", "S-1", "--settle-from", day(), "--settle-by", day(1), "--as", "bank-b"]
+    c.cli(*sale)
     buyer.put(purchase := sese023("P-1", "bank-a", "bank-b", "RECE", 100, day()))
     assert until(lambda: buyer.got("sese.024", "<Mtchd"), 20)
     time.sleep(2)
@@ -129,12 +131,14 @@ def scenario():
     if CONTROL:
         buyer.start()
         assert until(lambda: buyer.got("sese.024", "VOID"), 30), buyer.log()
+    c.cli(*sale)
+    c.cli("offer", "receive", "100", "XS1", "--from", "bank-b", "--reference", "P-1", "--settle-from", day(), "--settle-by", day(1), "--as", "bank-a")
     c.fund("bank-b", 100, "XS1", "registrar")
     assert until(lambda: c.balance("bank-a", "XS1") == 100, 40)
     if not CONTROL:
         buyer.start()
     assert until(lambda: len(buyer.got("sese.025")) == 2, 30), buyer.log()
-    buyer.put(purchase)
+    buyer.put(ticketed(c, purchase))
     time.sleep(3)
     if booked(buyer) != 100:
         order = ["VOID" if "VOID" in it else re.search("<MsgDefIdr>(.{8})", it).group(1) for it in buyer.got("")]

@@ -35,8 +35,9 @@ def scenario() -> str:
     c.start(*others)
     go_on_from_the_copies(c)
     instruct("bank-b")
-    if not until(lambda: c.processes["bank-a"].poll() is not None and "VERSION_MISMATCH" in c.log("bank-a"), 30):
-        raise Broken(f"the earlier release has not stopped: {c.health('bank-a')} {c.log('bank-a')[-400:]}")
+    if not until(lambda: "VERSION_MISMATCH" in c.health("bank-a").get("alarms", ()), 30) or c.becomes_ready("bank-a", 5):
+        raise Broken(f"the earlier release has not stopped: {c.health('bank-a')}")
+    c.kill("bank-a", number=signal.SIGTERM)
     c.up("bank-a")
     c.fund("bank-a", 100)
     if until(lambda: c.balance("bank-b") == 100, 15):

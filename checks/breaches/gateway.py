@@ -41,6 +41,8 @@ def headed(id: str, definition: str, document: str) -> str:
 
 def ticketed(c: harness.Cluster, message: str) -> str:
     """The message as a bank sends it once it has been told of the resumption."""
+    if not c.ticket:
+        return message
     if "<AppHdr" not in message:
         message = headed(f"T-{time.time_ns()}", message.partition("tech:xsd:")[2].partition('"')[0], message)
     return message.replace("</MsgDefIdr>", f"</MsgDefIdr><BizSvc>ticket.{c.ticket}</BizSvc>", 1)

@@ -26,6 +26,8 @@ A cancelled id is used up, so that destroys confirmed instructions after two dis
 All that is left is equal, so a restored node must act alike in both. A heartbeat in the store would stop at the same moment in each. So any rule either withholds the confirmation or withdraws consent without cause, and those are the two remedies.
 Another model checked that by reading, and **it stands.** A copy at the other members would only add their disks to those that must be lost.
 
-**Which tests show it.** Expected failures in `crates/sequencer/src/tests/deposed.rs`, for governance, and in `crates/participant-node/src/mirror/tests.rs`, for a retraction.
+**How it ended.** `resume-log` now [freezes all consent](../freezing-after-a-resumption.md). That is the second remedy, but it destroys nothing, since an owner can give the same id again. For governance it is [a limit, with a proof](../what-a-member-cannot-get-back.md).
+
+**Which tests show it.** `a_revoked_mandate_allows_nothing_though_no_disk_and_no_backup_has_its_revocation`, and the one that the proof names.
 
 **A lead beside it** does not occur. A repetition that meets a `Problem` stays owed, by a reading of `Repetitions::repeat`.

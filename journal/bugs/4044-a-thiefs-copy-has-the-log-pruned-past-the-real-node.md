@@ -1,6 +1,6 @@
 # 4044: a thief's copy has the log pruned past the real node
 
-**This bug is open.** An independent, model-run test of the operator's tools found it.
+**This is a limit, with [a proof](../what-a-member-cannot-get-back.md).** An independent, model-run test of the operator's tools found it.
 
 **How it shows.** A copy of a node runs with its stolen keys. The real node is stopped, and started again after a rotation. Its sound store is older than the log, and only the thief's backup reaches that.
 
@@ -10,7 +10,7 @@
 
 **What to do.** Keep the real node running until the rotation. Otherwise vouch for the thief's backup, and reconcile.
 
-**Which test shows it.** The script 4044.
+**Which test shows it.** The script 4044, which asserts that the node waits and says why.
 
 **A second reading,** by a model that had not written the argument. **It stands, with one step added.** In the script both processes run for a moment, and the copy has an empty disk, so a rule might go by either.
 So it was also run with the real node stopped first, and its disk copied with its keys. It ended in the same way. There the sequencers see an ordinary restart, and the copy has every secret and byte that the node has.

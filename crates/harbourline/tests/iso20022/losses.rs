@@ -224,7 +224,6 @@ async fn a_party_gets_what_it_has_missed_while_the_token_lacked_it() {
     use_profile(wide);
     bank.restart();
     crate::support::trading::trust(test.cluster(), "bank-a", "central-bank", &["EUR"]).await;
-    trust(test.cluster(), "bank-a", "central-bank", &["EUR"]).await;
     run(&test, "issue 400 EUR --to pension-fund --as central-bank");
     bank.expect("camt.054", &["pension-fund", ">4.00<"]).await;
     bank.collect();
