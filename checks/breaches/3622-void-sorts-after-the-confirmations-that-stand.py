@@ -132,7 +132,10 @@ def scenario():
         buyer.start()
         assert until(lambda: buyer.got("sese.024", "VOID"), 30), buyer.log()
     c.cli(*sale)
-    c.cli("offer", "receive", "100", "XS1", "--from", "bank-b", "--reference", "P-1", "--settle-from", day(), "--settle-by", day(1), "--as", "bank-a")
+    frozen = c.call("bank-a", "offer", party="bank-a", reference="P-1")
+    terms = {key: frozen[key] for key in ("party", "reference", "direction", "counterparty", "instrument", "quantity", "settle_by")}
+    thawed = c.call("bank-a", "make-offer", settle_date=day(), **terms)
+    assert "error" not in thawed, thawed
     c.fund("bank-b", 100, "XS1", "registrar")
     assert until(lambda: c.balance("bank-a", "XS1") == 100, 40)
     if not CONTROL:
