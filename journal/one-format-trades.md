@@ -45,7 +45,7 @@ Format 6 mends the offers of twins that drifted under format 5, by a census and 
 
 ## How it is tested
 
-No build can write the business of an earlier format any more, which took the ground from under about 45 tests on the simulator's stage. The released source recorded three things first.
+No build can write the business of an earlier format any more, which took the ground from under dozens of tests on the simulator's stage. The released source recorded three things first.
 
 - **35 whole simulated runs** of formats 4 to 6, in 4.9 MB, which replay in about 2 s to the same votes and rows. They were chosen greedily from 245 runs, to cover 305 features: kinds of notice under each format, and what the simulator's tally had exercised. The released code made the digests of 26. The first replay told a node after each rewind that the log's head was at zero, so in the nine runs with rotated keys or hidden legs it searched for ever. Their digests were made after that was mended, by code that reproduced the other 26 and had changed no rule that they use.
 - **The stage's log at the moment of `govern upgrade`,** in each test that crossed one, under both formats 5 and 6. Those tests now begin there.
@@ -53,8 +53,19 @@ No build can write the business of an earlier format any more, which took the gr
 
 A wrong guess: that the saved clusters could upgrade with no member running. They were saved three years before they are opened, and after two hours the sequencers want members to confirm the time. A real stop is far shorter.
 
+## What the stop costs
+
+These runs had the optimised release of format 6 and a debug build of format 7, on four cores of a machine that was busy with other work.
+
+| run | from the stop to the next commit |
+| --- | --- |
+| Every node restarts, and one member has 100,000 open offers. Three runs | 1.7, 1.7 and 2.2 s, of which 0.7, 0.7 and 0.4 s came after the order |
+| Six machines, the member's under `--previous`, with an empty book. One run | 1.3 s |
+
+The release's command line, feed and gateway then worked against the upgraded saved cluster, in one run of some thirty commands.
+
 ## What went
 
-Rust's `releases.rs` and Java's `Need.java`, with the probe of a node's format, and Python's dropping of a field that a node does not know. The whole `node.toml` in an update, with the note of the format that chose it. The check of the sequencers' builds in `resume-log`. The receipts' version for format 5. Twenty scripts of mixed builds. That is about 450 lines of product code, and 1,900 of tests and scripts.
+Rust's `releases.rs` and Java's `Need.java`, with the probe of a node's format, and Python's dropping of a field that a node does not know. The whole `node.toml` in an update, with the note of the format that chose it. The check of the sequencers' builds in `resume-log`. The receipts' version for format 5. Twenty scripts of mixed builds.
 
 Deleting the probe has a cost. A library of this build no longer protects its caller from a node of format 4 or 5, which passes over a gRPC field that it does not know. Asking every node once was considered, but it adds a call before a connection's first change, which a hold could then wait behind. Nodes from format 6 on refuse such a field, and the guide has older ones replaced first.

@@ -39,12 +39,8 @@ pub enum Feature {
     StoredProtocol,
     /// Each upload of a backup's part has a name of its own, which the catalog records.
     UniquePartNames,
-    /// A replica that vouches for another says without which it has seen the log go on, and which witness it has heard.
-    WitnessedAbsence,
     /// Each write to a sequencer's log says how far that was synced before it.
     SyncedThrough,
-    /// Replicas tell their leader of the members that cannot reach it, and it gives way.
-    UnreachedLeader,
     /// Signatures on a retirement, or on one name's reference data, go stale as those on other changes do.
     StaleSignatures,
     /// Twins name an offer by what is the same at both.
@@ -93,9 +89,7 @@ impl Feature {
             Self::DirectoryRows => Version(5),
             Self::SharedExpiry => Version(5),
             Self::SuspensionObstacles => Version(5),
-            Self::WitnessedAbsence => Version(6),
             Self::SyncedThrough => Version(6),
-            Self::UnreachedLeader => Version(6),
             Self::StaleSignatures => Version(6),
             Self::StableOffers => Version(6),
             Self::StandingCoordinations => Version(6),

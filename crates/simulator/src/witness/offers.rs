@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use base::version::Feature;
 use ledger::{
     InstructionState as State, Instrument, Obstacle, Offer, OfferFilter, OfferStatus, Offset,
     Outcome, Party, Reference, SettleFrom, TradeKey, Update,
@@ -132,8 +131,7 @@ impl Record {
             };
             let end = last(life);
             // No copy of a change takes effect after the desk's last answer.
-            let is_ordered = env.witness.log.start_of(Feature::OrderedChanges) < life[0].offset
-                && !env.witness.log.has_had_a_disaster();
+            let is_ordered = !env.witness.log.has_had_a_disaster();
             // A deadline that was given as a date follows that day's close.
             let settings = |it: &OfferStatus| {
                 let deadline = it.controls.until.date().ok_or(it.settle_by);

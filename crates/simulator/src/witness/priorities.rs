@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use base::version::Feature;
 use ledger::{
     InstructionState as State, InstructionStatus, Instrument, Leg, LegKind, Obstacle, Offset,
     Party, Priority,
@@ -22,8 +21,6 @@ use crate::tally::Group;
 struct Shown {
     instructions: Vec<InstructionStatus>,
     balances: BTreeMap<Instrument, u64>,
-    /// The ledger has been upgraded to a format that keeps the order.
-    is_bound: bool,
 }
 
 pub fn judge(env: &mut Environment) -> Checked {
@@ -76,7 +73,6 @@ impl Shown {
             Ok(Self {
                 instructions: snapshot.instructions(&query, &|_| false)?.0,
                 balances: balances.map(|it| (it.instrument, it.amount)).collect(),
-                is_bound: core.context().protocol().allows(Feature::Standing),
             })
         };
         read().map_err(|error: CallError| Breach(error.to_string()))
@@ -87,7 +83,7 @@ impl Shown {
         let (own, others): (Vec<_>, Vec<_>) =
             self.instructions.iter().partition(|it| settled.iter().any(|own| own.key == it.key));
         let mut count = 0;
-        for (instrument, balance) in self.balances.iter().filter(|_| self.is_bound) {
+        for (instrument, balance) in &self.balances {
             let account = (party, instrument);
             let paid = outflow(account, settled.iter().flat_map(|it| &it.legs), true);
             let payers = own.iter().filter(|it| outflow(account, it.legs.iter(), false) > 0);

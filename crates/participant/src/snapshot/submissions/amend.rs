@@ -11,7 +11,6 @@ use crate::state::schema::Timing;
 impl LedgerSnapshot<'_> {
     pub(crate) fn amendable(&self, party: &Party, key: &TradeKey) -> Answer<MatchState> {
         self.check_hosts(party)?;
-        self.check_allows_controls()?;
         let match_state = MatchState::read(self.db, &(party.clone(), key.clone()))?;
         let match_state =
             match_state.filter(|it| !it.life.is_closure()).ok_or_else(|| unknown(party, key))?;
@@ -46,22 +45,6 @@ impl LedgerSnapshot<'_> {
             .check_new_deadline_of(self.instruction(party, key, &|_| false)?.controls, amendment)?)
     }
 
-    pub(crate) fn check_allows_controls(&self) -> Result<(), Problem> {
-        if self.context.protocol().allows(base::version::Feature::Controls) {
-            return Ok(());
-        }
-        let what =
-            "Dates, holds, priorities, netting and amendments work only after `govern upgrade`";
-        Err(Problem::new(Code::InvalidRequest, what))
-    }
-
-    /// Whether a change of deadline takes its allegement along. If the node failed before it sent that, the others
-    /// would go by the old one.
-    pub(crate) fn must_allege(&self, old: Offset, new: Offset) -> bool {
-        old < new
-            || new < old && self.context.protocol().allows(base::version::Feature::BusinessDates)
-    }
-
     /// It is urgent only if it takes consent back, or is for no call but for a lost history.
     pub(crate) fn amendment(
         &self,
@@ -74,9 +57,8 @@ impl LedgerSnapshot<'_> {
         let amendment = Amendment { if_revision: Some(controls.revision), ..*amendment };
         let own = Notice::Amendment { party: party.clone(), key: key.clone(), amendment, barrier };
         let mut notices = vec![(self.context.me(), own.clone())];
-        if let Some((side, new)) =
-            side.as_ref().zip(amendment.settle_by.filter(|it| self.must_allege(end, *it)))
-        {
+        // A new deadline takes its record along. If the node failed before it sent that, the others would go by the old one.
+        if let Some((side, new)) = side.as_ref().zip(amendment.settle_by.filter(|it| *it != end)) {
             let timing = Timing::of(amendment.apply(controls), Offset::MAX);
             let term = Term::SettleBy(new);
             notices.extend(self.open_record(side, match_state, term, timing)?);

@@ -1,6 +1,5 @@
 //! The messages that make an offer, change it, tell its counterparty of it and release a part of it.
 
-use base::version::Feature;
 use ledger::{Code, Offer, Offset, Party, Problem, Reference, Term};
 use rand::CryptoRng;
 use stream::{DedupKey, MemberId, Submission};
@@ -9,15 +8,11 @@ use crate::Notice;
 use crate::matching::{MatchState, deliverable, may_release_at_once};
 use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
-use crate::state::schema::{OFFERS, OfferId, OfferKey, OfferName, OfferRecord, Timing};
+use crate::state::schema::{OFFERS, OfferId, OfferKey, OfferRecord, Timing};
 
 impl LedgerSnapshot<'_> {
     pub(crate) fn check_offer(&self, offer: &Offer) -> Result<(), Problem> {
         self.check_hosts(&offer.terms.party)?;
-        if !self.context.protocol().allows(Feature::Offers) {
-            let what = "Offers need the ledger's upgrade to format 5, which its governors make";
-            return Err(Problem::new(Code::InvalidRequest, what));
-        }
         offer.check()?;
         let legs = offer.terms.legs(0, offer.terms.quantity.get());
         legs.iter().flatten().try_for_each(|leg| self.context.directory.confirmers(leg).map(drop))
@@ -88,7 +83,7 @@ impl LedgerSnapshot<'_> {
             change.is_cancel_requested != record.is_cancel_requested && record.is_bound();
         let told = (changed.owes_advice() || has_new_stance).then(|| changed.disclosure());
         let mut others = Vec::from_iter(told.map(|_| self.advice(&changed)).transpose()?);
-        if self.must_allege(record.offer.settle_by, changed.offer.settle_by) {
+        if record.offer.settle_by != changed.offer.settle_by {
             others.extend(self.allegement_of(&changed)?);
         }
         let whole = self.notices(
@@ -122,20 +117,11 @@ impl LedgerSnapshot<'_> {
             return Ok(None);
         };
         let told = record.disclosure();
-        let name = self.stable_name(&record);
-        let own = match name.clone() {
-            Some(name) => OfferNotice::AdvisedByName { name, told },
-            None => OfferNotice::Advised { key: key.clone(), told },
-        };
-        let own = (self.context.me(), own.into());
-        let subject = ("advice", subject(key, &name), record.told_at, told);
+        let name = (record.offer.terms.party.clone(), record.offer.reference.clone());
+        let own =
+            (self.context.me(), OfferNotice::AdvisedByName { name: name.clone(), told }.into());
+        let subject = ("advice", name, record.told_at, told);
         Ok(Some(self.notices([own, self.advice(&record)?], &subject, Offset::MAX)?))
-    }
-
-    /// `None` while the protocol names an offer by its number.
-    fn stable_name(&self, OfferRecord { offer, .. }: &OfferRecord) -> Option<OfferName> {
-        let is_allowed = self.context.protocol().allows(Feature::StableOffers);
-        is_allowed.then(|| (offer.terms.party.clone(), offer.reference.clone()))
     }
 
     fn advice(&self, record: &OfferRecord) -> Answer<(MemberId, Notice)> {
@@ -164,17 +150,6 @@ impl LedgerSnapshot<'_> {
         notices.push(self.contribute(&side, (life.term, life.controls()), rng)?);
         Ok(Some(notices))
     }
-}
-
-/// What stands for an offer in a tag, so that twins give one message one tag.
-fn subject<'a>(key: &'a OfferKey, name: &'a Option<OfferName>) -> impl serde::Serialize {
-    #[derive(serde::Serialize)]
-    #[serde(untagged)]
-    enum Subject<'a> {
-        Number(&'a OfferKey),
-        Name(&'a OfferName),
-    }
-    name.as_ref().map_or(Subject::Number(key), Subject::Name)
 }
 
 /// Rival offers of one party and reference have one subject, so that only one is sequenced.

@@ -249,7 +249,6 @@ impl LedgerSnapshot<'_> {
         self.check_issues(&instruction)?;
         if !controls.is_default() {
             controls.check(term)?;
-            self.check_allows_controls()?;
         }
         self.context.directory.host(&instruction.key.submitter)?;
         for leg in &instruction.legs {
@@ -294,7 +293,6 @@ impl LedgerSnapshot<'_> {
         let controls = Controls { netting, until, ..Controls::default() };
         if !controls.is_default() {
             controls.check(term)?;
-            self.check_allows_controls()?;
         }
         for side in &coordination.sides {
             self.context.directory.host(side)?;

@@ -8,7 +8,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use base::version::Feature;
 use stream::MemberId;
 
 use crate::Now;
@@ -118,7 +117,6 @@ impl Replica {
         let members = Vec::from_iter(seeking.map(|(member, _)| *member));
         if let Some(leader) = self.consensus.fresh_leader()
             && !members.is_empty()
-            && self.history.protocol().allows(Feature::UnreachedLeader)
         {
             self.consensus.consult(now, leader, Consultation::Seekers(members));
         }
