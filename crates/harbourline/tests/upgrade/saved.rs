@@ -20,9 +20,8 @@ const SAVED_HOST: &str = "127.4.4.4";
 const PROSE: [&str; 2] = ["message", "text"];
 /// The openings of the days on which formats 5 and 6 were saved, which have closed since.
 const DAYS_OF_SAVING: [&str; 2] = ["1704844800000000", "1704931200000000"];
-/// The open trades in which a side other than the coordinator allows netting, and when it alleged.
-const OPTED_IN: [(&str, u64); 2] =
-    [("dated", 1_704_853_929_328_281), ("held", 1_704_853_929_205_858)];
+/// The open trades in which a side other than the coordinator allows netting.
+const OPTED_IN: [&str; 2] = ["dated", "held"];
 /// The offer that was left open on each of those days, and its instructions.
 const LEFT_OPEN: [(&str, &str); 3] = [
     ("reference", "S/205"),
@@ -120,7 +119,7 @@ impl Saved {
             if self.format == 5
                 && let Some(upgraded_at) = self.upgraded_at.get()
             {
-                backdate_opt_in(&mut now, upgraded_at);
+                backdate_allegements(&mut now, &before, upgraded_at);
                 note_moved_dates(&mut before, &mut now, words.starts_with("updates"));
             }
             if self.format == 6 && words.starts_with("updates") {
@@ -163,23 +162,25 @@ fn await_the_next_day(line: &mut Value) {
     line["waiting_for"].as_array_mut().unwrap().push(json!({ "kind": kind }));
 }
 
-/// After the upgrade, a side that allows netting alleges again to tell its coordinator so. Only the offset differs.
-fn backdate_opt_in(answer: &mut Value, upgraded_at: u64) {
-    if let Some(instructions) = answer.get_mut("instructions").and_then(Value::as_array_mut) {
-        instructions.iter_mut().for_each(|it| backdate_opt_in(it, upgraded_at));
+/// After the upgrade from format 5, a side alleges again if it allows netting, or if its day has moved. Only the offset differs.
+fn backdate_allegements(now: &mut Value, before: &Value, upgraded_at: u64) {
+    if let Some(instructions) = now.get_mut("instructions").and_then(Value::as_array_mut) {
+        let pairs = instructions.iter_mut().zip(before["instructions"].as_array().unwrap());
+        pairs.for_each(|(now, before)| backdate_allegements(now, before, upgraded_at));
     }
-    let Some(list) = answer.get_mut("allegements").and_then(Value::as_array_mut) else { return };
+    let Some(list) = now.get_mut("allegements").and_then(Value::as_array_mut) else { return };
     let offset = |it: &Value| it["offset"].as_u64().unwrap();
-    for (id, at) in OPTED_IN {
-        if let Some(place) =
-            list.iter().position(|it| it["trade_id"] == id && it["from"] == "broker")
-        {
-            assert!(list.is_sorted_by_key(offset), "{list:?}");
-            let it = &mut list[place];
-            assert!(offset(it) == at || offset(it) >= upgraded_at, "{it}");
-            it["offset"] = at.into();
-            list.sort_by_key(offset);
-        }
+    let was_sorted = list.is_sorted_by_key(offset);
+    for it in list.iter_mut().filter(|it| offset(it) >= upgraded_at) {
+        let opts_in = it["from"] == "broker" && OPTED_IN.iter().any(|id| it["trade_id"] == *id);
+        let date = it["settle_from"].to_string();
+        assert!(was_sorted && (opts_in || MOVED_OPENINGS.iter().any(|it| it.1 == date)), "{it}");
+        let is_same = |saved: &&Value| ["trade_id", "from"].iter().all(|name| saved[name] == it[name]);
+        let saved = before["allegements"].as_array().unwrap().iter().find(is_same).unwrap();
+        it["offset"] = saved["offset"].clone();
+    }
+    if was_sorted {
+        list.sort_by_key(offset);
     }
 }
 
@@ -195,11 +196,12 @@ fn is_left_open(line: &Value) -> bool {
     LEFT_OPEN.iter().any(|(field, name)| line[field] == *name)
 }
 
-/// The upgrade from format 5 has each open date follow its day. A stream gains only those moves.
+/// The upgrade from format 5 has each open date follow its day. A stream gains only those moves:
+/// for each, that of its own side, and that of the other once it has alleged again.
 fn note_moved_dates(before: &mut Value, now: &mut Value, is_stream: bool) {
     if is_stream {
         let gained = take_gains(before, now);
-        assert!(gained.len() <= MOVED_OPENINGS.len(), "{gained:?}");
+        assert!(gained.len() <= 2 * MOVED_OPENINGS.len(), "{gained:?}");
         for gained in gained {
             let kind = gained["waiting_for"][0]["kind"].as_str();
             assert!(matches!(kind, Some("date" | "KIND_DATE")), "{gained}");
