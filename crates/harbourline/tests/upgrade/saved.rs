@@ -175,7 +175,8 @@ fn backdate_allegements(now: &mut Value, before: &Value, upgraded_at: u64) {
         let opts_in = it["from"] == "broker" && OPTED_IN.iter().any(|id| it["trade_id"] == *id);
         let date = it["settle_from"].to_string();
         assert!(was_sorted && (opts_in || MOVED_OPENINGS.iter().any(|it| it.1 == date)), "{it}");
-        let is_same = |saved: &&Value| ["trade_id", "from"].iter().all(|name| saved[name] == it[name]);
+        let is_same =
+            |saved: &&Value| ["trade_id", "from"].iter().all(|name| saved[name] == it[name]);
         let saved = before["allegements"].as_array().unwrap().iter().find(is_same).unwrap();
         it["offset"] = saved["offset"].clone();
     }
