@@ -61,6 +61,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Spans of contracts](spans-of-contracts.md) | A row holds 1, 32 or 1,024 like contracts, so an issue of 100,000 is about 300 rows. | current |
 | [Rights, totals, and revoking all](rights-and-totals.md) | A mandate names its rights and may limit its total, and one grantor's changes are a compare-and-set through the log. | current |
 | [No hidden mandates](no-hidden-mandates.md) | An issuer's node takes a change of mandates only if the sequencer has checked that the grantor's node gets the same ciphertext. | current |
+| [A mandate's count does not hang on its expiry](a-mandates-count.md) | What has been used of a total stays used until the mandate is renewed, revoked or lapses. | current |
 
 ### Instructions
 
@@ -78,6 +79,13 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [The ISO 20022 gateway](the-iso-20022-gateway.md) | An ordinary client with a transactional outbox, whose reader drops no element unseen. | current |
 | [Offers](offers.md) | Only the receiver's node matches offers, and ordinary instructions settle them. | current |
 | [Trades that fall due together](trades-that-fall-due-together.md) | Waiting instructions take their turns at a pace that follows the ledger's own delay. | current |
+| [A batch names its absentees](a-batch-names-its-absentees.md) | When the mediator cuts a netting batch off, it tells the agent whose votes were missing, and the agent keeps those members' trades apart from all others for a while. | current |
+| [A date is stored as a date](a-date-is-stored-as-a-date.md) | Calls, notices and rows say whether a time was given as a date, a span or an offset. | current |
+| [A date that has begun keeps its statement](a-date-that-has-begun-keeps-its-statement.md) | No calendar may change the date of an offset that has passed, and an expiry is a fail of one day only. | current |
+| [A change is judged by what its caller saw](judging-a-change.md) | One function decides every amendment, request to cancel and grant, from the request's `as_of` or `if_revision` and from stored rows. | current |
+| [One record for each side](one-record-for-each-side.md) | A node tells the others of its party's side in one record, which is sent whole, replaces any of a lower revision, and is never dropped. | current |
+| [`PENDING` means sequenced](pending-means-sequenced.md) | A call is answered `PENDING` only once the log has what it handed in, and a coordination that must wait for its sides is logged, so that either twin sees it through. | current |
+| [Priorities go by sums](priorities-by-sums.md) | A low payment spends only what is left after all normal ones that are matched, due and not held, as every payment already did after the high ones. | current |
 
 ### The sequencer
 
@@ -107,6 +115,13 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Growing to four or six sequencers](growing-the-sequencers.md) | A ledger grows by changing only its settings and starting the new replicas empty. | current |
 | [The quorum rule](quorum-rule.md) | A replica that has started rejoins while others are away, if enough of those that kept running answer it. | current |
 | [Marking replicas out](marking-replicas-out.md) | A bare majority of three or five binds itself on its disks, and then survives a restart or a pause. A wider draft was unsafe, and is kept as [a patch](marking-replicas-out.patch). | taken back for [bug 1380](bugs/1380-a-roster-outlived-its-release.md), and kept as [a second patch](marking-replicas-out-on-disk.patch) |
+| [A cold start is one unanimous election](a-cold-start-is-one-election.md) | Once most sequencers have started, all stop and vote for the latest stamp on any disk, and nothing is served until a leader's own stamp is committed. | current |
+| [Freezing consent after a resumption](freezing-after-a-resumption.md) | When `resume-log` gives up history, every open instruction, offer and mandate is frozen until its owner gives it again, and every later change must name a random ticket. | current |
+| [Odd counts of sequencers are only for tests](odd-counts-only-for-tests.md) | `init` founds three or five sequencers only if the consortium's file begins with `for_tests = true`. | current |
+| [Rewinding a stranded node](rewinding-a-stranded-node.md) | Nothing was built: a stranded node still waits, and 4496, 4497 and 942 stay open. | current |
+| [Syncing before telling](syncing-before-telling.md) | A participant now syncs how far it has read before it tells a client of a change, so that a kill or a loss of power cannot make it vouch for a log that lacks that change. | current |
+| [What a member cannot get back](what-a-member-cannot-get-back.md) | Four known issues of the members become stated limits, since no rule can do better. | current |
+| [What no rule can tell apart](what-no-rule-can-tell-apart.md) | Thirteen known issues of the sequencers become stated limits, since for each a harmless run and a lossy run leave the same bytes within reach. | current |
 
 ### The archive and the object store
 
@@ -166,6 +181,8 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Hostile members](hostile-members.md) | A sender may be only 512 envelopes ahead of each recipient, since one member's flood could otherwise stop the ledger. | partly replaced by [starved machines](starved-machines.md) |
 | [Quotas](quotas.md) | The leader holds each member to a leaky bucket that follows from the log, and requests pay for the votes that answer them. | current |
 | [Proposals that outlast each other](proposals-that-outlast-each-other.md) | A change of the registry voids only the proposals that conflict with it. | current |
+| [A default quota for ordinary members](a-default-quota-for-ordinary-members.md) | The default quota is now 2 MiB a second with a burst of 16 GiB, a busy member names its own, and no burst is too small for its overdraft. | current |
+| [Two limits with proofs](two-limits-with-proofs.md) | That the sequencer can tell a revocation (891), and that a waiver waits for a silent member (892), are limits and no longer known issues. | current |
 
 ### Clients and the API
 
@@ -190,6 +207,8 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Two roles in one notice](two-roles-in-one-notice.md) | A coordinator that is also a side logs one notice if its two calls arrive together. | current |
 | [Importing positions](importing-positions.md) | Opening positions are imported from a file through the public API, with the consent of their holders. | current |
 | [Rows are counted](rows-are-counted.md) | A CSV file with a cell of several lines is read only if its user gives the number of rows. | current |
+| [ISO reports of every trade](iso-reports-of-every-trade.md) | The gateway now reports instructed and submitted trades, issues and redemptions as it does offers: with a sese.025 for each leg of securities, with their payment in semt.017, and in semt.018 while they are open. | current |
+| [The ledger keeps what the gateway needs](the-ledger-keeps-what-the-gateway-needs.md) | An offer now has a private note, in which the ISO 20022 gateway keeps what it was told, and an offer without a date goes by a date code. | current |
 
 ### Running and upgrading
 
@@ -200,6 +219,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [What operators are shown](what-operators-are-shown.md) | Cores hand out plain numbers for their shells to count, and one code names a fault in `status`, in an alert and in the runbook. | current |
 | [One format version](format-versions.md) | One number covers every format, and a node that meets another number stays up, unready, and says so. | partly replaced by [upgrades](upgrades.md) |
 | [Upgrades](upgrades.md) | A node writes in the version that governance has put in force, and reads each object by its own, so the old binary can return until the upgrade. | current |
+| [One format trades](one-format-trades.md) | From format 7 on, a build trades only under its own format, so an upgrade has one short stop, and earlier rules serve replay alone. | current |
 
 ### The search for speed
 
@@ -226,6 +246,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [A faster CI](a-faster-ci.md) | Real clusters and simulations run in two pools under cargo-nextest, and everything else runs beside them. | current |
 | [Reshaping the tree](reshaping-the-tree.md) | A script cut the crates by layer and the modules by feature, and gave the types the field's names, with no change of behaviour. | current |
 | [A shorter manual](a-shorter-manual.md) | The manual has what its reader acts on, once, and the exact rules of a design stand in its journal entry. | current |
+| [Tests that measure no machine](tests-that-measure-no-machine.md) | Bounds on time and on overtaking are asserted in simulated time, with the limits that they had, and tests on real processes assert outcomes. | current |
 
 ## Measurements
 

@@ -104,7 +104,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4499: an import for one large issuer hangs under a token's quota](4499-an-import-for-one-large-issuer-hangs-under-a-tokens-quota.md)
 - [4502: a description with a currency and a year is refused](4502-a-description-with-a-currency-and-a-year-is-refused.md)
 
-## The ISO 20022 gateway and the feed (58)
+## The ISO 20022 gateway and the feed (60)
 
 - [286: a feed could choose a frozen host again and again](286-a-feed-kept-choosing-a-frozen-host.md)
 - [325: a feed never caught up under a quota, and waited for a frozen database for ever](325-a-feed-never-caught-up.md)
@@ -130,7 +130,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3024: a new state skipped the statements of a close](3024-a-new-state-skipped-the-statements-of-a-close.md)
 - [3026: a feed that ran during a restore doubled the books](3026-a-feed-that-ran-during-a-restore-doubled-the-books.md)
 - [3027: a pending cancellation was never answered after void](3027-a-pending-cancellation-was-never-answered-after-void.md)
-- [3030: an older feed ends when others net](3030-an-older-feed-ends-when-others-net.md) **(open)**
+- [3030: an older feed ends when others net](3030-an-older-feed-ends-when-others-net.md)
 - [3031: a foreign key stopped the feed's upgrade](3031-a-foreign-key-stopped-the-feeds-upgrade.md)
 - [3032: a feed skipped history that the other twin had](3032-a-feed-skipped-history-that-the-other-twin-had.md)
 - [3320: the gateway priced by decimals that were a second old](3320-the-gateway-priced-by-old-decimals.md)
@@ -140,7 +140,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3423: a running feed ends when a restore drops its tables](3423-a-running-feed-ends-when-a-restore-drops-its-tables.md)
 - [3424: a feed that met a restore never starts again](3424-a-feed-that-met-a-restore-never-starts-again.md)
 - [3425: the feed's repair makes a right balance wrong](3425-the-feeds-repair-makes-a-right-balance-wrong.md)
-- [3427: a new state repeats the last release's statements under new ids](3427-a-new-state-repeats-the-last-releases-statements-under-new-ids.md) **(open)**
+- [3427: a new state repeats the last release's statements under new ids](3427-a-new-state-repeats-the-last-releases-statements-under-new-ids.md)
 - [3431: a release sent again after void lifts a later hold](3431-a-release-sent-again-after-void-lifts-a-later-hold.md)
 - [3433: an outbox from before the upgrade stays open to all](3433-an-outbox-from-before-the-upgrade-stays-open-to-all.md)
 - [3434: a withdrawn cancellation stood again after `VOID`](3434-a-withdrawn-cancellation-stood-again-after-void.md)
@@ -150,22 +150,24 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3623: a void release lifted a hold from after the loss](3623-a-void-release-lifted-a-hold-from-after-the-loss.md)
 - [3629: a new state rejected a repeat whose date was a holiday](3629-a-new-state-rejected-a-repeat-whose-date-was-a-holiday.md)
 - [3632: a lost instruction forgot a hold that the gateway had not read](3632-a-lost-instruction-forgot-a-hold-that-the-gateway-had-not-read.md)
-- [3820: an instruction that precedes an undated offer does not match it](3820-an-instruction-that-precedes-an-undated-offer-does-not-match-it.md) **(open)**
+- [3820: an instruction that precedes an undated offer does not match it](3820-an-instruction-that-precedes-an-undated-offer-does-not-match-it.md)
 - [3821: a feed did not wait for the restore of its offers](3821-a-feed-did-not-wait-for-the-restore-of-its-offers.md)
 - [3862: a power cut left empty messages in the outbox](3862-a-power-cut-left-empty-messages.md)
 - [3945: with a new state, a void release lifted a later hold](3945-with-a-new-state-a-void-release-lifts-the-hold-of-a-lost-instruction.md)
 - [4025: a gateway instructed for a party that it does not serve](4025-a-gateway-instructs-for-a-party-that-it-does-not-serve.md)
 - [4206: undated offers and offers for today paired crosswise](4206-an-undated-trade-and-one-for-today-pair-crosswise-and-both-expire.md)
-- [4464: a new state confirms an open repo as a trade](4464-a-new-state-confirms-an-open-repo-as-a-trade.md) **(open)**
-- [4466: the feed records no gap for a pruned offer that never settled](4466-the-feed-records-no-gap-for-a-pruned-offer-that-never-settled.md) **(open)**
-- [4469: a new state repeats what format 5 sent after a void under new ids](4469-a-new-state-repeats-what-format-5-sent-after-a-void-under-new-ids.md) **(open)**
-- [4470: a new state takes another date for a repeat](4470-a-new-state-takes-another-date-for-a-repeat.md) **(open)**
-- [4471: an outbox of another user stays open to all](4471-an-outbox-of-another-user-stays-open-to-all.md) **(open)**
-- [4472: a new state takes a Saturday for a repeat of Monday](4472-a-new-state-takes-a-saturday-for-a-repeat-of-monday.md) **(open)**
-- [4473: with a new state, a void release under a new id lifts a hold](4473-with-a-new-state-a-void-release-under-a-new-id-lifts-a-hold.md) **(open)**
-- [4493: a node of format 5 tells no gateway of a lost hold](4493-a-node-of-format-5-tells-no-gateway-of-a-lost-hold.md) **(open)**
+- [4464: a new state confirms an open repo as a trade](4464-a-new-state-confirms-an-open-repo-as-a-trade.md)
+- [4466: the feed records no gap for a pruned offer that never settled](4466-the-feed-records-no-gap-for-a-pruned-offer-that-never-settled.md)
+- [4469: a new state repeats what format 5 sent after a void under new ids](4469-a-new-state-repeats-what-format-5-sent-after-a-void-under-new-ids.md)
+- [4470: a new state takes another date for a repeat](4470-a-new-state-takes-another-date-for-a-repeat.md)
+- [4471: an outbox of another user stays open to all](4471-an-outbox-of-another-user-stays-open-to-all.md)
+- [4472: a new state takes a Saturday for a repeat of Monday](4472-a-new-state-takes-a-saturday-for-a-repeat-of-monday.md)
+- [4473: with a new state, a void release under a new id lifts a hold](4473-with-a-new-state-a-void-release-under-a-new-id-lifts-a-hold.md)
+- [4493: a node of format 5 tells no gateway of a lost hold](4493-a-node-of-format-5-tells-no-gateway-of-a-lost-hold.md)
+- [5050: semt.017 called an instructed delivery against payment free](5050-semt-017-called-an-instructed-dvp-free.md)
+- [5051: semt.018 omitted a pending instruction](5051-semt-018-omitted-a-pending-instruction.md)
 
-## Old formats under new code (25)
+## Old formats under new code (26)
 
 - [1270: a verifier of format 4 refuses the keys that this release exports](1270-an-old-verifier-refuses-new-keys.md)
 - [1320: a hold was lost together with the upgrade](1320-a-hold-was-lost-with-the-upgrade.md)
@@ -187,13 +189,14 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4030: Python did not take a hold to a twin of format 5](4030-python-does-not-take-a-hold-to-a-twin-of-format-5.md)
 - [4041: earlier states filled the disk of an older build](4041-earlier-states-filled-the-disk-of-an-older-build.md)
 - [4046: `govern upgrade` passed over an old object server](4046-govern-upgrade-passes-over-an-old-object-server.md)
-- [4480: twins that have drifted miss a cancellation before the upgrade](4480-twins-that-have-drifted-miss-a-cancellation-before-the-upgrade.md) **(open)**
-- [4482: a build that is put back ignores a deferred hold](4482-a-build-that-is-put-back-ignores-a-deferred-hold.md) **(open)**
-- [4484: a node of format 5 passes over a library's as_of](4484-a-node-of-format-5-passes-over-a-librarys-as-of.md) **(open)**
-- [4485: a hold without an id takes no revision before the upgrade](4485-a-hold-without-an-id-takes-no-revision-before-the-upgrade.md) **(open)**
-- [4486: a restart gives a grant a false conflict before the upgrade](4486-a-restart-gives-a-grant-a-false-conflict-before-the-upgrade.md) **(open)**
+- [4480: twins that have drifted miss a cancellation before the upgrade](4480-twins-that-have-drifted-miss-a-cancellation-before-the-upgrade.md)
+- [4482: a build that is put back ignores a deferred hold](4482-a-build-that-is-put-back-ignores-a-deferred-hold.md)
+- [4484: a node of format 5 passes over a library's as_of](4484-a-node-of-format-5-passes-over-a-librarys-as-of.md)
+- [4485: a hold without an id takes no revision before the upgrade](4485-a-hold-without-an-id-takes-no-revision-before-the-upgrade.md)
+- [4486: a restart gives a grant a false conflict before the upgrade](4486-a-restart-gives-a-grant-a-false-conflict-before-the-upgrade.md)
+- [5001: the upgrade stalled a member with a large book](5001-the-upgrade-stalled-a-member-with-a-large-book.md)
 
-## Consent after a lost log (36)
+## Consent after a lost log (37)
 
 - [216: a rotation that was made again after `resume-log` aborted a sound trade](216-a-rotation-made-again.md)
 - [260: a change of mandates that was made again started a total afresh twice](260-a-total-started-afresh-twice.md)
@@ -206,7 +209,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [701: a revocation could reach the store and never the journal](701-a-revocation-was-stored-before-it-was-journalled.md)
 - [760: a node that had restarted showed a revocation before it had been kept](760-a-restarted-node-showed-a-revocation-too-soon.md)
 - [917: a lost claim of keys was not made again once its offset had been passed](917-a-lost-claim-whose-offset-was-passed.md)
-- [2001: what was taken back is lost with every copy](2001-what-was-taken-back-is-lost-with-every-copy.md) **(open)**
+- [2001: what was taken back is lost with every copy](2001-what-was-taken-back-is-lost-with-every-copy.md)
 - [2355: a hold became a cancellation after `resume-log`](2355-a-hold-becomes-a-cancellation-after-resume-log.md)
 - [2358: the ledger waited for ever for a wiped twin's word](2358-the-ledger-waited-for-a-wiped-twin.md)
 - [2650: a twin that was busy repeating was taken for absent](2650-a-busy-twin-was-taken-for-absent.md)
@@ -230,9 +233,10 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3947: a cancelled trade was a fail after a second `resume-log`](3947-a-cancelled-trade-is-a-fail-after-a-second-resume-log.md)
 - [4043: a released member was lost to a full disk](4043-a-released-member-was-lost-to-a-full-disk.md)
 - [4103: a closed statement depended on the journal of retractions](4103-a-closed-statement-depended-on-the-journal-of-retractions.md)
-- [4495: a released member that outgrows the spare room is lost](4495-a-released-member-that-outgrows-the-spare-room-is-lost.md) **(open)**
+- [4495: a released member that outgrows the spare room is lost](4495-a-released-member-that-outgrows-the-spare-room-is-lost.md)
+- [5004: cancellations made a member with a slow disk silent](5004-cancellations-made-a-member-with-a-slow-disk-silent.md)
 
-## Resuming a lost log (68)
+## Resuming a lost log (69)
 
 - [106: `resume-log` lost commits from before the offset that it named](106-resume-log-names-the-wrong-offset.md)
 - [107: `resume-log` passed over the archive](107-resume-log-passes-over-the-archive.md)
@@ -275,7 +279,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [810: a position does not say where a branch began that was started twice](810-a-branch-that-was-started-twice.md)
 - [876: `resume-log` blamed the disks of a ledger that was running](876-resume-log-blamed-sound-disks.md)
 - [896: an older copy of the object store made an order look void](896-an-older-store-made-an-order-look-void.md)
-- [898: a lone disk gives up its last commits](898-a-lone-disk-gives-up-its-last-commits.md) **(open)**
+- [898: a lone disk gives up its last commits](898-a-lone-disk-gives-up-its-last-commits.md)
 - [899: a repeated revocation undid a grant that was on its way at the order](899-a-repetition-revoked-a-later-grant.md)
 - [910: a member of a lost branch halted the log again after every order](910-a-member-halted-the-log-after-every-order.md)
 - [913: the offsets of a deposed leader's last entries were never in doubt](913-a-deposed-leaders-offsets-are-never-in-doubt.md)
@@ -299,17 +303,18 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3643: `resume-log` on a new store stranded members that had kept their disks](3643-resume-log-on-a-new-store-stranded-members.md)
 - [3840: a closed day's fail legs changed their order](3840-a-closed-days-fail-legs-changed-their-order.md)
 - [3920: a full disk was never pruned after `resume-log`](3920-a-full-disk-was-never-pruned-after-resume-log.md)
-- [4467: a close at an offset in doubt has no statement](4467-a-close-at-an-offset-in-doubt-has-no-statement.md) **(open)**
+- [4467: a close at an offset in doubt has no statement](4467-a-close-at-an-offset-in-doubt-has-no-statement.md)
 - [4496: resume-log on a new store strands a member on a new disk](4496-resume-log-on-a-new-store-strands-a-member-on-a-new-disk.md) **(open)**
 - [4497: resume-log on a new store and an old disk strands all members](4497-resume-log-on-a-new-store-and-an-old-disk-strands-all-members.md) **(open)**
+- [6200: a count of resumptions came again](6200-a-count-of-resumptions-came-again.md)
 
-## Sequencers' old disks and snapshots (53)
+## Sequencers' old disks and snapshots (54)
 
 - [102: a replaced sequencer made a second majority](102-replaced-sequencer-makes-a-second-majority.md)
 - [103: old disks went on when no witness answered](103-old-sequencer-disks-spend-cash-twice.md)
 - [121: a machine that ran on from a snapshot voted at once](121-a-snapshot-with-memory-votes-at-once.md)
 - [123: old disks that had committed a deposed leader's entries passed over the archive](123-old-disks-passed-over-the-archive.md)
-- [135: a snapshot loses a commit that no witness in reach knows of](135-a-snapshot-that-no-witness-contradicts.md) **(open)**
+- [135: a snapshot loses a commit that no witness in reach knows of](135-a-snapshot-that-no-witness-contradicts.md)
 - [136: one machine that was put back halted the log with `LOG_LOST`](136-one-snapshot-halts-the-log.md)
 - [137: a machine that was put back ended a second replica of five](137-a-snapshot-ends-a-second-replica.md)
 - [140: old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
@@ -327,7 +332,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [365: a leader stepped down while its only follower took a snapshot](365-a-leader-stepped-down-under-a-snapshot.md)
 - [383: a robbed node on an old disk asked for a backup that need not exist](383-a-robbed-node-asked-for-too-late-a-backup.md)
 - [386: a leader kept the lead for snapshots that never arrived](386-a-leader-stayed-for-snapshots-that-never-arrived.md)
-- [628: a real disk is overwritten in silence if it has not marked the commits that are lost](628-an-unmarked-commit-is-overwritten.md) **(open)**
+- [628: a real disk is overwritten in silence if it has not marked the commits that are lost](628-an-unmarked-commit-is-overwritten.md)
 - [640: sequencers that all ran on from snapshots asked no witness](640-all-machines-run-on-from-snapshots.md)
 - [723: a snapshot that was stuck in its connection kept the leader from stepping down](723-a-stuck-snapshot-kept-the-lead.md)
 - [780: four replicas of five waited for a witness](780-votes-in-touch-were-not-counted.md)
@@ -337,12 +342,12 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [820: a snapshot from the middle of the restart rule went on from old answers](820-a-snapshot-from-the-restart-rule.md)
 - [821: sequencers that were all put back by under a second asked no witness](821-all-put-back-by-a-moment.md)
 - [912: clients of old disks kept a deposed leader's last entries](912-clients-kept-a-deposed-leaders-entries.md)
-- [986: a cold start waits for every sequencer](986-a-cold-start-waits-for-every-sequencer.md) **(open)**
-- [1190: two uncommitted tails beside a retired replica halt the log](1190-deposed-tails-beside-a-retired-replica.md) **(open)**
-- [1192: an old copy of a deposed leader's disk is turned away](1192-an-old-copy-of-a-deposed-leader.md) **(open)**
-- [1330: a snapshot misled an empty disk](1330-a-snapshot-misled-an-empty-disk.md) **(open)**
+- [986: a cold start waits for every sequencer](986-a-cold-start-waits-for-every-sequencer.md)
+- [1190: two uncommitted tails beside a retired replica halt the log](1190-deposed-tails-beside-a-retired-replica.md)
+- [1192: an old copy of a deposed leader's disk is turned away](1192-an-old-copy-of-a-deposed-leader.md)
+- [1330: a snapshot misled an empty disk](1330-a-snapshot-misled-an-empty-disk.md)
 - [1332: a refill made the leader give way](1332-a-refill-made-the-leader-give-way.md)
-- [1381: a tail was passed over, and then committed](1381-a-tail-was-passed-over-and-then-committed.md) **(open)**
+- [1381: a tail was passed over, and then committed](1381-a-tail-was-passed-over-and-then-committed.md)
 - [1465: a late append ended a replica that was being refilled](1465-a-late-append-ended-a-refill.md)
 - [1466: half of the disks were put back after an election, and nothing raised the alarm](1466-half-the-disks-put-back-after-an-election.md)
 - [1491: two starved sequencers of three hear no witness](1491-starved-survivors-hear-no-witness.md)
@@ -351,13 +356,14 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [1532: a participant on an old disk deleted its anchor](1532-an-old-disk-deleted-its-anchor.md)
 - [2090: copies from before a restart went unnoticed](2090-copies-from-before-a-restart-went-unnoticed.md)
 - [2352: damage passed for a torn write](2352-damage-passed-for-a-torn-write.md)
-- [2353: a store that was away vouches for old disks](2353-a-store-that-was-away-vouches-for-old-disks.md) **(open)**
-- [3340: damage to the last write before a loss of power passed for a torn one](3340-damage-to-the-last-write-before-a-loss-of-power.md) **(open)**
+- [2353: a store that was away vouches for old disks](2353-a-store-that-was-away-vouches-for-old-disks.md)
+- [3340: damage to the last write before a loss of power passed for a torn one](3340-damage-to-the-last-write-before-a-loss-of-power.md)
 - [3341: copies from before a ledger's first start went unnoticed](3341-copies-from-before-the-first-start-go-unnoticed.md)
-- [3342: a restart waits for a node that has lost its disk](3342-a-restart-waits-for-a-wiped-node.md) **(open)**
+- [3342: a restart waits for a node that has lost its disk](3342-a-restart-waits-for-a-wiped-node.md)
 - [3642: a moved leader waited for witnesses that could not find it](3642-a-moved-leader-waited-for-witnesses-that-could-not-find-it.md)
 - [3680: a snapshot held up the event loop](3680-a-snapshot-held-up-the-event-loop.md)
-- [4441: a real disk that is back just before old ones elect is outvoted](4441-a-real-disk-is-back-just-before-an-election.md) **(open)**
+- [4441: a real disk that is back just before old ones elect is outvoted](4441-a-real-disk-is-back-just-before-an-election.md)
+- [5100: crashed members vouched for old disks](5100-crashed-members-vouched-for-old-disks.md)
 
 ## Keys, governance and bundles (85)
 
@@ -395,7 +401,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [763: a rotation during a restore stranded a node that had no record](763-a-rotation-during-a-restore-strands-a-node.md)
 - [874: `rekey-archive` took a stalled sequencer for stopped](874-a-stalled-sequencer-passed-for-stopped.md)
 - [875: keys that were in force already were reported as new](875-old-keys-were-reported-as-new.md)
-- [892: a waiver does not free a robbed node while a member withholds its answer](892-a-waiver-waits-for-a-hostile-member.md) **(open)**
+- [892: a waiver does not free a robbed node while a member withholds its answer](892-a-waiver-waits-for-a-hostile-member.md)
 - [893: a backup was promised although its voucher had been refused](893-a-backup-without-its-voucher-was-promised.md)
 - [920: a sequencer's key that had been replaced was certified again](920-a-replaced-key-was-certified-again.md)
 - [922: a repeated waiver was reported as made](922-a-repeated-waiver-was-reported-as-made.md)
@@ -429,7 +435,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3488: a first move's file overrode the second move](3488-a-first-moves-file-overrode-the-second-move.md)
 - [3628: a repeated allegement lost its date when the opening moved](3628-a-repeated-allegement-lost-its-date-when-the-opening-moved.md)
 - [3640: two sequencers that were moved during a halt never met](3640-two-sequencers-moved-during-a-halt-never-met.md)
-- [3732: an overtaken list of names undid a correction](3732-an-overtaken-list-of-names-undid-a-correction.md) **(open)**
+- [3732: an overtaken list of names undid a correction](3732-an-overtaken-list-of-names-undid-a-correction.md)
 - [3864: a move during a halt sorted before older updates](3864-a-move-during-a-halt-sorted-first.md)
 - [3865: no sequencer could be moved when none answered](3865-no-move-when-no-sequencer-answered.md)
 - [3866: new sequencers missed a renewal of the bucket's key](3866-new-sequencers-missed-a-renewed-key.md)
@@ -437,17 +443,17 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3900: a mismatched coordination blocked its correction at twins](3900-a-mismatched-coordination-blocked-its-correction.md)
 - [3921: a move during a halt could not be announced while another sequencer was away](3921-a-move-during-a-halt-could-not-be-announced.md)
 - [4040: `status` on a bundle lost a moved sequencer](4040-status-on-a-bundle-lost-a-moved-sequencer.md)
-- [4044: a thief's copy has the log pruned past the real node](4044-a-thiefs-copy-has-the-log-pruned-past-the-real-node.md) **(open)**
+- [4044: a thief's copy has the log pruned past the real node](4044-a-thiefs-copy-has-the-log-pruned-past-the-real-node.md)
 - [4045: machines that wrapped their keys at once could not open them](4045-twins-that-wrap-together-make-two-keys-of-one-label.md)
-- [4048: a mediator finds no moved sequencer](4048-a-mediator-finds-no-moved-sequencer.md) **(open)**
+- [4048: a mediator finds no moved sequencer](4048-a-mediator-finds-no-moved-sequencer.md)
 - [4221: a second move to one host stopped the first replica](4221-a-second-move-to-one-host-stopped-the-first.md)
 - [4222: the old machine ran a moved sequencer again](4222-the-old-machine-ran-a-moved-sequencer-again.md)
 - [4440: `update-bundle` skipped a moved sequencer's former neighbours](4440-update-bundle-skipped-former-neighbours.md)
 - [4462: a passing failure of a hardware token was kept until a restart](4462-a-passing-failure-of-a-hardware-token-was-kept-until-a-restart.md)
-- [4489: a payment gets a date that governance passes over](4489-a-payment-gets-a-date-that-governance-passes-over.md) **(open)**
-- [4491: a sealed trade is dropped after a rotation](4491-a-sealed-trade-is-dropped-after-a-rotation.md) **(open)**
+- [4489: a payment gets a date that governance passes over](4489-a-payment-gets-a-date-that-governance-passes-over.md)
+- [4491: a sealed trade is dropped after a rotation](4491-a-sealed-trade-is-dropped-after-a-rotation.md)
 
-## Backups, the archive and the object store (81)
+## Backups, the archive and the object store (83)
 
 - [105: an altered archive made a party show a committed trade as aborted](105-altered-archive-splits-a-trade.md)
 - [111: a backup's object that could not be read was never replaced](111-an-unreadable-part-is-never-replaced.md)
@@ -505,7 +511,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [832: a deletion that lands late takes the anchor](832-a-late-deletion-takes-the-anchor.md)
 - [833: a restart kept a full store full](833-a-restart-kept-a-full-store-full.md)
 - [850: a pruning that must delete before its marker looks like a gap](850-deleting-before-the-marker-looks-like-a-gap.md)
-- [891: the sequencer and the object store can tell that a member revokes or cancels](891-a-revocation-can-be-told-from-other-notices.md) **(open)**
+- [891: the sequencer and the object store can tell that a member revokes or cancels](891-a-revocation-can-be-told-from-other-notices.md)
 - [925: an anchor whose catalog was missing at a start was not reported](925-a-missing-anchor-is-not-reported-after-a-start.md)
 - [926: a deletion that lands late takes a part that has been stored again](926-a-late-deletion-takes-a-part-that-was-stored-again.md)
 - [928: a missing anchor that no catalog recorded was not reported after a start](928-an-anchor-that-no-catalog-records.md)
@@ -523,15 +529,17 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3405: a paused replica took its restoring twin for absent](3405-a-paused-replica-takes-its-restoring-twin-for-absent.md)
 - [3441: others spoke for a wiped node whose backup knew more](3441-others-spoke-for-a-wiped-nodes-backup.md)
 - [3681: an unanswered upload waited 17 minutes](3681-an-unanswered-upload-waited-17-minutes.md)
+- [3735: a backlog that exceeds the store's room stops trades](3735-a-backlog-exceeds-the-stores-room.md)
 - [3860: two replicas with one number deleted each other's backups](3860-two-replicas-with-one-number-deleted-backups.md)
 - [3863: the object server was stopped before the sequencers](3863-the-object-server-was-stopped-first.md)
 - [4042: a twin with a full disk never came back](4042-a-twin-with-a-full-disk-never-came-back.md)
 - [4047: `label-store` as root shut the sequencers out of the archive](4047-label-store-as-root-shuts-the-sequencers-out-of-the-archive.md)
 - [4220: earlier states left a restore no room](4220-earlier-states-left-a-restore-no-room.md)
-- [4224: ordering stays halted although the object store is back](4224-a-store-that-comes-back-does-not-end-a-bare-quorums-halt.md) **(open)**
-- [4500: altered bytes in the archive raise no alarm](4500-altered-bytes-in-the-archive-raise-no-alarm.md) **(open)**
+- [4224: ordering stays halted although the object store is back](4224-a-store-that-comes-back-does-not-end-a-bare-quorums-halt.md)
+- [4500: altered bytes in the archive raise no alarm](4500-altered-bytes-in-the-archive-raise-no-alarm.md)
+- [5086: a store that takes no more notes raised no alarm](5086-notes-failed-in-silence.md)
 
-## Dates, deadlines and statements (57)
+## Dates, deadlines and statements (61)
 
 - [781: a candidate's questions made each of its elections fail](781-a-candidate-voided-its-own-canvass.md)
 - [871: `--settle-by` passed over a time's zone](871-a-time-zone-was-passed-over.md)
@@ -542,7 +550,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [2210: a fail was no longer failing once its day left the calendar](2210-a-fail-was-no-longer-failing.md)
 - [2211: a repeat conflicted after its day was extended](2211-a-repeat-conflicted-after-its-day-was-extended.md)
 - [2213: a funded trade paused through the cut-off](2213-a-funded-trade-paused-through-the-cut-off.md)
-- [2356: a span passes for a repeat of another deadline](2356-a-span-passes-for-a-repeat-of-another-deadline.md) **(open)**
+- [2356: a span passes for a repeat of another deadline](2356-a-span-passes-for-a-repeat-of-another-deadline.md)
 - [2604: a ring was not tried behind 20,000 larger fails](2604-a-ring-was-not-tried-behind-20000-larger-fails.md)
 - [2700: a later part shrank a fail](2700-a-later-part-shrank-a-fail.md)
 - [2701: an unmatched offer was a fail](2701-an-unmatched-offer-was-a-fail.md)
@@ -574,7 +582,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3621: no statements came after a rehearsal](3621-no-statements-came-after-a-rehearsal.md)
 - [3625: a payment after the last listed day got a closed date](3625-a-payment-after-the-last-listed-day-got-a-closed-date.md)
 - [3631: a token's quota blocked an earlier deadline given as a date](3631-a-tokens-quota-blocked-an-earlier-deadline-given-as-a-date.md)
-- [3841: an empty calendar forgets a rehearsal's closed days](3841-an-empty-calendar-forgets-a-rehearsals-closed-days.md) **(open)**
+- [3841: an empty calendar forgets a rehearsal's closed days](3841-an-empty-calendar-forgets-a-rehearsals-closed-days.md)
 - [3842: a third party's deadline at the close was a fail of two days](3842-a-third-partys-deadline-at-the-close-is-a-fail-of-two-days.md)
 - [3941: an instruction for a holiday passed for a repeat](3941-a-repeat-with-a-holiday-as-its-date-is-accepted.md)
 - [3946: a date that was rehearsed twice got no second statements](3946-a-date-that-is-rehearsed-twice-gets-no-second-statements.md)
@@ -587,11 +595,15 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4007: a party with two deadlines outlived the close](4007-a-party-with-two-deadlines-outlived-the-close.md)
 - [4028: a refusal at the end of a span was not final](4028-a-refusal-at-the-end-of-a-span-was-not-final.md)
 - [4102: a match in flight over the close was missing from the buyer's fails](4102-a-match-in-flight-over-the-close-was-missing-from-the-buyers-fails.md)
-- [4104: an expiry that a node passes on late is a fail of two days](4104-an-expiry-that-a-node-passes-on-late-is-a-fail-of-two-days.md) **(open)**
-- [4321: a halt over the close makes a fail of two days](4321-a-halt-over-the-close-makes-a-fail-of-two-days.md) **(open)**
-- [4494: a cancelled trade is a fail at a replica without its record](4494-a-cancelled-trade-is-a-fail-at-a-replica-without-its-record.md) **(open)**
+- [4104: an expiry that a node passes on late is a fail of two days](4104-an-expiry-that-a-node-passes-on-late-is-a-fail-of-two-days.md)
+- [4321: a halt over the close makes a fail of two days](4321-a-halt-over-the-close-makes-a-fail-of-two-days.md)
+- [4401: a match just before the close was a fail of the seller alone](4401-a-match-just-before-the-close-was-a-fail-of-the-seller-alone.md)
+- [4494: a cancelled trade is a fail at a replica without its record](4494-a-cancelled-trade-is-a-fail-at-a-replica-without-its-record.md)
+- [5000: moving a day stalled a member with a large book](5000-moving-a-day-stalled-a-member-with-a-large-book.md)
+- [5101: a late holiday gave a payment two value dates](5101-a-late-holiday-gave-a-payment-two-value-dates.md)
+- [6500: two offers for one offset never matched](6500-two-offers-for-one-offset-never-matched.md)
 
-## Priorities and netting (34)
+## Priorities and netting (35)
 
 - [215: a larger instruction took new funds ahead of smaller ones](215-larger-instruction-jumps-the-queue.md)
 - [991: a batch with time to spare starved the trades that had none](991-a-burst-starves-other-trades.md) **(open)**
@@ -618,17 +630,18 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3500: a low payment overtook when its coordinator was back](3500-a-low-payment-overtook-when-its-coordinator-was-back.md)
 - [3501: a side that instructed later saved past the coordinator's deadline](3501-a-side-that-instructed-later-saved-past-the-coordinators-deadline.md)
 - [3660: the netting agent heard of a trade that one side kept from it](3660-the-netting-agent-heard-of-a-trade-that-one-side-kept-from-it.md)
-- [3736: a member that never votes aborts its batches](3736-a-member-that-never-votes-aborts-its-batches.md) **(open)**
+- [3736: a member that never votes aborts its batches](3736-a-member-that-never-votes-aborts-its-batches.md)
 - [3942: a priority undid that of a hold which had passed it](3942-a-hold-with-a-priority-is-undone-by-the-priority-that-it-passed.md)
 - [3944: a priority that two holds had passed was rejected](3944-a-priority-that-two-holds-have-passed-is-rejected.md)
 - [3961: a low payment overtook within 3 s of a postponement](3961-a-low-payment-overtook-within-3-s-of-a-postponement.md)
 - [4006: an extension that a pairing overtook was not told in time](4006-an-extension-that-a-pairing-overtook-was-not-told.md)
 - [4023: a batch of priorities used up the quota for holds](4023-a-batch-of-priorities-uses-up-the-quota-for-holds.md)
 - [4031: the copy of a hold replaced a later priority](4031-the-copy-of-a-hold-replaced-a-later-priority.md)
-- [4205: low payments win when hundreds fall due at once](4205-at-a-busy-opening-low-payments-take-half-of-the-cash.md) **(open)**
-- [4303: a low payment overtakes while a high one is in flight](4303-a-low-payment-overtakes-while-a-high-one-is-in-flight.md) **(open)**
+- [4205: low payments win when hundreds fall due at once](4205-at-a-busy-opening-low-payments-take-half-of-the-cash.md)
+- [4303: a low payment overtakes while a high one is in flight](4303-a-low-payment-overtakes-while-a-high-one-is-in-flight.md)
+- [5103: a restored trade was never netted](5103-a-restored-trade-is-never-netted.md)
 
-## Repeats and changes (74)
+## Repeats and changes (75)
 
 - [161: a suspension that the members had denied was never made up](161-a-denied-suspension-was-never-made-up.md)
 - [288: a revocation reported success while its mandates stood](288-a-revocation-crossed-lost-keys.md)
@@ -683,7 +696,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3700: a late hold that also extended undid an earlier deadline](3700-a-late-hold-that-also-extended-undid-an-earlier-deadline.md)
 - [3701: the Python client dropped a change's id for both twins](3701-the-python-client-dropped-a-changes-id-for-both-twins.md)
 - [3702: an id that was refused for good read as unknown](3702-an-id-that-was-refused-for-good-read-as-unknown.md)
-- [3733: a member that guesses an id learns that it has expired](3733-a-guessed-id-shows-that-it-has-expired.md) **(open)**
+- [3733: a member that guesses an id learns that it has expired](3733-a-guessed-id-shows-that-it-has-expired.md)
 - [3734: Java's `toString` shows a memo](3734-javas-to-string-shows-a-memo.md)
 - [3901: a repeat with a settle-by time replaced a coordination](3901-a-settle-by-time-replaced-a-coordination.md)
 - [3903: a retried release freed an instruction that was given again](3903-a-retried-release-freed-what-was-given-again.md)
@@ -695,17 +708,18 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4029: Java sent `close_if_refused` to a node that passed over it](4029-java-sends-close-if-refused-to-a-node-that-ignores-it.md)
 - [4200: a release in a Java exchange lifted a later hold](4200-a-release-in-a-java-exchange-lifts-a-later-hold.md)
 - [4201: a Java exchange sent a hold with a deadline last](4201-a-java-exchange-sends-a-hold-with-a-deadline-last.md)
-- [4202: a repeated grant without a total refills it](4202-a-repeated-grant-without-a-total-refills-it.md) **(open)**
+- [4202: a repeated grant without a total refills it](4202-a-repeated-grant-without-a-total-refills-it.md)
 - [4203: a repeat that hung up let another call oust a coordination](4203-a-repeat-that-hung-up-let-a-rival-in.md)
-- [4223: a repeat of a lost and cancelled instruction settles](4223-a-lost-instruction-forgets-its-cancellation.md) **(open)**
+- [4223: a repeat of a lost and cancelled instruction settles](4223-a-lost-instruction-forgets-its-cancellation.md)
 - [4300: a release behind a refused change in a Java exchange lifted a later hold](4300-a-release-behind-a-refused-change-in-a-java-exchange-lifted-a-later-hold.md)
 - [4301: a hold at the head of a Java exchange waited for every revision](4301-a-hold-at-the-head-of-a-java-exchange-waited-for-every-revision.md)
-- [4320: a release that preceded its offer lifts the offer's hold](4320-a-release-that-preceded-its-offer-lifts-the-offers-hold.md) **(open)**
-- [4463: a release behind a hold in a Java exchange lifts another's hold](4463-a-release-behind-a-hold-in-a-java-exchange-lifts-anothers-hold.md) **(open)**
-- [4483: a bare release that is delayed lifts a later hold](4483-a-bare-release-that-is-delayed-lifts-a-later-hold.md) **(open)**
-- [4487: a twin repeats a withdrawn request to cancel](4487-a-twin-repeats-a-withdrawn-request-to-cancel.md) **(open)**
+- [4320: a release that preceded its offer lifts the offer's hold](4320-a-release-that-preceded-its-offer-lifts-the-offers-hold.md)
+- [4402: a call that was turned away unguarded its repeat](4402-a-call-that-is-turned-away-unguards-its-repeat.md)
+- [4463: a release behind a hold in a Java exchange lifts another's hold](4463-a-release-behind-a-hold-in-a-java-exchange-lifts-anothers-hold.md)
+- [4483: a bare release that is delayed lifts a later hold](4483-a-bare-release-that-is-delayed-lifts-a-later-hold.md)
+- [4487: a twin repeats a withdrawn request to cancel](4487-a-twin-repeats-a-withdrawn-request-to-cancel.md)
 
-## What sides tell each other (80)
+## What sides tell each other (81)
 
 - [208: after a pause, an instruction without an expiry got 3 s](208-an-instruction-got-three-seconds.md)
 - [209: funded trades were told `EXPIRED` under overload](209-expiry-said-under-overload.md)
@@ -743,7 +757,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [2051: a pause outlasted the coordinator's deadline](2051-a-pause-outlasted-the-coordinators-deadline.md)
 - [2204: an offer that showed as unmatched could not be cancelled](2204-an-unmatched-offer-is-not-cancelled-while-the-counterparty-is-down.md)
 - [2206: cancelled offers hid a member's later allegements](2206-cancelled-offers-hide-a-members-later-allegements.md)
-- [2207: a coordinator never fetched a dropped allegement](2207-a-coordinator-never-fetches-a-dropped-allegement-so-a-ring-never-nets.md) **(open)**
+- [2207: a coordinator never fetched a dropped allegement](2207-a-coordinator-never-fetches-a-dropped-allegement-so-a-ring-never-nets.md)
 - [2208: an offer failed because its node was down](2208-an-offer-fails-because-its-node-was-down.md)
 - [2212: an extended offer never matched after the buyer's node was down](2212-an-extended-offer-can-never-match-after-the-buyers-node-was-down.md)
 - [2304: an instruction outlived its coordinator's time](2304-an-instruction-outlives-its-coordinators-time.md)
@@ -781,12 +795,13 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4003: an offer that expired unmatched ended the seller's](4003-an-offer-that-expired-unmatched-ended-the-sellers.md)
 - [4004: sides expired at a deadline that their coordinator had extended](4004-sides-expired-at-a-deadline-that-had-been-extended.md)
 - [4240: a cancellation that was passed on twice showed as an allegement](4240-a-cancellation-that-was-passed-on-twice-showed-as-an-allegement.md)
-- [4302: a refused coordination commits](4302-a-refused-coordination-commits.md) **(open)**
+- [4302: a refused coordination commits](4302-a-refused-coordination-commits.md)
 - [4322: an instruction that had been taken was reported as unavailable](4322-an-instruction-that-had-been-taken-was-reported-as-unavailable.md)
-- [4481: a cancellation that hit the wrong offer is kept](4481-a-cancellation-that-hit-the-wrong-offer-is-kept.md) **(open)**
-- [4488: a failed replica's coordination blocks its twin](4488-a-failed-replicas-coordination-blocks-its-twin.md) **(open)**
-- [4492: an issuer reserves funds until it is told of an expiry](4492-an-issuer-reserves-funds-until-it-is-told-of-an-expiry.md) **(open)**
-- [4498: a rival ousts a coordination before its call has answered](4498-a-rival-ousts-a-coordination-before-its-call-has-answered.md) **(open)**
+- [4481: a cancellation that hit the wrong offer is kept](4481-a-cancellation-that-hit-the-wrong-offer-is-kept.md)
+- [4488: a failed replica's coordination blocks its twin](4488-a-failed-replicas-coordination-blocks-its-twin.md)
+- [4492: an issuer reserves funds until it is told of an expiry](4492-an-issuer-reserves-funds-until-it-is-told-of-an-expiry.md)
+- [4498: a rival ousts a coordination before its call has answered](4498-a-rival-ousts-a-coordination-before-its-call-has-answered.md)
+- [5102: a side missed its counterparty's expiry](5102-a-side-misses-its-counterpartys-expiry.md)
 
 ## Overload and quotas (26)
 
@@ -806,7 +821,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [661: the code of an old refusal changed after 64 further overloads](661-an-old-refusal-changed-its-code.md)
 - [664: leaders that followed each other quickly kept an overload alive](664-leaders-hand-an-overload-on.md)
 - [665: a stranger over its quota made a slow leader pass for overload again](665-a-strangers-quota-and-a-slow-leader.md)
-- [890: a small quota can be exceeded by urgent submissions](890-a-small-quota-is-exceeded-by-revocations.md) **(open)**
+- [890: a small quota can be exceeded by urgent submissions](890-a-small-quota-is-exceeded-by-revocations.md)
 - [988: a storm of reconnections prolonged a restart](988-a-storm-of-reconnections.md)
 - [990: beyond capacity, next to nothing committed in time](990-goodput-collapses-beyond-capacity.md) **(open)**
 - [1144: one flood raised the ledger's level](1144-one-flood-raised-the-ledgers-level.md)
@@ -815,7 +830,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [2106: a slow uplink was taken for silence](2106-a-slow-uplink-was-taken-for-silence.md)
 - [2459: streams that had been read used up a token's budget](2459-streams-that-had-been-read-used-up-a-budget.md)
 - [3682: a burst waited for idle entries](3682-a-burst-waited-for-idle-entries.md)
-- [4540: the default quota let a member fill others' disks](4540-the-default-quota-lets-a-member-fill-others-disks.md) **(open)**
+- [4540: the default quota let a member fill others' disks](4540-the-default-quota-lets-a-member-fill-others-disks.md)
 
 ## Elections, time and links (45)
 
@@ -848,7 +863,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [683: leaders that limped handed the lead back to a replica whose entries reached nobody](683-the-lead-went-back-to-a-narrow-link.md)
 - [742: a node's first message showed the path who was calling](742-a-first-message-named-its-node.md)
 - [840: a line of the log followed the error with which a node ended](840-a-line-of-the-log-followed-the-error.md)
-- [Bugs 980 to 984: a lost site, and one more fault](980-a-lost-site-and-one-more-fault.md) **(open)**
+- [Bugs 980 to 984: a lost site, and one more fault](980-a-lost-site-and-one-more-fault.md)
 - [1191: a replica that had just started led by the clocks that it had heard](1191-a-new-run-leads-by-the-clocks-that-it-has-heard.md)
 - [1335: a very late message halted the log just after a site's loss](1335-a-late-message-just-after-a-sites-loss.md)
 - [1430: the sequencer's intake thread slept on unread sockets](1430-the-intake-thread-slept-on-unread-sockets.md)
@@ -920,11 +935,11 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [1451: a veto of a leap wore off](1451-a-veto-of-a-leap-wore-off.md)
 - [2030: the dependencies had had no full audit](2030-dependencies-have-had-no-full-audit.md)
 - [2031: a renumbered name made an honest trade malformed](2031-a-renumbered-name-made-an-honest-trade-malformed.md)
-- [2032: one member or caller can slow others](2032-one-member-can-slow-others.md) **(open)**
+- [2032: one member or caller could slow others](2032-one-member-can-slow-others.md)
 - [2033: a header that opens in two ways](2033-a-header-that-opens-in-two-ways.md)
 - [2302: a trade in flight was not listed](2302-a-trade-in-flight-was-not-listed.md)
 - [2303: an exact read listed a later account](2303-an-exact-read-listed-a-later-account.md)
-- [2357: an instructed trade exceeds the limit on contracts](2357-an-instructed-trade-exceeds-the-limit-on-contracts.md) **(open)**
+- [2357: an instructed trade exceeds the limit on contracts](2357-an-instructed-trade-exceeds-the-limit-on-contracts.md)
 - [2400: no failing status came after a restart of the node](2400-no-failing-status-came-after-a-restart-of-the-node.md)
 - [2412: cash with another name moved unreported](2412-cash-with-another-name-moved-unreported.md)
 - [2455: an exchange outlived its token](2455-an-exchange-outlived-its-token.md)
@@ -942,5 +957,5 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3861: `found` began a ledger that had run again](3861-found-began-a-ledger-again.md)
 - [3868: `reconciliation` succeeded without comparing](3868-reconciliation-succeeded-without-comparing.md)
 - [4461: a change failed as unknown while one of its tries was still out](4461-a-change-failed-as-unknown-while-one-of-its-tries-was-still-out.md)
-- [4465: an exact read omits an emptied account of lots](4465-an-exact-read-omits-an-emptied-account-of-lots.md) **(open)**
-- [4501: a token that may not read refills a total](4501-a-token-that-may-not-read-refills-a-total.md) **(open)**
+- [4465: an exact read omits an emptied account of lots](4465-an-exact-read-omits-an-emptied-account-of-lots.md)
+- [4501: a token that may not read refills a total](4501-a-token-that-may-not-read-refills-a-total.md)
