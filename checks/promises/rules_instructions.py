@@ -180,7 +180,7 @@ def alleged_in_private(books):
         yield held, (seen, "of", legs)
 
 
-@promise("I8", "A party that instructs, or coordinates with a settle-by time, has claimed the id for ever", wide=True)
+@promise("I8", "A party that instructs or coordinates has claimed the id for ever", wide=True)
 def claimed(books):
     claims, submitted = _claims(books), under_mandates(books)
     for (key, _), seen in claims.items():
@@ -212,11 +212,7 @@ def not_given_again(books):
     for (key, party), seen in _claims(books).items():
         since = min((claim["offset"] for claim in seen if claim["state"] == "EXPIRED"), default=None)
         for call in books.calls[key, party] if since else ():
-            # A coordination that is to fail at once is no instruction, and a call that does not wait is answered
-            # "as soon as the node has taken the trade". I3 holds that nothing comes of it.
-            unstored = (call["method"], call["status"], call["wait"]) == ("Coordinate", "PENDING", False)
-            unstored &= "expires_at" in call["when"]
-            if call["status"] and call["offset"] >= since and not unstored:
+            if call["status"] and call["offset"] >= since:
                 aborted = call["status"] == "ABORTED" and books.outcome(key)
                 yield call["status"] == "REFUSED" or aborted, (call, "though it had expired by", since)
 
