@@ -55,3 +55,8 @@ each counterparty that it has heard from. A trade that settles within half a sec
 ## What was deleted
 
 From the live code: `asks`, alleging on recall, the withdrawals' allowances, the opt-ins' bookkeeping, the doubting of releases, the answers to unnamed sides, and eight kinds of notice. Replay still needs those rules, so they are in `legacy/allegements.rs`.
+
+## How it was checked
+
+The scripts of 2207, 5102 and 5103 held four times running, and the 35 recorded runs of formats 4 to 6 replay to the same rows. Of 150 new combined seeds none failed on a side or a coordination.
+Eleven failed on the witness's rule for offers whose deadline is a date, which another change had outdated. The seeds named above draw differently now, so their passing proves nothing, and each of the three causes has a test on the stage.
