@@ -229,14 +229,17 @@ function Grant({ api, party, registry, mandates, onChanged }) {
         ${
           onFile?.used &&
           html`
-            <label class="choice">
+            <label class="choice boxed">
               <input
                 type="checkbox"
                 name="renew"
                 checked=${!!fields.renew}
                 onChange=${(event) => edit("renew", event.target.checked)}
               />
-              Renew it, and count the total from zero
+              <span>
+                <strong>Renew it</strong>
+                <span class="quiet">Its total then counts from zero.</span>
+              </span>
             </label>
           `
         }
