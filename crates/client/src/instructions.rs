@@ -120,7 +120,7 @@ impl Client {
 
     /// The business days, which bind the instructions that have a settlement date.
     pub async fn calendar(&self) -> Result<Calendar, Problem> {
-        self.call(v1::GetCalendarRequest {}, rpc!(get_calendar)).await?.try_into()
+        self.call(v1::GetCalendarRequest::default(), rpc!(get_calendar)).await?.try_into()
     }
 
     /// Succeeds once the instruction can never settle, and fails with
