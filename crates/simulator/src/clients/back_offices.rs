@@ -515,9 +515,11 @@ impl Clients {
         if env.witness.late_copies > 0 {
             return Some("a late copy of a change".to_owned());
         }
-        if let Some(controlled) =
-            self.treasuries.unsettled(env, nodes).unwrap_or_else(|it| Some(it.0))
-        {
+        let plain = plans.iter().map(|plan| statuses(env, nodes, &plan.key, &plan.parties));
+        let controlled = plain
+            .collect::<Checked<Vec<_>>>()
+            .and_then(|plain| self.treasuries.unsettled(env, nodes, &plain.concat()));
+        if let Some(controlled) = controlled.unwrap_or_else(|it| Some(it.0)) {
             return Some(controlled);
         }
         plans.iter().find_map(|plan| match self.is_at_rest(env, nodes, plan) {

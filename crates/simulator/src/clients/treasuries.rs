@@ -382,12 +382,22 @@ impl Treasuries {
     }
 
     /// An instruction that the nodes could take further, and have not.
-    pub(super) fn unsettled(&self, env: &Environment, nodes: &Nodes) -> Checked<Option<String>> {
+    /// The `plain` instructions of the back offices rank above a low one too.
+    pub(super) fn unsettled(
+        &self,
+        env: &Environment,
+        nodes: &Nodes,
+        plain: &[(&ParticipantNode, InstructionStatus)],
+    ) -> Checked<Option<String>> {
         if let Some(script) = self.scripts.iter().find(|it| !it.tasks.is_empty()) {
             return Ok(Some(format!("a call about {}", self.plans[script.plan].key.id)));
         }
         let all = self.shown(env, nodes)?;
-        let excused = self.book(env, &all)?.excused();
+        let mut book = self.book(env, &all)?;
+        for (node, status) in plain.iter().filter(|(at, it)| at.node.replica == 0 && is_open(it)) {
+            add_claims(&mut book, &mut Waiting { needs: Vec::new(), is_barred: true }, node, status)?;
+        }
+        let excused = book.excused();
         for (index, (plan, shown)) in self.plans.iter().zip(&all).enumerate() {
             let any = |state| shown.iter().any(|(_, it)| it.state == state);
             let mut ring = all[plan.ring.clone()].iter().flatten();
@@ -404,7 +414,8 @@ impl Treasuries {
                 let shown = Vec::from_iter(
                     shown.iter().map(|(_, it)| (&it.party, it.state, &it.waiting_for)),
                 );
-                return Ok(Some(format!("{} to settle: {shown:?}", plan.key.id)));
+                let accounts = book.accounts_of(index);
+                return Ok(Some(format!("{} to settle: {shown:?}, from {accounts:?}", plan.key.id)));
             }
         }
         Ok(None)

@@ -10,6 +10,7 @@ use ledger::{Instrument, Party, Priority};
 pub type Account = (Party, Instrument);
 
 /// What one instruction or offer has yet to pay from one account.
+#[derive(Debug)]
 pub struct Claim {
     pub account: Account,
     pub amount: u64,
@@ -55,6 +56,13 @@ impl Book {
     /// What high instructions keep from a trade that has no priority and is not in the book.
     pub fn collected(&self, account: &Account) -> u64 {
         self.claims.iter().filter(|it| it.collects_from(account)).map(|it| it.amount).sum()
+    }
+
+    /// The balance of each account that a trade pays from, and all claims on it.
+    pub fn accounts_of(&self, trade: usize) -> Vec<(Option<&u64>, Vec<&Claim>)> {
+        let accounts = self.trades[trade].needs.iter().map(|it| &self.claims[it.0].account);
+        let claims = |on: &Account| self.claims.iter().filter(|it| it.account == *on).collect();
+        accounts.map(|it| (self.balances.get(it), claims(it))).collect()
     }
 
     fn left_for(&self, claim: usize, waiting_claims: &BTreeSet<usize>) -> u64 {
