@@ -395,7 +395,12 @@ impl Treasuries {
         let all = self.shown(env, nodes)?;
         let mut book = self.book(env, &all)?;
         for (node, status) in plain.iter().filter(|(at, it)| at.node.replica == 0 && is_open(it)) {
-            add_claims(&mut book, &mut Waiting { needs: Vec::new(), is_barred: true }, node, status)?;
+            add_claims(
+                &mut book,
+                &mut Waiting { needs: Vec::new(), is_barred: true },
+                node,
+                status,
+            )?;
         }
         let excused = book.excused();
         for (index, (plan, shown)) in self.plans.iter().zip(&all).enumerate() {
@@ -415,7 +420,10 @@ impl Treasuries {
                     shown.iter().map(|(_, it)| (&it.party, it.state, &it.waiting_for)),
                 );
                 let accounts = book.accounts_of(index);
-                return Ok(Some(format!("{} to settle: {shown:?}, from {accounts:?}", plan.key.id)));
+                return Ok(Some(format!(
+                    "{} to settle: {shown:?}, from {accounts:?}",
+                    plan.key.id
+                )));
             }
         }
         Ok(None)
