@@ -129,7 +129,7 @@ def a_lost_log_freezes_what_was_held() -> str:
     assert way_on(c) < int(amendments[0]["offset"]), "the amendments were not lost"
     must(all_serve(c, 90), "not all nodes serve after the way on")
     issue(cash, "bank-a", 100)
-    deal(a, b, "kept", 10, 900)
+    deal(a, b, "kept", 10, None, by=a.instruction("bank-b", "kept")["settle_by"])
     must(until(lambda: state(a.instruction("bank-b", "kept")) == "SETTLED", 40), a.instruction("bank-b", "kept"))
     time.sleep(4)
     for twin in twins:

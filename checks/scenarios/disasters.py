@@ -26,18 +26,18 @@ def what_was_taken_back_stays_so():
         for grantee in "mallory", "central-bank", "bank-b":
             c.grant("bank-a", grantee, "EUR")
         amount = c.balance("bank-a") + 1000
-        deal(a, b, "cancelled-%d" % turn, amount, 900), deal(a, b, "kept-%d" % turn, amount + 1, 900)
+        deal(a, b, "cancelled-%d" % turn, amount, None, by=(by := ahead(900))), deal(a, b, "kept-%d" % turn, amount + 1, None, by=by)
         time.sleep(1), copy_disks(c, SEQUENCERS + twins, turn), time.sleep(2)
 
         told, is_twin_down = rng.randrange(2), rng.random() < 0.4
         is_twin_down and c.kill(twins[1 - told])
         teller = Party(c, "bank-a", told)
-        change = rng.choice([{"revoke": [{"grantee": "mallory"}]}, {"grant": [dict(grantee="mallory", instruments=["EUR"], limit=1, expires_at=FAR)]}])
+        change = rng.choice([{"revoke": [{"grantee": "mallory"}]}, {"grant": [dict(grantee="mallory", instruments=["EUR"], limit=1, expires_at=FAR)], "as_of": teller.call("offset", before_change=True)["offset"]}])
         assert "offset" in (answer := teller.call("set-mandates", grantor="bank-a", **change)), answer
         assert state(answer := teller.cancel("bank-b", "cancelled-%d" % turn)) == "CANCELLED", answer
         fates = {node: rng.choice(["runs", "restarts", "empty", "old"]) for node in twins}
         late = rng.choice([None] * 6 + twins)
-        tried.append("%s at %s%s, then %s, with %s late" % (*change, twins[told], " alone" * is_twin_down, "/".join(fates.values()), late))
+        tried.append("%s at %s%s, then %s, with %s late" % (next(iter(change)), twins[told], " alone" * is_twin_down, "/".join(fates.values()), late))
         say(tried[-1]), time.sleep(rng.choice([0, 0, 1.5]))
 
         c.kill(*[node for node in twins if node in c.processes and (fates[node] != "runs" or node == late)], *SEQUENCERS)
@@ -58,8 +58,8 @@ def what_was_taken_back_stays_so():
         must(listed and all(one["frozen"] for one in listed), tried[-1], ": not every mandate is frozen:", listed)
         c.grant("bank-a", "central-bank", "EUR")
         assert outcome(cash.pay(leg("central-bank", "bank-a", 2 * amount + 1, kind="KIND_ISSUE"), retry=True)) == "COMMITTED"
-        b.instruct("bank-b", "cancelled-%d" % turn, leg("bank-a", "bank-b", amount), settle_by=ahead(900))
-        deal(a, b, "kept-%d" % turn, amount + 1, 900)
+        b.instruct("bank-b", "cancelled-%d" % turn, leg("bank-a", "bank-b", amount), settle_by=by)
+        deal(a, b, "kept-%d" % turn, amount + 1, None, by=by)
         ends = lambda replica: [state(Party(c, "bank-a", replica).instruction("bank-b", "%s-%d" % (id, turn))) for id in ("cancelled", "kept")]
         must(until(lambda: ends(0) == ends(1) == ["PENDING", "SETTLED"], 40), tried[-1], ": the instructions are", ends(0), ends(1))
         must(c.shows("bank-b", "bank-b", "cancelled-%d" % turn) != "COMMITTED", tried[-1], ": a cancelled instruction settled")

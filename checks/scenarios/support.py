@@ -137,9 +137,9 @@ def issue(cash, owner, amount, **more):
     return int(answer["offset"])
 
 
-def deal(a, b, id, amount, seconds, coordinator=None, **more):
+def deal(a, b, id, amount, seconds, coordinator=None, by=None, **more):
     """bank-a pays bank-b by instructions."""
-    one, by, coordinator = leg("bank-a", "bank-b", amount, **more), ahead(seconds), coordinator or b
+    one, by, coordinator = leg("bank-a", "bank-b", amount, **more), by or ahead(seconds), coordinator or b
     answers = [side.instruct(coordinator.name, id, one, settle_by=by) for side in (a, b)]
     answers.append(coordinator.coordinate(id, "bank-a", "bank-b", settle_by=by))
     assert not any("error" in answer for answer in answers), answers
