@@ -1,6 +1,6 @@
 # Syncing before telling
 
-A participant now syncs how far it has read before it tells a client of a change, so that a kill or a loss of power cannot make it vouch for a log that lacks that change.
+A participant now writes down how far it has read before it tells a client of a change. A quiet node syncs that first, and a busy one within 50 ms, since syncing first every time cost far over a tenth.
 
 ## The problem
 
@@ -15,15 +15,26 @@ So a kill took its position back behind what it had reported. With old disks put
 | --- | --- |
 | Sync the store before each answer | Not built. A flush for each batch would write every row that open trades have, which today mostly never reaches the disk |
 | Sync before each vote | Not built. It puts a participant's disk into every trade, which was [5004](bugs/5004-cancellations-made-a-member-with-a-slow-disk-silent.md) |
-| A quiet node syncs a small file first. A busy one writes it first, and syncs within 50 ms | Built as `59bc50dc`. It outlasts a kill. A loss of power at every informed member still loses up to 50 ms |
-| **Every node syncs that file first** | Built as `98e916ed`, and kept. It leaves no window, and is 50 lines shorter |
+| Every node syncs a small file first | Built as `98e916ed`. It leaves no window, but cost too much |
+| **A quiet node syncs that file first. A busy one writes it first, and syncs within 50 ms** | Built as `59bc50dc`, and kept. It outlasts a kill. A loss of power at every informed member still loses up to 50 ms |
+
+The form that always syncs was to stay unless it cost the main job a tenth. Each was timed against `7a1a332c`, alternately, on an idle machine of 32 cores, with `bench --sequencers 4 --seconds 20 --contracts 2000000` in the profile `quick`. Each cell has three runs, in ms.
+
+| | median | 99th percentile | processor time for a trade |
+| --- | --- | --- | --- |
+| before | 17.7, 19.2, 16.6 | 46.9, 55.7, 36.1 | 3.13, 3.21, 3.25 |
+| always syncs first | 27.5, 63.3, 27.7 | 127.4, 123.5, 55.5 | 3.32, 3.25, 3.37 |
+| before, on a quieter host | 14.4, 13.2, 14.1 | 31.2, 27.0, 28.0 | 3.04, 2.97, 3.07 |
+| writes first | 15.1, 15.8, 15.8 | 30.8, 35.6, 31.3 | 3.12, 3.09, 3.19 |
+
+The host held the processors back most in the run with 63.3. So syncing first added over half to the median, and writing first about an eighth. The guess had been that one sync for all waiting answers would be cheap enough.
 
 The script of 5100 runs under `checks/breaches/power.py`. The release of format 6 broke it under a kill and under a loss of power, and both forms held under both.
-It cannot reach the first form's window: that needs a copy of the sequencers' disks from within those 50 ms. The second form was to stay unless it cost the main job a tenth. The two commits differ in nothing else, so that they can be timed.
+It cannot reach the window of 50 ms, since that needs a copy of the sequencers' disks from within it. That window also needs old disks on most sequencers, so it lies beyond the fault model.
 
 ## How it is built
 
-`participant-node/src/told.rs` has a file of 16 KiB with two slots, so a sync needs no new room and no change of a folder. A thread syncs it only when an answer waits, and one sync serves all that do.
+`participant-node/src/told.rs` has a file of 16 KiB with two slots, so a sync needs no new room and no change of a folder. A thread syncs it only when an answer has needed that. A node counts as busy for 100 ms after a sync began.
 An answer waits only if the store has changed since the last sync, so reads on a quiet node wait for nothing. Refusals that may be retried tell nothing, and do not wait.
 
 After a start, a node whose file is ahead of its store first asks for the log from the file's position. A running log notices a fork only by such a request, and a halted one only by the position that the outbox shows. So the node shows it in both places.
@@ -31,4 +42,4 @@ If that history has been given up, it forgets the file and goes by its store. Th
 
 ## What it costs
 
-A slow disk now delays its own node's answers, though still no vote. The simulator's shell does not have this file, so the rule is checked by the model and on real processes.
+A slow disk now delays a quiet node's answers, though still no vote. The simulator's shell does not have this file, so the rule is checked by the model and on real processes.

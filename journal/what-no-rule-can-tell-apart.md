@@ -18,7 +18,7 @@ These are promises that users rely on. To refute a proof, break its pair of runs
 
 | | premise |
 | --- | --- |
-| **P1** | A commit is confirmed once a majority of the sequencers has synced it, and one node has read it and synced its position. It waits for no other sequencer, no other node, not its twin, and not the object store |
+| **P1** | A commit is confirmed once a majority of the sequencers has synced it, and one node has read it and written down its position. It waits for no other sequencer, no other node, not its twin, and not the object store |
 | **P2** | With whole disks and a sound store, these need no operator and no absent member: a failover, the restart of one sequencer while a minority is down, and a loss of power everywhere |
 | **P3** | The store takes a note once a second. So its last note may be a second older than the last commit, although it never failed |
 | **P4** | An old disk is byte for byte what that disk once was, and a ghost's memory likewise. A machine that is away says nothing. Clocks may be wrong, and messages late |

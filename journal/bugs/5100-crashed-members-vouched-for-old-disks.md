@@ -6,6 +6,6 @@
 
 **The cause.** A node answered before its store was synced, so it forgot what it had told.
 
-**The fix.** It [syncs its position first](../syncing-before-telling.md).
+**The fix.** It [writes its position down first](../syncing-before-telling.md).
 
 **Which tests show it.** Its script, under a loss of power and under a kill, and `a_member_whose_store_lacks_what_it_has_told_a_client_halts_old_disks_all_the_same`.

@@ -8,7 +8,7 @@
 //! | `helper`, several | on a busy node, open the envelopes of a batch and speculate on them ahead of the core, and assemble attempts after it | `helpers.rs` |
 //! | `api-worker` | these do the work of calls and streams while the API's thread is busy | `workers.rs` |
 //! | `flusher` | sorts the latest changes into the store's write buffers | `flusher.rs` |
-//! | `told` | syncs the node's position before a client hears of a change | `told.rs` |
+//! | `told` | syncs the position up to which clients have been told of changes | `told.rs` |
 //! | `merger` | merges the store's files | `merger.rs` |
 //! | `backups` | syncs the store, and takes its files to the object store or back | `backups.rs` |
 //! | `fetcher` | reads blocks from the backup, until a restore has ended | `fetcher.rs` |

@@ -1,10 +1,11 @@
 //! How far the node had read when it last told a client anything.
 //!
-//! **Invariant: no client is told of a change until the disk has a position at or beyond it.** The store is synced
+//! **Invariant: no client is told of a change until a file has a position at or beyond it.** The store is synced
 //! only about once a second. Without this, a node that was killed would vouch for old disks of the sequencers, which
 //! lack a commit that it had reported.
 //!
-//! One sync serves all the answers that are waiting, and none is made while nobody asks. The core never waits for it.
+//! A quiet node syncs first. One that has lately synced only writes first, which outlasts a kill, and syncs within
+//! [`BUSY_FOR`]. The core never waits for either.
 
 mod slots;
 
@@ -12,6 +13,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{SyncSender, sync_channel};
+use std::time::{Duration, Instant};
 
 use ledger::Offset;
 use parking_lot::Mutex;
@@ -24,6 +26,7 @@ use self::slots::Slots;
 use crate::threads::named;
 
 const FILE: &str = "told";
+const BUSY_FOR: Duration = Duration::from_millis(50);
 
 /// What a member shows to the sequencers as a witness.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -44,14 +47,16 @@ struct Inner {
     /// The latest change that an answer may be waiting to tell.
     wanted: AtomicU64,
     synced: AtomicU64,
+    written: AtomicU64,
+    last_sync_at: Mutex<Option<Instant>>,
     last_sync: watch::Sender<Result<(), StoreError>>,
 }
 
 impl Told {
     pub fn new() -> Self {
-        let (file, read, wanted, synced) = Default::default();
+        let (file, read, wanted, synced, written, last_sync_at) = Default::default();
         let last_sync = watch::Sender::new(Ok(()));
-        let inner = Arc::new(Inner { file, read, wanted, synced, last_sync });
+        let inner = Arc::new(Inner { file, read, wanted, synced, written, last_sync_at, last_sync });
         let ((due, wakings), syncer) = (sync_channel(1), inner.clone());
         let thread = named("told").spawn(move || wakings.iter().for_each(|()| syncer.sync()));
         thread.expect("a node can have a few threads");
@@ -66,6 +71,7 @@ impl Told {
         let ahead = told.filter(|it| it.position.offset > stored.position.offset);
         let mark = ahead.clone().unwrap_or(stored);
         self.inner.synced.store(mark.position.offset.0, Ordering::Release);
+        self.inner.written.store(mark.position.offset.0, Ordering::Release);
         self.inner.wanted.store(0, Ordering::Release);
         (*file, *self.inner.read.lock()) = (Some(slots), mark);
         Ok(ahead)
@@ -74,9 +80,7 @@ impl Told {
     /// What it had told is of a history that has been given up.
     pub fn forget(&self) -> Result<(), StoreError> {
         let mut file = self.inner.file.lock();
-        file.as_mut()
-            .map_or(Ok(()), |it| it.save(&Mark::default()))
-            .map_err(StoreError::unavailable)
+        file.as_mut().map_or(Ok(()), |it| it.save(&Mark::default())).map_err(StoreError::unavailable)
     }
 
     /// Before the core is given the batch that ends there.
@@ -100,8 +104,12 @@ impl Told {
     /// Returns once a client may be told of all changes up to there.
     pub async fn cover(&self, changed_at: Offset) -> Result<(), StoreError> {
         let is_covered = || changed_at.0 <= self.inner.synced.load(Ordering::Acquire);
-        if is_covered() {
+        if changed_at.0 <= self.inner.written.load(Ordering::Acquire) && self.inner.is_busy() || is_covered() {
             return Ok(());
+        } else if self.inner.is_busy() {
+            self.want(changed_at);
+            let _ = self.due.try_send(());
+            return self.inner.write().map_err(StoreError::unavailable);
         }
         let mut syncs = self.inner.last_sync.subscribe();
         while !is_covered() {
@@ -116,14 +124,29 @@ impl Told {
 }
 
 impl Inner {
+    fn is_busy(&self) -> bool {
+        self.last_sync_at.lock().is_some_and(|at| at.elapsed() < 2 * BUSY_FOR)
+    }
+
+    fn write(&self) -> std::io::Result<()> {
+        let (mut file, mark) = (self.file.lock(), self.read.lock().clone());
+        file.as_mut().map_or(Ok(()), |it| it.write(&mark))?;
+        self.written.fetch_max(mark.position.offset.0, Ordering::AcqRel);
+        Ok(())
+    }
+
     fn sync(&self) {
-        let mut file = self.file.lock();
-        let (synced, mark) = (self.synced.load(Ordering::Acquire), self.read.lock().clone());
-        let reached = mark.position.offset.0;
-        let is_due = synced < self.wanted.load(Ordering::Acquire).min(reached);
-        if let Some(file) = file.as_mut().filter(|_| is_due) {
-            let saved = file.save(&mark).map(|()| self.synced.store(reached, Ordering::Release));
+        let reached = self.read.lock().position.offset.0;
+        if self.synced.load(Ordering::Acquire) < self.wanted.load(Ordering::Acquire).min(reached) {
+            let began = Instant::now();
+            let saved = self.write().and_then(|()| {
+                let file = self.file.lock().as_mut().map(Slots::turn);
+                file.map_or(Ok(()), |it| it.sync_data())
+            });
+            let saved = saved.map(|()| self.synced.store(reached, Ordering::Release));
+            *self.last_sync_at.lock() = saved.is_ok().then_some(began);
             _ = self.last_sync.send_replace(saved.map_err(StoreError::unavailable));
+            std::thread::sleep(BUSY_FOR.saturating_sub(began.elapsed()));
         }
     }
 }
@@ -137,6 +160,20 @@ mod tests {
     fn at(offset: u64) -> Mark {
         let position = Position { offset: Offset(offset), ..Position::default() };
         Mark { position, epochs: EpochHistory::default() }
+    }
+
+    #[tokio::test]
+    async fn a_busy_node_writes_before_it_tells_and_syncs_unasked() {
+        let folder = tempfile::tempdir().unwrap();
+        let told = Told::new();
+        told.open(folder.path(), at(10)).unwrap();
+        let mut syncs = told.inner.last_sync.subscribe();
+        *told.inner.last_sync_at.lock() = Some(Instant::now() + Duration::from_secs(3600));
+        told.has_read(at(20).position);
+        assert!(matches!(told.cover(Offset(20)).now_or_never(), Some(Ok(()))));
+        assert_eq!(Told::new().open(folder.path(), at(10)).unwrap(), Some(at(20)));
+        syncs.changed().await.unwrap();
+        assert_eq!(told.inner.synced.load(Ordering::Acquire), 20);
     }
 
     #[tokio::test]

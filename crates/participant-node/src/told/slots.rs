@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use super::Mark;
 
@@ -13,20 +14,17 @@ const SLOT_BYTES: usize = 8 << 10;
 const CHECKSUM_BYTES: usize = 8;
 
 pub struct Slots {
-    file: File,
+    file: Arc<File>,
     /// The number of the last mark that was synced. Its parity is that mark's slot.
     number: u64,
 }
 
 impl Slots {
     pub fn open(path: &Path) -> io::Result<(Self, Option<Mark>)> {
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let mut bytes = vec![0; 2 * SLOT_BYTES];
         match file.read_exact_at(&mut bytes, 0) {
-            Err(error)
-                if error.kind() == io::ErrorKind::UnexpectedEof || store::is_unreadable(&error) =>
-            {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof || store::is_unreadable(&error) => {
                 bytes.fill(0);
                 file.write_all_at(&bytes, 0)?;
             }
@@ -35,19 +33,25 @@ impl Slots {
         // The last run may have been killed between a write and its sync.
         file.sync_all()?;
         File::open(path.with_file_name("."))?.sync_all()?;
-        let (number, mark) =
-            bytes.chunks(SLOT_BYTES).filter_map(decode).max_by_key(|it| it.0).unzip();
-        Ok((Self { file, number: number.unwrap_or(0) }, mark))
+        let (number, mark) = bytes.chunks(SLOT_BYTES).filter_map(decode).max_by_key(|it| it.0).unzip();
+        Ok((Self { file: file.into(), number: number.unwrap_or(0) }, mark))
     }
 
     pub fn save(&mut self, mark: &Mark) -> io::Result<()> {
+        self.write(mark).and_then(|()| self.turn().sync_data())
+    }
+
+    /// Later writes go to the other slot, while the caller syncs the file.
+    pub fn turn(&mut self) -> Arc<File> {
+        self.number += 1;
+        self.file.clone()
+    }
+
+    pub fn write(&mut self, mark: &Mark) -> io::Result<()> {
         let number = self.number + 1;
         let mut bytes = postcard::to_stdvec(&(number, mark)).expect("a mark can be encoded");
         bytes.extend(checksum(&bytes));
-        self.file.write_all_at(&bytes, number % 2 * SLOT_BYTES as u64)?;
-        self.file.sync_data()?;
-        self.number = number;
-        Ok(())
+        self.file.write_all_at(&bytes, number % 2 * SLOT_BYTES as u64)
     }
 }
 
