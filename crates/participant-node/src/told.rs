@@ -56,7 +56,8 @@ impl Told {
     pub fn new() -> Self {
         let (file, read, wanted, synced, written, last_sync_at) = Default::default();
         let last_sync = watch::Sender::new(Ok(()));
-        let inner = Arc::new(Inner { file, read, wanted, synced, written, last_sync_at, last_sync });
+        let inner =
+            Arc::new(Inner { file, read, wanted, synced, written, last_sync_at, last_sync });
         let ((due, wakings), syncer) = (sync_channel(1), inner.clone());
         let thread = named("told").spawn(move || wakings.iter().for_each(|()| syncer.sync()));
         thread.expect("a node can have a few threads");
@@ -80,7 +81,9 @@ impl Told {
     /// What it had told is of a history that has been given up.
     pub fn forget(&self) -> Result<(), StoreError> {
         let mut file = self.inner.file.lock();
-        file.as_mut().map_or(Ok(()), |it| it.save(&Mark::default())).map_err(StoreError::unavailable)
+        file.as_mut()
+            .map_or(Ok(()), |it| it.save(&Mark::default()))
+            .map_err(StoreError::unavailable)
     }
 
     /// Before the core is given the batch that ends there.
@@ -104,7 +107,9 @@ impl Told {
     /// Returns once a client may be told of all changes up to there.
     pub async fn cover(&self, changed_at: Offset) -> Result<(), StoreError> {
         let is_covered = || changed_at.0 <= self.inner.synced.load(Ordering::Acquire);
-        if changed_at.0 <= self.inner.written.load(Ordering::Acquire) && self.inner.is_busy() || is_covered() {
+        if changed_at.0 <= self.inner.written.load(Ordering::Acquire) && self.inner.is_busy()
+            || is_covered()
+        {
             return Ok(());
         } else if self.inner.is_busy() {
             self.want(changed_at);

@@ -21,10 +21,13 @@ pub struct Slots {
 
 impl Slots {
     pub fn open(path: &Path) -> io::Result<(Self, Option<Mark>)> {
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let mut bytes = vec![0; 2 * SLOT_BYTES];
         match file.read_exact_at(&mut bytes, 0) {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof || store::is_unreadable(&error) => {
+            Err(error)
+                if error.kind() == io::ErrorKind::UnexpectedEof || store::is_unreadable(&error) =>
+            {
                 bytes.fill(0);
                 file.write_all_at(&bytes, 0)?;
             }
@@ -33,7 +36,8 @@ impl Slots {
         // The last run may have been killed between a write and its sync.
         file.sync_all()?;
         File::open(path.with_file_name("."))?.sync_all()?;
-        let (number, mark) = bytes.chunks(SLOT_BYTES).filter_map(decode).max_by_key(|it| it.0).unzip();
+        let (number, mark) =
+            bytes.chunks(SLOT_BYTES).filter_map(decode).max_by_key(|it| it.0).unzip();
         Ok((Self { file: file.into(), number: number.unwrap_or(0) }, mark))
     }
 
