@@ -64,7 +64,10 @@ export function Terms({ offer, calendar }) {
 function NearMisses({ offer, calendar }) {
   const rows = offer.near_misses.map(({ field, theirs }) => {
     if (field === "settle_from") return ["Settles from", day(calendar, "opens_at", theirs)];
-    if (field === "settle_date") return ["Settles from", theirs];
+    if (field === "settle_date") {
+      const opening = businessDay(calendar, theirs)?.opens_at;
+      return ["Settles from", opening ? day(calendar, "opens_at", opening, theirs) : theirs];
+    }
     if (field === "direction") return ["Direction", "The same as yours"];
     const unit = field === "quantity" ? offer.instrument : field === "cash_amount" && offer.currency;
     return [format.words(field), unit ? quantity(theirs, unit) : theirs || "None"];
