@@ -22,7 +22,7 @@ public class Main { public static void main(String[] words) {
     var calls = new ArrayList<ExchangeRequest>();
     for (var it : List.of(words).subList(1, words.length)) {
       calls.add(ExchangeRequest.newBuilder().setCancelOffer(CancelOfferRequest.newBuilder().setReference(it)).build());
-      calls.add(ExchangeRequest.newBuilder().setAmendOffer(AmendOfferRequest.newBuilder().setReference(it).setHold(Hold.HOLD_OFF)).build());
+      calls.add(ExchangeRequest.newBuilder().setAmendOffer(AmendOfferRequest.newBuilder().setReference(it).setHold(Hold.HOLD_OFF).setIfRevision(1)).build());
     }
     for (var answer : client.exchange(calls)) System.out.println(answer.hasProblem() ? answer.getProblem().getCode() : "done");
   }

@@ -413,18 +413,28 @@ fn a_coordinator_that_instructs_on_hold_ends_a_release_that_was_given_up() {
 }
 
 #[test]
-fn a_release_that_found_no_hold_lifts_none_that_is_sequenced_just_before_it() {
-    let mut stage = Stage::default();
-    stage.coordinate_within(Some(Duration::from_secs(3600)), "a/t", &["a", "b"]).unwrap();
-    let term = stage.instruction("a", "a/t").unwrap().term.unwrap();
-    let legs = legs("a pays b 1 EUR");
-    let side = Instruction { party: party("a"), key: key("a/t"), legs, sides: None };
-    stage.pause("a");
-    stage.instruct_with(side, term, Controls { is_held: true, ..Controls::default() }).unwrap();
-    assert!(!stage.amend("a", "a/t", FIRST_RELEASE).unwrap());
-    stage.wake("a");
-    let controls = stage.instruction("a", "a/t").unwrap().controls;
-    assert_eq!((controls.is_held, controls.revision), (true, 1));
+fn a_release_of_a_coordination_lifts_a_hold_that_came_before_its_call_and_none_that_crosses_it() {
+    for is_earlier in [true, false] {
+        let mut stage = Stage::default();
+        stage.coordinate_within(Some(Duration::from_secs(3600)), "a/t", &["a", "b"]).unwrap();
+        let term = stage.instruction("a", "a/t").unwrap().term.unwrap();
+        let legs = legs("a pays b 1 EUR");
+        let side = Instruction { party: party("a"), key: key("a/t"), legs, sides: None };
+        let mut release = Call::begin(&stage, Amend::new(party("a"), key("a/t"), FIRST_RELEASE));
+        let mut look = |stage: &mut Stage| {
+            stage.poll_at(member("a"), &mut release.0, Duration::ZERO).unwrap();
+            pass(stage, 1);
+        };
+        if !is_earlier {
+            look(&mut stage);
+        }
+        stage.pause("a");
+        stage.instruct_with(side, term, Controls { is_held: true, ..Controls::default() }).unwrap();
+        look(&mut stage);
+        stage.wake("a");
+        let controls = release.finish(&mut stage).unwrap().controls;
+        assert_eq!((controls.is_held, controls.revision), (!is_earlier, 1));
+    }
 }
 
 #[test]
