@@ -59,10 +59,14 @@ fn look(
         false => change.next(snapshot, snapshot.made_at(&match_state, amendment)?, turn, is_met)?,
     };
     // A replica that lags may have read the coordination, and not the instruction that came on hold.
-    let may_miss_hold =
-        amendment.hold == Some(false) && !controls.is_held && life.side.is_none() && !change.is_fresh;
+    let may_miss_hold = amendment.hold == Some(false)
+        && !controls.is_held
+        && life.side.is_none()
+        && !change.is_fresh;
     Ok(match next {
-        Next::Send if may_miss_hold => Found::Met(snapshot.instruction(party, key, &|_| false)?.into()),
+        Next::Send if may_miss_hold => {
+            Found::Met(snapshot.instruction(party, key, &|_| false)?.into())
+        }
         Next::Send if !is_ending => {
             if let Some(at) = amendment.settle_by.filter(|_| !is_met && !change.has_sent_change()) {
                 snapshot.check_new_deadline(party, key, at, amendment)?;
