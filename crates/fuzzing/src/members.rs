@@ -5,7 +5,7 @@ use commit::{
     Ballot, BlindTree, Decision, Message, Preamble, Root, SealedPart, TradeSecret, Verdict,
 };
 use envelope::SymmetricKey;
-use ledger::{Amount, Offset};
+use ledger::{Account, Amount, Offset};
 use seal::{Draft, Sealed};
 use simulator::stage::{NODES, Stage, keys, member, trade};
 use stream::{Class, Delivery, MemberId, Submission};
@@ -426,7 +426,7 @@ pub mod notices {
                 Notice::open(&delivery, &stage.keyring(to), &stage.registry.directory).ok()
             })
         });
-        let account = ("a".parse().expect("a name"), "EUR".parse().expect("a name"));
+        let account = Account::new("a".parse().expect("a name"), "EUR".parse().expect("a name"));
         let statement = Statement::new(
             0,
             Offset(1_000_010),

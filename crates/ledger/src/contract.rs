@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
-use crate::{Amount, Code, Instrument, LotLabel, Offset, Party, Problem};
+use crate::{Account, Amount, Code, Instrument, LotLabel, Offset, Party, Problem};
 
 /// Says which commit created a contract, so that owner and issuer arrive at the same id without
 /// talking, and ids sort by age.
@@ -117,7 +117,7 @@ pub struct ReconciliationReport {
     /// An account has one for each of the peer's replicas that has been heard from.
     pub comparisons: Vec<Comparison>,
     /// Another node stores these too, and nothing is known yet of whether the two agree.
-    pub uncompared: Vec<(Party, Instrument)>,
+    pub uncompared: Vec<Account>,
     /// One node hosts both the owner and the issuer of these, so they are never compared.
-    pub unshared: Vec<(Party, Instrument)>,
+    pub unshared: Vec<Account>,
 }

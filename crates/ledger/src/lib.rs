@@ -3,6 +3,7 @@
 //! A value of these types has been checked once, where it was parsed or decoded. Neither the
 //! sequencer nor the mediator depends on this crate, so neither can so much as name a contract.
 
+mod account;
 mod amount;
 mod calendar;
 mod contract;
@@ -19,6 +20,7 @@ mod timeline;
 mod trade;
 mod when;
 
+pub use account::{Account, Posting};
 pub use amount::Amount;
 pub use calendar::{BusinessDay, Calendar, Hours, MAX_BUSINESS_DAYS, Window};
 pub use contract::{

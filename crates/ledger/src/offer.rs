@@ -6,8 +6,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Code, Controls, InstructionState, Instrument, Leg, Obstacle, OfferNote, Offset, Party,
-    Priority, Problem, Term, TradeKey,
+    Account, Amount, Code, Controls, InstructionState, Instrument, Leg, Obstacle, OfferNote,
+    Offset, Party, Posting, Priority, Problem, Term, TradeKey,
 };
 
 const MAX_REFERENCE_CHARS: usize = 64;
@@ -174,16 +174,24 @@ impl OfferTerms {
     /// exactly. There are none for a part that exceeds what is left, or whose cash rounds to nothing.
     pub fn legs(&self, delivered: u64, quantity: u64) -> Option<Vec<Leg>> {
         let total = delivered.checked_add(quantity).filter(|it| *it <= self.quantity.get())?;
-        let leg = |from: &Party, to: &Party, instrument: &Instrument, units| {
-            let amount = Amount::new(units).ok()?;
-            Some(Leg::transfer(from.clone(), to.clone(), instrument.clone(), amount))
-        };
-        let mut legs = vec![leg(self.deliverer(), self.receiver(), &self.instrument, quantity)?];
+        let mut legs = vec![self.delivery(Amount::new(quantity).ok()?)];
         if let Some(currency) = self.currency() {
-            let cash = self.cash_for(total) - self.cash_for(delivered);
-            legs.push(leg(self.receiver(), self.deliverer(), currency, cash)?);
+            let cash = Amount::new(self.cash_for(total) - self.cash_for(delivered)).ok()?;
+            let (payer, payee) = (self.receiver().clone(), self.deliverer().clone());
+            legs.push(Leg::transfer(payer, payee, currency.clone(), cash));
         }
         Some(legs)
+    }
+
+    fn delivery(&self, quantity: Amount) -> Leg {
+        let (from, to) = (self.deliverer().clone(), self.receiver().clone());
+        Leg::transfer(from, to, self.instrument.clone(), quantity)
+    }
+
+    /// The party's own account for the securities.
+    pub fn account(&self) -> Account {
+        let posting = if self.delivers() { Posting::Debit } else { Posting::Credit };
+        self.delivery(self.quantity).account(posting).expect("a transfer has both ends")
     }
 
     /// The least quantity of at least `minimum` that has [legs](Self::legs), or else all that is left.

@@ -73,14 +73,6 @@ pub struct Leg {
 }
 
 impl Leg {
-    /// A debit if the leg takes from the party's holdings, and then a credit if it adds to them. Each says
-    /// whether it is the credit, and names the leg's other party.
-    pub fn postings_of(&self, party: &Party) -> impl Iterator<Item = (bool, &Party)> + use<'_> {
-        let debit = (self.sender == *party && !self.is_issue()).then_some((false, &self.receiver));
-        let is_credit = self.receiver == *party && self.kind != LegKind::Redeem;
-        debit.into_iter().chain(is_credit.then_some((true, &self.sender)))
-    }
-
     /// A payment by amount, without a memo.
     pub fn transfer(
         sender: Party,

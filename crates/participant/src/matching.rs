@@ -305,7 +305,8 @@ impl MatchState {
             }
             _ => Vec::new(),
         };
-        let short = FlatSet::from_iter(lacks.iter().filter_map(|(it, _)| Some(&it.account()?.1)));
+        let short =
+            FlatSet::from_iter(lacks.iter().filter_map(|(it, _)| Some(&it.account()?.instrument)));
         obstacles.extend(short.into_iter().cloned().map(Obstacle::Funds));
         // A side that is matched and not ready is short, which a counterparty must not be told.
         if self.side.is_none()

@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use commit::Keyring;
 use commit::codec::{decode, encode};
-use ledger::{Comparison, Instrument, NameWidths, Offset, Party};
+use ledger::{Account, Comparison, Instrument, NameWidths, Offset, Party};
 use seal::Directory;
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
@@ -32,7 +32,7 @@ use stream::{DedupKey, MemberId, ONCE_WINDOW, Submission};
 
 pub use self::digest::{Digest, ROUNDS_PER_SCRUB};
 use self::digest::{Digests, Reading};
-use crate::state::schema::{Account, HOLDINGS, HORIZON, POSITION, SUMMARY, all_parties};
+use crate::state::schema::{HOLDINGS, HORIZON, POSITION, SUMMARY, all_parties};
 use crate::{Context, Notice};
 
 /// A participant has one or two. Each has a disk of its own, and so speaks for itself.
@@ -55,8 +55,8 @@ pub struct StatementPage {
 impl StatementPage {
     pub fn covers(&self, owner: &Party, instrument: &Instrument) -> bool {
         let account = (owner, instrument);
-        self.after.as_ref().is_none_or(|it| (&it.0, &it.1) < account)
-            && self.through.as_ref().is_none_or(|it| account <= (&it.0, &it.1))
+        self.after.as_ref().is_none_or(|it| (&it.owner, &it.instrument) < account)
+            && self.through.as_ref().is_none_or(|it| account <= (&it.owner, &it.instrument))
     }
 
     /// Of all the accounts that are left, if there are any.
@@ -79,7 +79,7 @@ impl Statement {
     pub fn new(
         replica: u8,
         at: Offset,
-        digests: &BTreeMap<(Party, Instrument), Digest>,
+        digests: &BTreeMap<Account, Digest>,
         widths: NameWidths,
     ) -> Self {
         Self { replica, page: Box::default(), at, digests: widths.pad(|| encode(digests)).into() }
@@ -272,7 +272,7 @@ impl Reconciler {
             return Ok(Some(Reconciled { send: submission.map(|it| (peer, it)), ..done }));
         };
         let compare = |account: &Account| {
-            let ((owner, instrument), offset) = (account.clone(), at);
+            let (Account { owner, instrument }, offset) = (account.clone(), at);
             let agrees = ours.get(account) == theirs.get(account);
             Comparison { owner, instrument, peer, peer_replica, offset, agrees }
         };
@@ -310,12 +310,13 @@ impl Job {
         };
         let (me, directory) = (context.me(), &context.directory);
         let is_shared = |account: &Account| {
-            page.covers(&account.0, &account.1) && peer_of(account, me, directory) == Some(peer)
+            page.covers(&account.owner, &account.instrument)
+                && peer_of(account, me, directory) == Some(peer)
         };
         let most = if statement.is_some() { usize::MAX } else { PAGE_ACCOUNTS };
         let mut unread = Vec::new();
         let first =
-            page.after.as_ref().map_or(0, |(after, _)| owners.partition_point(|it| *it < after));
+            page.after.as_ref().map_or(0, |after| owners.partition_point(|it| **it < after.owner));
         let rows =
             owners[first..].iter().flat_map(|it| HOLDINGS.resume(db, *it, page.after.as_ref()));
         for row in rows {
@@ -369,7 +370,7 @@ impl Job {
 
 /// The other node that stores an account, if `me` is one of two that do.
 pub(crate) fn peer_of(
-    (owner, instrument): &Account,
+    Account { owner, instrument }: &Account,
     me: MemberId,
     directory: &Directory,
 ) -> Option<MemberId> {

@@ -18,15 +18,15 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledger::{InstructionChange, InstructionState, OfferStatus, Offset, Party};
+use ledger::{Account, InstructionChange, InstructionState, OfferStatus, Offset, Party};
 use store::progress::Periods;
 use store::{Read, StoreError, Transaction};
 
 use crate::state::changes::Change;
 use crate::state::pool;
 use crate::state::schema::{
-    Account, CONTRACTS, HOLDINGS, HORIZON, Holding, INSTRUCTIONS, LATEST_UPDATES, PERIODS,
-    POSITION, PRUNED_THROUGH, UNDO, UPDATES, hosted_parties,
+    CONTRACTS, HOLDINGS, HORIZON, Holding, INSTRUCTIONS, LATEST_UPDATES, PERIODS, POSITION,
+    PRUNED_THROUGH, UNDO, UPDATES, hosted_parties,
 };
 
 /// One pass over a store.
@@ -318,7 +318,7 @@ mod tests {
         };
         let mut db = Transaction::new(store.snapshot());
         add_ids(&mut db, 0);
-        let account: Account = ("a".parse().unwrap(), "EUR".parse().unwrap());
+        let account = Account::new("a".parse().unwrap(), "EUR".parse().unwrap());
         let mut holding = Holding::default();
         for (at, paid, received) in [(10, 0, 1_000), (100, 700, 1), (101, 200, 1)] {
             let (offset, front) = (Offset(at), holding.front);

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use harbourline_simulator::stage::{Stage, key, keys, legs, member, party, trade};
-use ledger::{Amount, Leg, LegKind, Offset, Trade};
+use ledger::{Account, Amount, Leg, LegKind, Offset, Trade};
 use participant::{Digest, Notice, Participant, ROUNDS_PER_SCRUB, Reconciler, Statement};
 use store::{MemoryStore, Row, Store};
 use stream::{Batch, MemberId, Position, Submission};
@@ -169,7 +169,8 @@ fn a_round_reads_a_share_of_the_rows_and_a_few_rounds_find_a_row_altered_since_i
 fn a_hostile_member_raises_an_alarm_only_about_what_it_could_share() {
     let stage = market();
     let accounts = [("a", "EUR"), ("b", "EUR"), ("mallory", "EUR"), ("a", "JUNK"), ("a", "NONE")];
-    let lies = accounts.map(|(owner, it)| ((party(owner), it.parse().unwrap()), Digest::default()));
+    let lies = accounts
+        .map(|(owner, it)| (Account::new(party(owner), it.parse().unwrap()), Digest::default()));
     let tell = |at| {
         let statement = Statement::new(7, at, &lies.clone().into(), Default::default());
         let mallory = stage.keyring(member("mallory"));

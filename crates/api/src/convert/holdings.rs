@@ -1,7 +1,7 @@
 //! Contracts, balances, and the moment that a read of them reflects.
 
 use ledger::{
-    Amount, Balance, Comparison, Contract, ContractId, Instrument, Offset, Party, Problem,
+    Account, Amount, Balance, Comparison, Contract, ContractId, Offset, Problem,
     ReconciliationReport,
 };
 
@@ -111,17 +111,17 @@ impl TryFrom<v1::Comparison> for Comparison {
     }
 }
 
-impl From<(Party, Instrument)> for v1::Account {
-    fn from((owner, instrument): (Party, Instrument)) -> Self {
+impl From<Account> for v1::Account {
+    fn from(Account { owner, instrument }: Account) -> Self {
         Self { owner: owner.into(), instrument: instrument.into() }
     }
 }
 
-impl TryFrom<v1::Account> for (Party, Instrument) {
+impl TryFrom<v1::Account> for Account {
     type Error = Problem;
 
     fn try_from(account: v1::Account) -> Result<Self, Problem> {
-        Ok((account.owner.parse()?, account.instrument.parse()?))
+        Ok(Self::new(account.owner.parse()?, account.instrument.parse()?))
     }
 }
 

@@ -34,7 +34,7 @@ impl Step<'_> {
         resource: &Resource,
         now: Offset,
     ) -> Result<(), StoreError> {
-        let Some((party, _)) = resource.account() else { return Ok(()) };
+        let Some(party) = resource.account().map(|it| &it.owner) else { return Ok(()) };
         if RECOUNTED.get(&self.db, resource)?.is_some() {
             return Ok(());
         }

@@ -5,8 +5,8 @@
 
 use base::version::Feature;
 use ledger::{
-    Controls, Hours, Instruction, Instrument, Leg, LegKind, Obstacle, Offset, Party, Priority,
-    Term, Window,
+    Account, Controls, Hours, Instruction, Instrument, Leg, Obstacle, Offset, Party, Posting,
+    Priority, Term, Window,
 };
 use store::{Read, StoreError};
 
@@ -112,7 +112,7 @@ impl MatchState {
         now: Offset,
     ) -> Result<Option<Instrument>, StoreError> {
         let need = self.contested_need(db, context, now)?.filter(|_| self.life.lack.is_some());
-        Ok(need.and_then(|(resource, _)| Some(resource.account()?.1.clone())))
+        Ok(need.and_then(|(resource, _)| Some(resource.account()?.instrument.clone())))
     }
 
     fn contested_need(
@@ -149,8 +149,10 @@ impl MatchState {
     ) -> Result<Option<Shortfall>, StoreError> {
         let (Some(side), Some(_)) = (&self.side, &self.life.control) else { return Ok(None) };
         if !context.calendar().allows(rank.window, now) {
-            let room =
-                |leg: &Leg| (Resource::Room((side.party.clone(), leg.instrument.clone())), 0);
+            // It needs nothing, so this only names a waitlist. The leg need not move that account.
+            let room = |leg: &Leg| {
+                (Resource::Room(Account::new(side.party.clone(), leg.instrument.clone())), 0)
+            };
             return Ok(self.needs().into_iter().next().or_else(|| side.legs.first().map(room)));
         }
         if has_turn { Ok(None) } else { self.contested_need(db, context, now) }
@@ -170,8 +172,8 @@ pub fn window<'a>(
 /// What the party must hold in order to send its share of these legs.
 pub fn needs_of<'a>(party: &Party, legs: impl Iterator<Item = &'a Leg>) -> Needs {
     let mut needs = Needs::default();
-    for leg in legs.filter(|leg| leg.sender == *party && !leg.is_issue()) {
-        let account = (party.clone(), leg.instrument.clone());
+    for leg in legs {
+        let Some(account) = leg.account_of(party, Posting::Debit) else { continue };
         let (resource, need) = match &leg.lot {
             None => (Resource::Funds(account), leg.amount.into()),
             Some(name) => (Resource::Lot(account, name.clone(), leg.amount), 1),
@@ -189,11 +191,9 @@ pub fn needs_under<'a>(
 ) -> Needs {
     let mut needs = needs_of(party, legs.clone());
     if controls.net_funding {
-        let credits = legs.filter(|leg| {
-            leg.receiver == *party && leg.lot.is_none() && leg.kind != LegKind::Redeem
-        });
-        for leg in credits {
-            let need = needs.or_default(Resource::Funds((party.clone(), leg.instrument.clone())));
+        for leg in legs.filter(|leg| leg.lot.is_none()) {
+            let Some(account) = leg.account_of(party, Posting::Credit) else { continue };
+            let need = needs.or_default(Resource::Funds(account));
             *need = need.saturating_sub(leg.amount.into());
         }
         needs.retain(|need| *need > 0);

@@ -37,7 +37,7 @@ pub fn deliverable(
     now: Offset,
 ) -> Result<u64, StoreError> {
     let Offer { terms, controls, .. } = &record.offer;
-    let account = (terms.party.clone(), terms.instrument.clone());
+    let account = terms.account();
     let held = HOLDINGS.get(db, &account)?.map_or(0, |it| it.pooled.amount);
     let life =
         record.trade_key().map(|key| INSTRUCTION_RECORDS.get(db, &(terms.party.clone(), key)));

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use base::FlatSet;
 use hashbrown::HashMap;
-use ledger::{Instruction, InstructionState, Obstacle, Offset, Party, Priority};
+use ledger::{Account, Instruction, InstructionState, Obstacle, Offset, Party, Posting, Priority};
 use store::{Read, StoreError};
 
 use super::candidates::Candidates;
@@ -17,8 +17,8 @@ use super::saving::{Inflow, Saving};
 use crate::Context;
 use crate::matching::{MatchState, PRESSING};
 use crate::state::schema::{
-    Account, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord,
-    NETTING_CONSENTS, Resource,
+    INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, NETTING_CONSENTS,
+    Resource,
 };
 use crate::state::standing::Standing;
 
@@ -88,6 +88,18 @@ pub(super) struct Move {
     counterparties: FlatSet<(Party, bool)>,
 }
 
+impl Move {
+    /// The account's move, which begins empty.
+    fn among(moves: &mut Vec<Self>, account: Account) -> &mut Self {
+        let index = moves.iter().position(|it| it.account == account).unwrap_or_else(|| {
+            moves.reserve_exact(1);
+            moves.push(Self { account, debit: 0, credit: 0, counterparties: FlatSet::new() });
+            moves.len() - 1
+        });
+        &mut moves[index]
+    }
+}
+
 #[derive(Default)]
 struct AccountIndex {
     entries: usize,
@@ -131,25 +143,26 @@ impl Entry {
     ) -> Self {
         let (party, mut moves) = (&case.0, Vec::<Move>::new());
         for leg in side.iter().flat_map(|it| &it.legs).filter(|leg| leg.lot.is_none()) {
-            let index = moves.iter().position(|it| it.account.1 == leg.instrument);
-            let index = index.unwrap_or_else(|| {
-                let account = (party.clone(), leg.instrument.clone());
-                moves.reserve_exact(1);
-                moves.push(Move { account, debit: 0, credit: 0, counterparties: FlatSet::new() });
-                moves.len() - 1
-            });
-            let of_account = &mut moves[index];
-            if leg.sender == *party && !leg.is_issue() {
+            let ends = [Posting::Debit, Posting::Credit].map(|it| leg.account_of(party, it));
+            // An issuer's leg moves none of its accounts, but its instrument counts all the same.
+            if ends == [None, None] {
+                Move::among(&mut moves, Account::new(party.clone(), leg.instrument.clone()));
+            }
+            let [debited, credited] = ends;
+            if let Some(account) = debited {
+                let of_account = Move::among(&mut moves, account);
                 of_account.debit += u128::from(leg.amount);
                 of_account.counterparties.insert((leg.receiver.clone(), false));
             }
-            if leg.receiver == *party && leg.kind != ledger::LegKind::Redeem {
+            if let Some(account) = credited {
+                let of_account = Move::among(&mut moves, account);
                 of_account.credit += u128::from(leg.amount);
                 of_account.counterparties.insert((leg.sender.clone(), true));
             }
         }
-        let has_cash = moves.iter().any(|it| context.is_cash(&it.account.1));
-        let counted = moves.iter().filter(|it| !has_cash || context.is_cash(&it.account.1));
+        let has_cash = moves.iter().any(|it| context.is_cash(&it.account.instrument));
+        let counted =
+            moves.iter().filter(|it| !has_cash || context.is_cash(&it.account.instrument));
         let size = counted.map(|it| it.debit + it.credit).sum::<u128>();
         let sides = life.coordinates.clone().unwrap_or_else(|| {
             side.iter().flat_map(|it| it.counterparties()).chain([party]).cloned().collect()

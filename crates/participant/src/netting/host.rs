@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use commit::{Confirmers, MAX_BATCH_TRADES, MAX_SIDE_LEAVES};
-use ledger::Coordination;
+use ledger::{Account, Coordination};
 use rand::CryptoRng;
 use seal::{BatchRelease, Warrant};
 use store::StoreError;
@@ -18,7 +18,7 @@ use super::links::{Funds, Group};
 use super::{PATIENCE, Surroundings};
 use crate::Context;
 use crate::netting_notice::{Answer, Prospect, Question};
-use crate::state::schema::{Account, INSTRUCTION_RECORDS, INSTRUCTIONS, Resource};
+use crate::state::schema::{INSTRUCTION_RECORDS, INSTRUCTIONS, Resource};
 use crate::state::standing::{Collected, Standing};
 
 /// In one round a node makes its equal share of this many suggestions, or one for so many of its

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use commit::MAX_BATCH_TRADES;
-use ledger::Offset;
+use ledger::{Account, Offset};
 use rand::{Rng, RngExt};
 use store::StoreError;
 use stream::Congestion;
@@ -15,7 +15,6 @@ use stream::Congestion;
 use super::book::{Book, Move, Serial};
 use super::credits::MAX_PASSED;
 use crate::Context;
-use crate::state::schema::Account;
 use crate::state::standing::Standing;
 
 /// Most choices stop at this many links. Larger ones rarely close, but a few are tried.
@@ -132,7 +131,7 @@ impl<'a> Group<'a> {
         let most = if rng.random_bool(LARGE_CHOICES) { MAX_BATCH_TRADES - 1 } else { USUAL_LINKS };
         for _ in 0..most {
             let short = self.positions.iter().filter(|(_, it)| it.shortfall() > 0);
-            let first = short.min_by_key(|(account, _)| self.context.is_cash(&account.1));
+            let first = short.min_by_key(|(account, _)| self.context.is_cash(&account.instrument));
             let Some((&account, position)) = first else { break };
             let Some(link) = self.choose(account, position.shortfall(), rng)? else { break };
             self.add(link)?;

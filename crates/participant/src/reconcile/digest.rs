@@ -10,12 +10,12 @@
 use std::collections::BTreeMap;
 
 use commit::codec::encode;
-use ledger::Offset;
+use ledger::{Account, Offset};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
 use crate::state::pool;
-use crate::state::schema::{Account, HOLDINGS, Holding, LOTS};
+use crate::state::schema::{HOLDINGS, Holding, LOTS};
 
 pub const ROUNDS_PER_SCRUB: u8 = 8;
 /// Ranges begin at multiples of this, so that a payment changes only the first and the last.

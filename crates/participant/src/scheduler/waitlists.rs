@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use base::Bound;
 use hashbrown::HashMap;
-use ledger::{Hours, Leg, Offset, Priority};
+use ledger::{Account, Hours, Leg, Offset, Priority};
 use store::{Read, StoreError};
 
 use crate::Context;
@@ -27,7 +27,7 @@ use crate::scheduler::precedence::{GrossSupply, Precedence};
 use crate::scheduler::waitlist::{Funds, Next, Waitlist};
 use crate::state::earmarks::{Earmark, Earmarks};
 use crate::state::schema::{
-    Account, InstructionKey, RANKED_WAITLISTS, Rank, Resource, Shortfall, WAITLISTS, WaitKey,
+    InstructionKey, RANKED_WAITLISTS, Rank, Resource, Shortfall, WAITLISTS, WaitKey,
 };
 use crate::state::standing::Collected;
 
@@ -128,7 +128,7 @@ impl List {
         (context, now): (&Context, Offset),
         bypasses: &mut u32,
     ) -> Result<Option<Next>, StoreError> {
-        let (party, _) = resource.account().expect("nothing waits for a label");
+        let party = &resource.account().expect("nothing waits for a label").owner;
         let has_agent = context.keyring.roster().netting_agent.is_some();
         let saves_until = book.on_supply(resource, funds.supply, now).filter(|_| has_agent);
         let usual = loop {
@@ -490,7 +490,7 @@ impl Waitlists {
             }
             let pressed = list.precedence.iter_mut().flat_map(|it| it.let_in(now));
             pressed.for_each(|place| list.waiting.insert(place));
-            let (party, _) = resource.account().expect("nothing waits for a label");
+            let party = &resource.account().expect("nothing waits for a label").owner;
             let next = list.next(db, book, &resource, funds, (context, now), &mut bypasses)?;
             if let None | Some(Next::Waiting(_)) = next {
                 // A high priority collects its funds anyway, and those that allow netting have an order of their own.

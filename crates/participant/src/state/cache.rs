@@ -8,12 +8,12 @@ use std::hash::Hash;
 
 use base::Bound;
 use hashbrown::HashMap;
-use ledger::{MandateTerms, Party};
+use ledger::{Account, MandateTerms, Party};
 use store::{Read, StoreError, Transaction};
 
 use crate::state::contract_prefetch::ContractPrefetch;
 use crate::state::schema::{
-    Account, CHANGE_COUNTS, HOLDINGS, Holding, LATEST_UPDATES, MANDATES, MandateKey, UpdatePlace,
+    CHANGE_COUNTS, HOLDINGS, Holding, LATEST_UPDATES, MANDATES, MandateKey, UpdatePlace,
 };
 use crate::state::table::{Key, Row, Table};
 

@@ -10,11 +10,11 @@ use std::collections::VecDeque;
 
 use base::Bound;
 use hashbrown::HashMap;
-use ledger::{Amount, ContractId};
+use ledger::{Account, Amount, ContractId};
 use store::{Read, StoreError, Transaction};
 
 use crate::state::pool::{self, Taken};
-use crate::state::schema::{Account, Holding, Pooled};
+use crate::state::schema::{Holding, Pooled};
 
 const WINDOW_CONTRACTS: Bound = Bound::cache(64, 2);
 /// A scan costs as much as several point reads, so an account must first show that it will repay
@@ -146,7 +146,7 @@ mod tests {
         ) {
             let staged = StagedStore::new(Arc::new(MemoryStore::default()));
             let mut contract_prefetch = ContractPrefetch::default();
-            let account = ("a".parse().unwrap(), "EUR".parse().unwrap());
+            let account = Account::new("a".parse().unwrap(), "EUR".parse().unwrap());
             let mut holding = Holding::default();
             for (offset, (few, many, size, owed)) in (1..).map(Offset).zip(steps) {
                 let mut db = Transaction::new(staged.snapshot());

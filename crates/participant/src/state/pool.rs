@@ -13,10 +13,10 @@
 
 use std::ops::Range;
 
-use ledger::{Amount, ContractId, Offset};
+use ledger::{Account, Amount, ContractId, Offset};
 use store::{Read, StoreError, Transaction};
 
-use crate::state::schema::{Account, CONTRACTS, Holding, Pooled, Span, Total, UNDO, Undo};
+use crate::state::schema::{CONTRACTS, Holding, Pooled, Span, Total, UNDO, Undo};
 
 /// Each is a multiple of the one before.
 const SPAN_SIZES: [u32; 3] = [1, 32, 1024];
@@ -261,7 +261,7 @@ mod tests {
     fn pay(sizes: &[u64], percentages: &[u128]) -> u32 {
         let store = MemoryStore::default();
         let mut db = Transaction::new(store.snapshot());
-        let account = ("a".parse().unwrap(), "EUR".parse().unwrap());
+        let account = Account::new("a".parse().unwrap(), "EUR".parse().unwrap());
         let ids = (1..).map(|at| ContractId { offset: Offset(at), leg: 1, serial: 0 });
         let mut live: VecDeque<_> =
             ids.zip(sizes.iter().map(|it| Amount::new(*it).unwrap())).collect();
@@ -301,7 +301,7 @@ mod tests {
     fn a_bulk_issue_is_a_few_rows_that_read_as_one_contract_after_another() {
         let store = MemoryStore::default();
         let mut db = Transaction::new(store.snapshot());
-        let account = ("a".parse().unwrap(), "EUR".parse().unwrap());
+        let account = Account::new("a".parse().unwrap(), "EUR".parse().unwrap());
         let (mut holding, mut expected, mut before) = (Holding::default(), Vec::new(), 0);
         for (at, count, total) in [(1, 5, 50), (2, 100_000, 1_050_001), (3, 1, 7), (4, 70, 100)] {
             let (first, total) =

@@ -25,8 +25,8 @@ use base::version::Protocol;
 use bytes::Bytes;
 use commit::Roster;
 use ledger::{
-    Bic, Deadline, Instruction, InstructionChange, Instrument, InstrumentDetails, Isin, Leg,
-    LotLabel, LotName, MandateTerms, OfferStatus, Offset, Party, Reference, Term, TradeKey,
+    Account, Bic, Deadline, Instruction, InstructionChange, Instrument, InstrumentDetails, Isin,
+    Leg, LotLabel, LotName, MandateTerms, OfferStatus, Offset, Party, Reference, Term, TradeKey,
 };
 use seal::legacy::v4::Directory;
 use seal::{Contribution, DirectoryKey, Era, Listing, Summary};
@@ -34,7 +34,7 @@ use store::progress::{OWN_ROWS, Periods};
 use store::{Read, StoreError, Transaction};
 use stream::{DedupKey, EpochHistory, MemberId, Position};
 
-pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
+pub use self::accounts::{Holding, Lot, Pooled, Span, Total, Undo};
 pub use self::controls::{
     Chance, Contention, ControlRecord, HighNeeds, Lane, Rank, Retiming, RetimingPlace, Seniority,
     SumsByHours, Timing, WaitKey,

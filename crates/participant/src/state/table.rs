@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::ops::Range;
 
 use commit::codec::{decode, encode, with_encoded};
-use ledger::{Instrument, LotLabel, LotName, Offset, Party, TradeId, TradeKey};
+use ledger::{Account, Instrument, LotLabel, LotName, Offset, Party, TradeId, TradeKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use store::{Change, Measure, Read, StoreError, Transaction};
@@ -244,6 +244,7 @@ macro_rules! struct_keys {
 struct_keys! {
     Offset { 0 }
     MemberId { 0 }
+    Account { owner, instrument }
     TradeKey { submitter, id }
     LotName { label, transfers }
 }

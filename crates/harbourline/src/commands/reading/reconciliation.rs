@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use client::Registry;
-use ledger::{Comparison, Instrument, Party, ReconciliationReport};
+use ledger::{Account, Comparison, ReconciliationReport};
 use serde_json::{Value, json};
 
 use crate::calls::Caller;
@@ -66,7 +66,7 @@ fn print(
         [it.instrument.as_str(), it.owner.as_str(), &peer(it), &replica, &offset, result]
             .map(String::from)
     };
-    let left_out = |(owner, instrument): &(Party, Instrument), why: &str| {
+    let left_out = |Account { owner, instrument }: &Account, why: &str| {
         [instrument.as_str(), owner.as_str(), "", "", "", why].map(String::from)
     };
     // The worst comes last, where the eye ends up.
@@ -98,8 +98,10 @@ fn print(
             "agrees": it.agrees,
         })
     });
-    let accounts = |all: &[(Party, Instrument)]| {
-        Value::from_iter(all.iter().map(|it| json!({ "owner": it.0, "instrument": it.1 })))
+    let accounts = |all: &[Account]| {
+        Value::from_iter(
+            all.iter().map(|it| json!({ "owner": it.owner, "instrument": it.instrument })),
+        )
     };
     let json = json!({
         "comparisons": Value::from_iter(comparisons),

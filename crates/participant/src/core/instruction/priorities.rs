@@ -85,7 +85,7 @@ impl Step<'_> {
         supply: u128,
         now: Offset,
     ) -> Result<u128, StoreError> {
-        let (party, _) = resource.account().expect("nothing is kept of a label");
+        let party = &resource.account().expect("nothing is kept of a label").owner;
         let collected = Collected::of(&self.db, self.context, resource, now)?;
         let mut sum = collected.kept_from(spenders)?;
         if sum == 0 {

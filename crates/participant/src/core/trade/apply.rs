@@ -6,7 +6,8 @@ use base::FlatSet;
 use base::version::Feature;
 use commit::{Decision, Reason, SealedVerdict};
 use ledger::{
-    Amount, Code, ContractId, Leg, LegKind, LotName, MAX_ATTEMPTS, Offset, Outcome, Party, TradeKey,
+    Account, Amount, Code, ContractId, Leg, LegKind, LotName, MAX_ATTEMPTS, Offset, Outcome, Party,
+    TradeKey,
 };
 use seal::{Authority, BatchPlace};
 use store::StoreError;
@@ -19,9 +20,9 @@ use crate::core::trade::needs::{Movement, labels, movements};
 use crate::core::{Fault, Step, Topic};
 use crate::state::pool::Taken;
 use crate::state::schema::{
-    Account, FIRST_USES, HOLDERS, Holding, INSTRUCTION_RECORDS, LAST_BATCH, LOT_LABELS, LOTS,
-    LegsDigest, LocalTrade, LocalVerdict, Lot, Move, Number, PENDING_REQUESTS, PendingRequest,
-    Proof, Resource, StoredUpdate, TRADES, TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
+    FIRST_USES, HOLDERS, Holding, INSTRUCTION_RECORDS, LAST_BATCH, LOT_LABELS, LOTS, LegsDigest,
+    LocalTrade, LocalVerdict, Lot, Move, Number, PENDING_REQUESTS, PendingRequest, Proof, Resource,
+    StoredUpdate, TRADES, TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
 };
 
 /// What became of the contracts that this node stores, each with the place of its leg in the request.
@@ -157,7 +158,11 @@ impl Step<'_> {
         let mut may_take_grants = cover == Cover::Unreserved;
         for (account, movement) in movements(trades, self.context) {
             let before = self.funds.cache.holdings.get(&self.db, &account)?.unwrap_or_else(|| {
-                HOLDERS.put(&mut self.db, &(account.1.clone(), account.0.clone()), &());
+                HOLDERS.put(
+                    &mut self.db,
+                    &(account.instrument.clone(), account.owner.clone()),
+                    &(),
+                );
                 Holding::default()
             });
             let mut holding = Holding { changed_at: at, ..before };
@@ -173,7 +178,7 @@ impl Step<'_> {
                 self.move_lots(&account, &movement, cover, &mut holding, &mut moves)?;
             let surplus = surplus + (short - netted).cast_signed();
             if surplus != 0 {
-                change.excuse(&account.1, surplus);
+                change.excuse(&account.instrument, surplus);
                 // Even a commit that this node approved may replace a lot that another has reserved.
                 may_take_grants = true;
             }
@@ -200,7 +205,7 @@ impl Step<'_> {
                 .scheduler
                 .waitlists
                 .on_credit(&account, movement.receives.iter().map(|(_, leg)| *leg));
-            change.add(&account.1, &before, &holding);
+            change.add(&account.instrument, &before, &holding);
             let resources = [Resource::Funds(account.clone()), Resource::Room(account)];
             let reserved =
                 if cover == Cover::Reserved { self.funds.queues.granted(&resources[0]) } else { 0 };

@@ -6,10 +6,10 @@
 //! An account that is funded net reserves its debits less its credits in the same request. Those take
 //! effect together or not at all, so no balance ever counts on a credit that may still abort.
 
-use ledger::{Instrument, Leg, LegKind, LotLabel, Party};
+use ledger::{Account, Instrument, Leg, LotLabel, Party, Posting};
 
 use crate::Context;
-use crate::state::schema::{Account, LocalTrade, Needs, Resource};
+use crate::state::schema::{LocalTrade, Needs, Resource};
 use crate::state::small_map::SmallMap;
 
 /// One account's share of a request. Legs come with their places in the request.
@@ -51,13 +51,12 @@ pub fn movements<'a>(
     context: &Context,
 ) -> SmallMap<Account, Movement<'a>> {
     let mut movements = SmallMap::<Account, Movement>::default();
+    let is_stored = |it: &Account| context.stores(&it.owner, &it.instrument);
     for (index, leg) in trades.iter().flat_map(|it| &it.legs) {
-        if !leg.is_issue() && context.stores(&leg.sender, &leg.instrument) {
-            let account = (leg.sender.clone(), leg.instrument.clone());
+        if let Some(account) = leg.account(Posting::Debit).filter(is_stored) {
             movements.or_default(account).sends.push((*index, leg));
         }
-        if leg.kind != LegKind::Redeem && context.stores(&leg.receiver, &leg.instrument) {
-            let account = (leg.receiver.clone(), leg.instrument.clone());
+        if let Some(account) = leg.account(Posting::Credit).filter(is_stored) {
             movements.or_default(account).receives.push((*index, leg));
         }
     }
@@ -85,14 +84,14 @@ pub fn needs(
         }
     };
     for (account, movement) in movements(trades, context) {
-        let credited = if is_funded_net(&account.0) { movement.credited() } else { 0 };
+        let credited = if is_funded_net(&account.owner) { movement.credited() } else { 0 };
         need(Resource::Funds(account.clone()), movement.paid().saturating_sub(credited));
         for (_, leg) in &movement.sends {
             if let Some(name) = &leg.lot {
                 need(Resource::Lot(account.clone(), name.clone(), leg.amount), 1);
             }
         }
-        if context.hosts(&account.0) {
+        if context.hosts(&account.owner) {
             movement.receivers_needs(&account).for_each(|(it, quantity)| need(it, quantity));
         }
     }

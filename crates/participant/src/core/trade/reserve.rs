@@ -10,7 +10,7 @@
 //! still joins the queues, or the wait of a later trade would show whether it fits.
 
 use commit::Reason;
-use ledger::{MandateTerms, Offset, Party, Right};
+use ledger::{Account, MandateTerms, Offset, Party, Right};
 use seal::Authority;
 use store::{Read, StoreError};
 
@@ -21,7 +21,7 @@ use crate::core::trade::pending_requests::PendingRequests;
 use crate::core::trade::queues::Queues;
 use crate::state::cache::Cache;
 use crate::state::schema::{
-    Account, LocalTrade, LocalVerdict, Needs, PENDING_REQUESTS, PendingRequest, Resource,
+    LocalTrade, LocalVerdict, Needs, PENDING_REQUESTS, PendingRequest, Resource,
 };
 
 /// The queues are a function of the pending requests and of committed state.
@@ -80,7 +80,7 @@ impl Step<'_> {
             return Ok(());
         }
         for (account, movement) in movements(std::slice::from_ref(trade), self.context) {
-            if self.context.hosts(&account.0) {
+            if self.context.hosts(&account.owner) {
                 continue;
             }
             for (resource, need) in movement.receivers_needs(&account) {
@@ -97,7 +97,7 @@ impl Step<'_> {
     fn may_give(
         &mut self,
         giver: &Party,
-        (owner, instrument): &Account,
+        Account { owner, instrument }: &Account,
         sum: u128,
         at: Offset,
     ) -> Result<bool, StoreError> {

@@ -8,7 +8,7 @@
 //! sender's, and by the log's time, so that every replica keeps the same ones.
 
 use commit::Reason;
-use ledger::Offset;
+use ledger::{Offset, Posting};
 use store::StoreError;
 
 use crate::core::Step;
@@ -54,9 +54,9 @@ impl Step<'_> {
         if matches!(reason, Reason::NoMandate | Reason::InstructionMismatch | Reason::Suspended) {
             return Ok(true);
         }
-        for leg in trade.legs().filter(|leg| !self.context.hosts(&leg.sender)) {
-            let account = (leg.sender.clone(), leg.instrument.clone());
-            if self.context.stores(&leg.sender, &leg.instrument)
+        for account in trade.legs().filter_map(|leg| leg.account(Posting::Debit)) {
+            if !self.context.hosts(&account.owner)
+                && self.context.stores(&account.owner, &account.instrument)
                 && self.funds.cache.holdings.get(&self.db, &account)?.is_none()
             {
                 return Ok(true);

@@ -91,11 +91,11 @@ impl PendingRequest {
 fn may_know(party: &Party, resource: &Resource, context: &Context) -> bool {
     match resource {
         Resource::FreshLabel((instrument, _)) => context.is_issuer(party, instrument),
-        Resource::Funds((owner, instrument))
-        | Resource::Room((owner, instrument))
-        | Resource::Lot((owner, instrument), ..)
-        | Resource::FreeName((owner, instrument), _) => {
-            owner == party || context.is_issuer(party, instrument)
+        Resource::Funds(account)
+        | Resource::Room(account)
+        | Resource::Lot(account, ..)
+        | Resource::FreeName(account, _) => {
+            account.owner == *party || context.is_issuer(party, &account.instrument)
         }
     }
 }

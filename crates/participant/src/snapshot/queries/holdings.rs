@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{
-    Balance, Code, Comparison, Contract, Instrument, LotName, Offset, Party, Problem,
+    Account, Balance, Code, Comparison, Contract, Instrument, LotName, Offset, Party, Problem,
     ReconciliationReport,
 };
 use serde::{Deserialize, Serialize};
@@ -16,8 +16,7 @@ use crate::reconcile::peer_of;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::pool;
 use crate::state::schema::{
-    Account, BUSINESS_DATES_SINCE, ERAS, FIRST_USES, HOLDERS, HOLDINGS, HORIZON, Holding, LOTS,
-    UPGRADED_AT,
+    BUSINESS_DATES_SINCE, ERAS, FIRST_USES, HOLDERS, HOLDINGS, HORIZON, Holding, LOTS, UPGRADED_AT,
 };
 
 /// Which accounts a party asks about.
@@ -79,8 +78,8 @@ impl LedgerSnapshot<'_> {
                 let (amount, amount_in_lots) =
                     (narrow(totals.pooled.amount)?, narrow(totals.lots.amount)?);
                 balances.push(Balance {
-                    owner: account.0,
-                    instrument: account.1,
+                    owner: account.owner,
+                    instrument: account.instrument,
                     amount,
                     contracts: totals.pooled.contracts,
                     amount_in_lots,
@@ -159,8 +158,8 @@ impl LedgerSnapshot<'_> {
             let holdings = Holdings { party: party.clone(), instrument: None, as_issuer };
             for row in self.accounts(&holdings, None, self.offset)? {
                 let (account, holding) = row?;
-                let is_listed = compared.contains(&(&account.0, &account.1))
-                    || (as_issuer && account.0 == *party);
+                let is_listed = compared.contains(&(&account.owner, &account.instrument))
+                    || (as_issuer && account.owner == *party);
                 if is_listed || holding.pooled.contracts + holding.lots.contracts == 0 {
                     continue;
                 }
@@ -196,7 +195,7 @@ impl LedgerSnapshot<'_> {
                 return Err(Problem::new(Code::NotIssuer, what).into());
             }
         }
-        let is_in_scope = |(owner, held): &Account| {
+        let is_in_scope = |Account { owner, instrument: held }: &Account| {
             instrument.as_ref().is_none_or(|only| only == held)
                 && if *as_issuer { self.context.is_issuer(party, held) } else { owner == party }
         };
@@ -206,15 +205,13 @@ impl LedgerSnapshot<'_> {
         if !as_issuer {
             return Ok(match instrument {
                 Some(only) => {
-                    Box::new(HOLDINGS.with_prefix(self.db, &(party.clone(), only.clone())))
+                    let account = Account::new(party.clone(), only.clone());
+                    Box::new(HOLDINGS.with_prefix(self.db, &account))
                 }
-                None => {
-                    let first = first.map(|(_, instrument)| (party.clone(), instrument.clone()));
-                    Box::new(HOLDINGS.resume(self.db, party, first.as_ref()))
-                }
+                None => Box::new(HOLDINGS.resume(self.db, party, first)),
             });
         }
-        let first = first.map(|(owner, name)| (name.clone(), owner.clone()));
+        let first = first.map(|it| (it.instrument.clone(), it.owner.clone()));
         let mut rows = HOLDERS.scan(
             self.db,
             match instrument {
@@ -236,7 +233,7 @@ impl LedgerSnapshot<'_> {
         });
         Ok(Box::new(holders.map(|row| {
             let ((instrument, owner), ()) = row?;
-            let account = (owner, instrument);
+            let account = Account::new(owner, instrument);
             let holding = HOLDINGS.get(self.db, &account)?.unwrap_or_default();
             Ok((account, holding))
         })))
@@ -295,7 +292,7 @@ impl LedgerSnapshot<'_> {
     }
 }
 
-fn too_large((owner, instrument): &Account) -> Problem {
+fn too_large(Account { owner, instrument }: &Account) -> Problem {
     let message = format!(
         "The balance of {owner} in {instrument} is too large to show. List its contracts instead."
     );

@@ -1,10 +1,7 @@
 //! The rows of an account. `pool.rs` says how its contracts are queued and consumed.
 
-use ledger::{Amount, Contract, ContractId, Instrument, LotName, Offset, Party};
+use ledger::{Account, Amount, Contract, ContractId, LotName, Offset};
 use serde::{Deserialize, Serialize};
-
-/// An owner and an instrument.
-pub type Account = (Party, Instrument);
 
 /// Sums up an account's contracts. It stays, at zero, when the last of them is gone.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -48,7 +45,7 @@ impl Pooled {
     }
 
     pub fn contract(&self, account: &Account) -> Contract {
-        let (owner, instrument) = account.clone();
+        let Account { owner, instrument } = account.clone();
         Contract { id: self.id, owner, instrument, amount: self.amount, lot: None }
     }
 }
@@ -81,7 +78,7 @@ pub struct Lot {
 
 impl Lot {
     pub fn contract(&self, account: &Account, name: &LotName) -> Contract {
-        let (owner, instrument) = account.clone();
+        let Account { owner, instrument } = account.clone();
         Contract { id: self.id, owner, instrument, amount: self.amount, lot: Some(name.clone()) }
     }
 }

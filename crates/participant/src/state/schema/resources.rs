@@ -2,14 +2,14 @@
 
 use commit::Reason;
 use commit::codec::decode;
-use ledger::{Amount, Instrument, LotLabel, LotName};
+use ledger::{Account, Amount, Instrument, LotLabel, LotName};
 use seal::Authority;
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
 use crate::Context;
 use crate::state::cache::Cache;
-use crate::state::schema::{Account, HOLDINGS, Holding, LOT_LABELS, LOTS, LocalTrade};
+use crate::state::schema::{HOLDINGS, Holding, LOT_LABELS, LOTS, LocalTrade};
 use crate::state::small_map::SmallMap;
 
 /// Something of which committed state has only so much. They are checked in this order, so that a sender's
@@ -92,10 +92,8 @@ impl Resource {
     /// Whether this node must not say that it is short. A mandate to give is no right to measure, and only
     /// the issuer's node can tell a gift from a probe that its sender could never pay for.
     pub fn is_confidential(&self, trade: &LocalTrade, context: &Context) -> bool {
-        let (Self::FreeName((owner, instrument), _) | Self::Room((owner, instrument))) = self
-        else {
-            return false;
-        };
+        let (Self::FreeName(account, _) | Self::Room(account)) = self else { return false };
+        let Account { owner, instrument } = account;
         let (submitter, issuer) = (&trade.key.submitter, context.directory.issuer(instrument));
         trade.authority == Authority::Mandates
             && submitter != owner

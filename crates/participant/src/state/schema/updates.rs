@@ -4,8 +4,8 @@
 
 use commit::MAX_BATCH_TRADES;
 use ledger::{
-    Amount, ContractId, ContractRun, Leg, LegKind, LotName, Memo, Offset, Outcome, Party, TradeId,
-    TradeKey, Update,
+    Account, Amount, ContractId, ContractRun, Leg, LegKind, LotName, Memo, Offset, Outcome, Party,
+    Posting, TradeId, TradeKey, Update,
 };
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
@@ -171,11 +171,11 @@ impl Move {
         Self::Displaced(Aged::of(lot.id, at), lot.amount.get())
     }
 
-    fn owner(self, leg: &Leg) -> &Party {
+    fn posting(self) -> Posting {
         if matches!(self, Self::Received | Self::ReceivedRest(_) | Self::Displaced(..)) {
-            &leg.receiver
+            Posting::Credit
         } else {
-            &leg.sender
+            Posting::Debit
         }
     }
 }
@@ -203,7 +203,7 @@ impl StoredUpdate {
                 instrument: instruments.number(&leg.instrument),
                 amount: leg.amount,
                 memo: leg.memo.clone(),
-                moves: moves.filter(|it| is_issuer || it.owner(leg) == party).collect(),
+                moves: moves.filter(|it| is_issuer || leg.side(it.posting()) == party).collect(),
             })
         });
         Self {
@@ -251,18 +251,23 @@ impl StoredUpdate {
             let instrument = names.instruments.name(line.instrument)?;
             let (amount, memo) = (line.amount, line.memo.clone());
             let leg = Leg { kind, sender, receiver, instrument, amount, lot, memo };
-            line.moves.iter().for_each(|it| spell_out(*it, line.place, &leg, &mut update));
+            for moved in &line.moves {
+                let damaged =
+                    || StoreError::Damaged("an update moves what its leg does not".into());
+                let account = leg.account(moved.posting()).ok_or_else(damaged)?;
+                spell_out(*moved, account, line.place, &leg, &mut update);
+            }
             update.legs.push(leg);
         }
         Ok(update)
     }
 }
 
-fn spell_out(moved: Move, place: u8, leg: &Leg, update: &mut Update) {
+fn spell_out(moved: Move, account: Account, place: u8, leg: &Leg, update: &mut Update) {
     let offset = update.offset;
     let new = |serial| ContractId { offset, leg: place, serial };
     let run = |first, last, count, amount, lot| {
-        let (owner, instrument) = (moved.owner(leg).clone(), leg.instrument.clone());
+        let Account { owner, instrument } = account;
         ContractRun { owner, instrument, first, last, count, amount, lot }
     };
     match moved {

@@ -52,6 +52,8 @@ fn names_and_ids_sort_as_their_bytes_do() {
     let isins = ["US0378331005", "DE0005140008"];
     assert_sort_as_their_bytes(isins.map(|it| it.parse::<ledger::Isin>().unwrap()));
     assert_sort_as_their_bytes(trade_keys());
+    let accounts = pairs(names().into_iter().take(6), names().into_iter().take(6));
+    assert_sort_as_their_bytes(accounts.map(|(owner, instrument)| Account::new(owner, instrument)));
     let lots = pairs(names(), NUMBERS).map(|(label, transfers)| LotName { label, transfers });
     assert_sort_as_their_bytes(lots);
     assert_sort_as_their_bytes([0, 1, 255, 256].map(MemberId));
