@@ -20,18 +20,18 @@
 **How the mends were checked.** 46 of the seeds were replayed. The checker's mends change no run, and the 14 of those that they concern all passed with them alone. Shared barriers change nearly every run that has a barrier, so that a seed passes afterwards proves little:
 so did 12 that show faults of the product. The seven that had flooded the log all passed.
 
-**After the product's causes were mended,** the twelve seeds that were left passed, which again proves little. 1,344 new seeds were then run just after `379bb772`, of which 672 or more were combined ones. 56 failed.
+**After the product's causes were mended,** the twelve seeds that were left passed, which again proves little. 1,344 new seeds were then run just after `379bb772`, of which a little over half were combined ones. 56 failed.
 
 | seeds | whose fault | what it was |
 | --- | --- | --- |
-| 51 | the checker's | A deadline that is given as a date follows its day's close, and the witness took that for a late copy of a change. Eight were read, and the rest have the same message |
+| 51 | the checker's | A deadline that is given as a date follows its day's close, and the witness took that for a late copy of a change. Seven were read, and the rest have the same message |
 | 3 | the checker's | A low payment now waits behind plain instructions, which the model of wake-ups did not know |
-| 1 | not known | In 180022000343, a resumption loses the hold on a matched offer, and no later change of that offer shows it as frozen |
-| 1 | not known | In 180022000364, an instruction stays on hold after its last release was confirmed. A late copy of an earlier hold is the likely cause |
+| 1 | the checker's | In 180022000343 the run ended while a node was still showing the freeze, two timers at a time. It now waits for that, for 30 s at most |
+| 1 | the product's | In 180022000364 a replica had read a party's coordination, but not its instruction on hold. It found no hold to lift, sent the release without that, and answered success. `f04456cb` has it catch up first. Our first guess, a late copy of a hold, was wrong |
 
 Four of the tests' own seeds showed one more fault of the checker: it expected a party that had not instructed to be told why the coordinator's allegement had gone.
 The aim was 30,000 seeds. A combined one takes about 1.7 s of CPU, and the machine was full.
 
-**The fix.** **This is open** for the seeds in `open-seeds.txt`.
+**The fix.** Each cause above is mended, and no seed is known to fail. But one of those 1,344 showed a wrong answer, so a larger sweep may well find more.
 
-**Which test shows it.** `the_seeds_whose_failures_are_open_pass`, which is expected to fail for as long as any of them does.
+**Which test shows it.** `every_seed_that_ever_failed_passes` has seeds of each cause. The product's causes have tests of their own, since a seed stands for another run after most changes.

@@ -36,7 +36,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [2068: changes with no test of their own](2068-changes-with-no-test-of-their-own.md)
 - [2069: R12 wanted a fail for a cancelled instruction](2069-r12-wanted-a-fail-for-a-cancelled-instruction.md)
 - [2070: the simulator crossed no bound, and kept features apart from faults](2070-the-simulator-crossed-no-bound.md)
-- [4420: new seeds of the simulator fail](4420-new-seeds-of-the-simulator-fail.md) **(open)**
+- [4420: new seeds of the simulator fail](4420-new-seeds-of-the-simulator-fail.md)
 
 ## The console (23)
 

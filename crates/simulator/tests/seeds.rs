@@ -356,23 +356,11 @@ fn no_early_verdict_is_sequenced_once_a_change_of_leader_has_lost_its_votes() {
     assert!(tally.get(Group::Outcomes, "committed") > 60, "too little committed: {tally:?}");
 }
 
-fn listed(text: &str) -> impl Iterator<Item = u64> {
-    let seeds = text.lines().filter_map(|line| line.split('#').next()?.split_whitespace().next());
-    seeds.map(|seed| seed.parse().expect("a line begins with a seed"))
-}
-
 #[test]
 fn every_seed_that_ever_failed_passes() {
-    passing(listed(include_str!("failed-seeds.txt")), 4);
-}
-
-#[test]
-#[should_panic(expected = "known issue 4420")]
-fn the_seeds_whose_failures_are_open_pass() {
-    for seed in listed(include_str!("open-seeds.txt")) {
-        let failures = sweep(&[seed], NonZeroUsize::MIN, |_| {}).failures;
-        assert!(failures.is_empty(), "known issue 4420: {failures:?}");
-    }
+    let lines = include_str!("failed-seeds.txt").lines();
+    let seeds = lines.filter_map(|line| line.split('#').next()?.split_whitespace().next());
+    passing(seeds.map(|seed| seed.parse().expect("a line begins with a seed")), 4);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use backup::{
 use commit::Keyring;
 use envelope::SecretKeys;
 use ledger::{Code, Problem};
-use participant::state::schema::{OFFER_ALLOWANCES, OfferAllowance};
+use participant::state::schema::{FREEZE_SHOWN_TO, OFFER_ALLOWANCES, OfferAllowance};
 use participant::{
     CallError, Context, Fault, LedgerSnapshot, Participant, Reconciler, Sweep, Topic,
 };
@@ -233,6 +233,12 @@ impl ParticipantNode {
     /// Whether it serves from a backup of which it has yet to fetch some parts.
     pub fn is_restoring(&self) -> bool {
         matches!(&self.phase, Phase::Reading(reading) if !reading.store.is_whole())
+    }
+
+    /// Whether it has yet to put some of what a resumption froze into its parties' streams.
+    pub fn is_showing_the_freeze(&self) -> bool {
+        let Phase::Reading(reading) = &self.phase else { return false };
+        !matches!(FREEZE_SHOWN_TO.get(&*reading.core.state().snapshot(), &()), Ok(None))
     }
 
     /// When the commit was decided of which it lacks some legs, if it is held at one.

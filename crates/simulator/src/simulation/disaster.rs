@@ -67,7 +67,11 @@ impl Simulation<'_> {
             }
             Some(Aftermath::DisksPutBack) | None => Ok(()),
         }?;
-        self.wait_until(self.env.now() + TIME_TO_END, |it| it.unsettled_offer_or_false_belief())?;
+        self.wait_until(self.env.now() + TIME_TO_END, |it| {
+            let showing = it.nodes.participants.iter().find(|node| node.is_showing_the_freeze());
+            let showing = showing.map(|node| format!("{} to show the freeze", node.name()));
+            showing.or_else(|| it.unsettled_offer_or_false_belief())
+        })?;
         self.wait_for_the_last_outcome()
     }
 
