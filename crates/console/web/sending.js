@@ -70,10 +70,11 @@ export function SendProblem({ sending: { isSending, isInDoubt, problem }, refuse
 /** It is no form of its own, since it may stand inside another. */
 function TicketEntry() {
   const [ticket, setTicket] = useState("");
+  const type = (/** @type {{target: HTMLInputElement}} */ { target }) => setTicket(target.value.trim());
   return html`
     <label>
       Ticket
-      <input name="ticket" autocomplete="off" onInput=${(event) => setTicket(event.target.value.trim())} />
+      <input name="ticket" autocomplete="off" onInput=${type} />
     </label>
     <p class="quiet">
       Check what stands, since recent changes may be lost. To thaw what is frozen, enter it again under its id.
