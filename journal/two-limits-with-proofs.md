@@ -45,3 +45,7 @@ A node could also go on, and apply the leg late. But it has voted on its balance
 
 Each had a test that was expected to fail. They now assert the limit itself: `a_revocation_takes_the_urgent_lane_and_no_grant_uses_up_its_room`, and
 `after_a_waiver_a_node_waits_for_a_member_that_never_answers_until_that_is_suspended`, which also checks the way out.
+
+## A second reading
+
+[Another model](reviews/review-the-proofs-of-the-limits.md) found that 891 is proved only while quota or room is lacking, and 892 only for the trade's confirmers. The rest of each is a known issue again.

@@ -44,3 +44,7 @@ Take two runs in which the member ends with the same rows, but held different co
 The member must serve different books in the two, from the same bytes. Its counterparties have the same horizon. So it can serve in neither.
 
 **The best that can be done** is to serve nothing, to keep the store in `data/abandoned/`, and to say what it lacks. Today a node does that within its history too, which is [4496 and 4497](rewinding-a-stranded-node.md). No test has a resumption from before the horizon.
+
+## A second reading
+
+[Another model](reviews/review-the-proofs-of-the-limits.md) found that 2001 is proved only while the change's readers are away, and 4495 only for a suspended member. The rest of each is a known issue again.

@@ -157,3 +157,7 @@ It grouped them by what is within reach, and found a lossy twin for each harmles
 
 Each of these bugs had a test that demanded the impossible half, and was expected to fail. Each is replaced by the test that is named above, or deleted where that test already existed.
 The scripts of 986, 2353, 3342 and 4224 now demand the halt, its words, and the way on.
+
+## A second reading
+
+[Another model](reviews/review-the-proofs-of-the-limits.md) found that P1 leaves out the mediator, so that part of 2353 can be fixed. That part, and the short step of 981, are known issues again.

@@ -31,3 +31,5 @@ Another model checked that by reading, and **it stands.** A copy at the other me
 **Which tests show it.** `a_revoked_mandate_allows_nothing_though_no_disk_and_no_backup_has_its_revocation`, and the one that the proof names.
 
 **A lead beside it** does not occur. A repetition that meets a `Problem` stays owed, by a reading of `Repetitions::repeat`.
+
+[A later reading](../reviews/review-the-proofs-of-the-limits.md) found that the proof covers only a part. The rest is among the known issues.

@@ -13,3 +13,5 @@ The only other way is to confirm nothing while the store is away, and the ledger
 and 14 of the sequencer's tests of cold starts and old disks failed, among them `only_the_start_of_a_majority_waits_for_a_dead_member_and_not_for_long`. It was taken back.
 
 **Which test shows it.** `old_disks_that_a_stale_store_has_vouched_for_halt_once_the_member_that_knows_is_back` demands the halt that follows, and so does its script.
+
+[A later reading](../reviews/review-the-proofs-of-the-limits.md) found that the proof covers only a part. The rest is among the known issues.

@@ -10,3 +10,5 @@
 What is left for a suspended one [cannot be fixed](../what-a-member-cannot-get-back.md).
 
 **Which tests show it.** Its script, and the test of a hostile member that holds the archive, in `harbourline/tests/hostile/quotas.rs`.
+
+[A later reading](../reviews/review-the-proofs-of-the-limits.md) found that the proof covers only a part. The rest is among the known issues.

@@ -11,3 +11,5 @@ and it can bring that state about whenever it likes. Sending other notices as ur
 Without the lane a counterparty can make a mandate irrevocable, and without the upload a revoked mandate can count again. Both lose money, and are worse.
 
 **A second reading,** by a model that had not written the above, finds that it stands. It tried a lane that every small notice uses while there is room. The sequencer decides when there is none, and what is still sent then is a retraction.
+
+[A later reading](../reviews/review-the-proofs-of-the-limits.md) found that the proof covers only a part. The rest is among the known issues.

@@ -12,3 +12,5 @@ So any rule that goes on without the first also gives up a payment that the seco
 **What to do.** Bring back or suspend the members that the node's health names.
 
 **A second reading,** by a model that had not written the above, finds that it stands. It tried a waiver that names the members not to wait for. Governance must then still say which one is hostile, and a suspension says that already.
+
+[A later reading](../reviews/review-the-proofs-of-the-limits.md) found that the proof covers only a part. The rest is among the known issues.

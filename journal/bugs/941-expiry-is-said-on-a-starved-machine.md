@@ -53,6 +53,6 @@ Three earlier runs, with 0, 4 and 12 busy processes, had no such expiry either. 
 since an overload holds up the counterparty's word like everything else. It would also cost much. A side may not learn that its counterparty is short, so the funded side of every ordinary fail would get the new code,
 and programs that wait for `STATE_EXPIRED` would break.
 
-**Why the rest cannot be mended,** by a model's argument that awaits a second reading. Take a funded instruction, and a counterparty whose node gets no turn until the deadline has passed. In one run that node is starved, and has its client's
+**Why the rest cannot be mended,** by a model's argument. [A second reading](../reviews/review-the-proofs-of-the-limits.md#941-signs-that-exist-and-are-dropped) finds that it covers only a part. Take a funded instruction, and a counterparty whose node gets no turn until the deadline has passed. In one run that node is starved, and has its client's
 instruction in a socket. In the other it is paused, and its client never instructed. Nothing from it reaches the log in either, so every other node reads the same, and must give the same code, at once and for good.
 `OVERLOADED_UNTIL_DEADLINE` is false in the second. So the code must be one that names no cause, and `EXPIRED` is that: its message and the manual say so.
