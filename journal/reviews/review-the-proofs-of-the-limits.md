@@ -137,4 +137,4 @@ Two things widen the window of a loss of power, which is beyond the fault model.
 | A batch passes the freeze by | It asks the same `judge` as one trade |
 | Stolen keys thaw | Not after a rotation that is replayed. They can after one that is not, which is 2001 above |
 
-The gateway's and the libraries' handling of the ticket was not read.
+The three libraries take a ticket only from their caller or profile, and each of the gateway's three changes names that of its own message.
