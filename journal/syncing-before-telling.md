@@ -16,7 +16,7 @@ So a kill took its position back behind what it had reported. With old disks put
 | Sync the store before each answer | Not built. A flush for each batch would write every row that open trades have, which today mostly never reaches the disk |
 | Sync before each vote | Not built. It puts a participant's disk into every trade, which was [5004](bugs/5004-cancellations-made-a-member-with-a-slow-disk-silent.md) |
 | Every node syncs a small file first | Built as `98e916ed`. It leaves no window, but cost too much |
-| **A quiet node syncs that file first. A busy one writes it first, and syncs within 50 ms** | Built as `59bc50dc`, and kept. It outlasts a kill. A loss of power at every informed member still loses up to 50 ms |
+| **A quiet node syncs that file first. A busy one writes it first, and syncs within 50 ms** | Built as `59bc50dc`, and kept. It outlasts a kill. A loss of power at every informed member still loses up to 50 ms, or 100 ms while a sync is slow |
 
 The form that always syncs was to stay unless it cost the main job a tenth. Each was timed against `7a1a332c`, alternately, on an idle machine of 32 cores, with `bench --sequencers 4 --seconds 20 --contracts 2000000` in the profile `quick`. Each cell has three runs, in ms.
 

@@ -4,8 +4,8 @@
 //! only about once a second. Without this, a node that was killed would vouch for old disks of the sequencers, which
 //! lack a commit that it had reported.
 //!
-//! A quiet node syncs first. One that has lately synced only writes first, which outlasts a kill, and syncs within
-//! [`BUSY_FOR`]. The core never waits for either.
+//! A quiet node syncs first. One that has lately synced only writes first, which outlasts a kill, and syncs every
+//! [`BUSY_FOR`]. If a sync is slow, it goes on so for twice that time, and then waits. The core never waits for either.
 
 mod slots;
 
@@ -107,14 +107,13 @@ impl Told {
     /// Returns once a client may be told of all changes up to there.
     pub async fn cover(&self, changed_at: Offset) -> Result<(), StoreError> {
         let is_covered = || changed_at.0 <= self.inner.synced.load(Ordering::Acquire);
-        if changed_at.0 <= self.inner.written.load(Ordering::Acquire) && self.inner.is_busy()
-            || is_covered()
-        {
+        if is_covered() {
             return Ok(());
         } else if self.inner.is_busy() {
             self.want(changed_at);
             let _ = self.due.try_send(());
-            return self.inner.write().map_err(StoreError::unavailable);
+            let is_written = changed_at.0 <= self.inner.written.load(Ordering::Acquire);
+            return if is_written { Ok(()) } else { self.inner.write().map_err(StoreError::unavailable) };
         }
         let mut syncs = self.inner.last_sync.subscribe();
         while !is_covered() {
