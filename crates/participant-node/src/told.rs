@@ -113,7 +113,11 @@ impl Told {
             self.want(changed_at);
             let _ = self.due.try_send(());
             let is_written = changed_at.0 <= self.inner.written.load(Ordering::Acquire);
-            return if is_written { Ok(()) } else { self.inner.write().map_err(StoreError::unavailable) };
+            return if is_written {
+                Ok(())
+            } else {
+                self.inner.write().map_err(StoreError::unavailable)
+            };
         }
         let mut syncs = self.inner.last_sync.subscribe();
         while !is_covered() {
