@@ -17,7 +17,7 @@ use crate::Context;
 use crate::matching::offer_link;
 use crate::state::change_log::Changeable;
 use crate::state::schema::{
-    GIVEN_AGAIN, InstructionKey, InstructionRecord, MandateKey, OFFERS, OfferRecord,
+    GIVEN_AGAIN, InstructionKey, InstructionRecord, MandateKey, OFFERS, OfferRecord, Stance,
 };
 
 impl Context {
@@ -72,6 +72,26 @@ pub fn has_offer(
     OfferRecord { offer, made_at, .. }: &OfferRecord,
 ) -> Result<bool, StoreError> {
     has(db, context, *made_at, || Changeable::offer(&offer.terms.party, &offer.reference))
+}
+
+/// A request to cancel may have been withdrawn in the lost time, so it lapses at both sides' nodes, and leaves its hold.
+/// Returns what the core must [note](note_given) once it has stored the record, after which any request is a new one.
+pub fn lapse_requests(
+    db: &dyn Read,
+    context: &Context,
+    record: &mut OfferRecord,
+) -> Result<Option<Changeable>, StoreError> {
+    let subject = || Changeable::requests_to_cancel(&record.offer.terms.party, &record.offer.reference);
+    if record.state.is_final() || !has(db, context, record.made_at, subject)? {
+        return Ok(None);
+    }
+    let subject = subject();
+    record.is_cancel_requested = false;
+    let theirs = record.pairing.as_mut().map(|it| &mut it.their_stance.1);
+    for stance in theirs.into_iter().chain([&mut record.told.stance]).filter(|it| **it == Stance::AsksToCancel) {
+        *stance = Stance::Firm;
+    }
+    Ok(Some(subject))
 }
 
 /// A mandate's row has no offset, so every grant on a resumed log is [noted](note_given).

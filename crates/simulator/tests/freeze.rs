@@ -296,3 +296,26 @@ fn a_large_book_is_frozen_at_once_and_is_shown_so_a_page_at_a_time() {
     pass(&mut stage);
     assert_eq!((told(&stage).len(), stage.offer("a", "new").state), (COUNT, Unmatched));
 }
+
+#[test]
+fn a_request_to_cancel_from_before_a_resumption_lapses_and_leaves_its_hold() {
+    for [first, second] in [["a", "b"], ["b", "a"]] {
+        let mut stage = Stage::default();
+        stage.make_offer(offer("o", SALE)).unwrap();
+        stage.make_offer(offer("o", PURCHASE)).unwrap();
+        pass(&mut stage);
+        assert!(stage.cancel_offer(first, "o").unwrap().is_cancel_requested);
+        pass(&mut stage);
+        // The lost history has withdrawn it.
+        resume(&mut stage);
+        stage.cancel_offer(second, "o").unwrap();
+        pass(&mut stage);
+        let [stale, fresh] = [first, second].map(|it| stage.offer(it, "o"));
+        assert!(!stale.state.is_final() && !fresh.state.is_final(), "{stale:?} {fresh:?}");
+        assert!(stale.controls.is_held && !stale.is_cancel_requested && fresh.is_cancel_requested);
+
+        stage.cancel_offer(first, "o").unwrap();
+        pass(&mut stage);
+        assert_eq!([first, second].map(|it| stage.offer(it, "o").state), [Cancelled; 2]);
+    }
+}

@@ -32,6 +32,11 @@ impl Changeable {
         Self::named(format!("offer\0{party}\0{reference}"))
     }
 
+    /// Both sides' requests to cancel that offer.
+    pub fn requests_to_cancel(party: &Party, reference: &Reference) -> Self {
+        Self::named(format!("requests\0{party}\0{reference}"))
+    }
+
     pub fn mandate(grantor: &Party, grantee: &Party, instrument: &Instrument) -> Self {
         Self::named(format!("mandate\0{grantor}\0{grantee}\0{instrument}"))
     }

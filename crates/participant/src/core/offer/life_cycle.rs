@@ -212,6 +212,9 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let Some(before) = OFFERS.get(&self.db, key)? else { return Ok(()) };
         let mut record = before.clone();
+        if let Some(lapsed) = crate::freeze::lapse_requests(&self.db, self.context, &mut record)? {
+            crate::freeze::note_given(&mut self.db, lapsed, now);
+        }
         change(self, &mut record)?;
         self.carry_offer_on(key, Some(&before), record, now)
     }

@@ -67,7 +67,9 @@ impl LedgerSnapshot<'_> {
         self.check_hosts(party)?;
         let serial = REFERENCES.get(self.db, &(party.clone(), reference.clone()))?;
         let Some(key) = serial.map(|it| (party.clone(), it)) else { return Ok(None) };
-        Ok(OFFERS.get(self.db, &key)?.map(|record| (key, record)))
+        let Some(mut record) = OFFERS.get(self.db, &key)? else { return Ok(None) };
+        crate::freeze::lapse_requests(self.db, self.context, &mut record)?;
+        Ok(Some((key, record)))
     }
 
     /// To what the core has stored, this adds what has changed with no step of the core: the time, the

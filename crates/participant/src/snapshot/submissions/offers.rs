@@ -113,9 +113,13 @@ impl LedgerSnapshot<'_> {
     }
 
     pub(crate) fn owed_advice(&self, key: &OfferKey) -> Answer<Option<Submission>> {
-        let Some(record) = OFFERS.get(self.db, key)?.filter(OfferRecord::owes_advice) else {
+        let Some(mut record) = OFFERS.get(self.db, key)?.filter(OfferRecord::owes_advice) else {
             return Ok(None);
         };
+        // The core has yet to look at it since a resumption, and may then owe something else.
+        if crate::freeze::lapse_requests(self.db, self.context, &mut record)?.is_some() {
+            return Ok(None);
+        }
         let told = record.disclosure();
         let name = (record.offer.terms.party.clone(), record.offer.reference.clone());
         let own =
