@@ -304,7 +304,7 @@ fn a_request_to_cancel_from_before_a_resumption_lapses_and_leaves_its_hold() {
         stage.make_offer(offer("o", SALE)).unwrap();
         stage.make_offer(offer("o", PURCHASE)).unwrap();
         pass(&mut stage);
-        assert!(stage.cancel_offer(first, "o").unwrap().is_cancel_requested);
+        assert!(stage.cancel_offer(first, "o").unwrap().unwrap().is_cancel_requested);
         pass(&mut stage);
         // The lost history has withdrawn it.
         resume(&mut stage);
@@ -318,4 +318,16 @@ fn a_request_to_cancel_from_before_a_resumption_lapses_and_leaves_its_hold() {
         pass(&mut stage);
         assert_eq!([first, second].map(|it| stage.offer(it, "o").state), [Cancelled; 2]);
     }
+}
+
+#[test]
+fn an_only_attempt_that_meets_a_frozen_side_is_not_said_to_have_contended() {
+    let mut stage = Stage::default();
+    stage.fund("a", "10 EUR");
+    for side in ["a", "b"] {
+        stage.instruct(side, trade("c/t", PAYMENT)).unwrap();
+    }
+    resume(&mut stage);
+    stage.coordinate("c/t", &["a", "b"]).unwrap();
+    assert_eq!(stage.outcome("c", "c/t"), Some(Outcome::Aborted(Code::InstructionMismatch)));
 }
