@@ -81,14 +81,19 @@ pub fn lapse_requests(
     context: &Context,
     record: &mut OfferRecord,
 ) -> Result<Option<Changeable>, StoreError> {
-    let subject = || Changeable::requests_to_cancel(&record.offer.terms.party, &record.offer.reference);
+    let subject =
+        || Changeable::requests_to_cancel(&record.offer.terms.party, &record.offer.reference);
     if record.state.is_final() || !has(db, context, record.made_at, subject)? {
         return Ok(None);
     }
     let subject = subject();
     record.is_cancel_requested = false;
     let theirs = record.pairing.as_mut().map(|it| &mut it.their_stance.1);
-    for stance in theirs.into_iter().chain([&mut record.told.stance]).filter(|it| **it == Stance::AsksToCancel) {
+    for stance in theirs
+        .into_iter()
+        .chain([&mut record.told.stance])
+        .filter(|it| **it == Stance::AsksToCancel)
+    {
         *stance = Stance::Firm;
     }
     Ok(Some(subject))
