@@ -15,6 +15,7 @@ use store::{Read, StoreError};
 use stream::{MemberId, Submission};
 
 use crate::core::Step;
+use crate::legacy::census;
 use crate::state::schema::{InstructionKey, MandateKey, UNTOLD_CANCELLATIONS, UNTOLD_REVOCATIONS};
 use crate::{CallError, Context, LedgerSnapshot};
 
@@ -44,8 +45,9 @@ impl Reminders {
         db: &dyn Read,
         context: &Context,
     ) -> Result<Vec<Submission>, StoreError> {
+        let for_twins = census::owed_to_twins(db, context)?;
         match LedgerSnapshot::new(db, context)
-            .and_then(|snapshot| Ok((snapshot.offset(), snapshot.reminders()?)))
+            .and_then(|snapshot| Ok((snapshot.offset(), snapshot.reminders(&for_twins)?)))
         {
             Ok((sent_at, reminders)) => {
                 (self.sent_at, self.is_idle, self.has_news) =

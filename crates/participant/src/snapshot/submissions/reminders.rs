@@ -7,14 +7,13 @@ use base::Bound;
 use ledger::{Instrument, Offset, Party, Revocation, Term};
 use stream::{MemberId, Submission};
 
-use crate::legacy::census;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
     EARLY_DEADLINES, INSTRUCTION_RECORDS, InstructionKey, LATE_DEADLINES, UNTOLD_CANCELLATIONS,
     UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS,
 };
 use crate::state::table::{Key, Row, Table};
-use crate::{Notice, SideRecord, SideState};
+use crate::{Notice, OfferNotice, SideRecord, SideState};
 
 /// For each member, in one round.
 const MAX_CANCELLATIONS: Bound = Bound::window(16, 1);
@@ -25,8 +24,8 @@ const MAX_REVOCATIONS: Bound = Bound::window(256, 1);
 type Owed<K, V> = (MemberId, Vec<(K, V)>);
 
 impl LedgerSnapshot<'_> {
-    /// It is empty only if every node has been told everything.
-    pub(crate) fn reminders(&self) -> Answer<Vec<Submission>> {
+    /// With the notices that this replica owes its twins. It is empty only if every node has been told everything.
+    pub(crate) fn reminders(&self, for_twins: &[OfferNotice]) -> Answer<Vec<Submission>> {
         let (me, mut reminders) = (self.context.me(), Vec::from_iter(self.next_page_of_freeze()?));
         for (member, rows) in self.first_rows(&UNTOLD_REVOCATIONS, MAX_REVOCATIONS.get())? {
             let mut by_grantor = BTreeMap::<Party, BTreeMap<Party, Vec<Instrument>>>::new();
@@ -69,9 +68,8 @@ impl LedgerSnapshot<'_> {
                 reminders.push(self.notices(notices, &("expiry", row, since), Offset::MAX)?);
             }
         }
-        for notice in census::owed_to_twins(self.db, self.context)? {
-            reminders
-                .push(self.note_to_self(notice.clone().into(), &notice, Offset::MAX)?.urgent());
+        for notice in for_twins {
+            reminders.push(self.note_to_self(notice.clone().into(), notice, Offset::MAX)?.urgent());
         }
         Ok(reminders)
     }
