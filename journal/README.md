@@ -259,6 +259,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 - [Format 5 against format 4](format-5-against-format-4.md) has every run of the first comparison after the speed work.
 - [The simulator with fixes taken out](the-simulator-with-fixes-taken-out.md) says which faults of the scheduler its rules catch.
 - [Format 6 against format 5](format-6-against-format-5.md) has what the fixes of format 6 cost the main job.
+- [Format 7 against format 6](format-7-against-format-6.md) has the same for format 7.
 - [A day in an hour](a-day-in-an-hour.md) has two attempts at 72 million trades, which both fell short.
 
 ## Reviews
