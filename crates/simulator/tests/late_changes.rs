@@ -8,10 +8,11 @@ use std::time::Duration;
 use harbourline_simulator::stage::{Stage, key, legs, member, offer, party, trade};
 use ledger::{
     Amendment, Amount, BusinessDay, Code, Controls, Instruction, InstructionState, Mandate,
-    MandateTerms, Offer, Offset, Outcome, Rights, Term,
+    MandateTerms, Offer, Offset, Outcome, Rights, Term, TradeState,
 };
 use participant::{
-    Amend, Cancellation, ChangeMandates, ChangeOffer, Command, MakeOffer, PendingCommand, Poll, Tie,
+    Amend, Cancellation, ChangeMandates, ChangeOffer, Command, MakeOffer, PendingCommand, Poll,
+    SubmitCommand, Tie,
 };
 
 const MOMENT: Duration = Duration::from_millis(20);
@@ -289,6 +290,74 @@ fn a_cancellation_that_comes_before_its_instruction_closes_the_id() {
         assert_eq!(instructed.err().map(|it| it.code), Some(Code::Cancelled), "{name}");
         pass(&mut stage, 100);
         assert_eq!(stage.balance("a", "EUR", "a"), 1);
+    }
+}
+
+/// With all sides there, the log has the request and no coordination.
+#[test]
+fn a_coordinator_that_cancels_behind_its_only_attempt_is_too_late() {
+    let mut stage = Stage::default();
+    stage.fund("a", "1 EUR");
+    for side in ["a", "b"] {
+        stage.instruct(side, trade("c/t", "a pays b 1 EUR")).unwrap();
+    }
+    let cancel = |stage: &mut Stage| {
+        Call::begin(stage, Cancellation::new(party("c"), key("c/t"))).finish_at("c", stage).err()
+    };
+    stage.pause("a");
+    stage.coordinate("c/t", &["a", "b"]).unwrap();
+    assert_eq!((cancel(&mut stage), stage.outcome("c", "c/t")), (Some(Code::TooLate), None));
+    stage.wake("a");
+    pass(&mut stage, 10);
+    assert_eq!(stage.outcome("c", "c/t"), Some(Outcome::Committed));
+    assert_eq!(cancel(&mut stage), Some(Code::TooLate));
+}
+
+/// The node has read neither when it sends both, as twins would.
+#[test]
+fn of_a_coordinators_only_attempt_and_its_cancellation_that_cross_the_first_counts() {
+    for (cancels_first, code) in [(false, Code::TooLate), (true, Code::UnknownInstruction)] {
+        let mut stage = Stage::default();
+        stage.fund("a", "1 EUR");
+        for side in ["a", "b"] {
+            stage.instruct(side, trade("c/t", "a pays b 1 EUR")).unwrap();
+        }
+        stage.pause("c");
+        let mut cancelling = Call::begin(&stage, Cancellation::new(party("c"), key("c/t")));
+        for cancels in [cancels_first, !cancels_first] {
+            match cancels {
+                true => {
+                    drop(stage.poll_at(member("c"), &mut cancelling.0, Duration::ZERO).unwrap())
+                }
+                false => drop(stage.coordinate("c/t", &["a", "b"]).unwrap()),
+            }
+            pass(&mut stage, 1);
+        }
+        stage.wake("c");
+        pass(&mut stage, 10);
+        assert_eq!(cancelling.finish_at("c", &mut stage).err(), Some(code));
+        assert_eq!(stage.balance("a", "EUR", "a"), u64::from(cancels_first));
+    }
+}
+
+#[test]
+fn a_coordinator_whose_own_instruction_was_refused_still_closes_the_id() {
+    for span in [None, Some(Duration::from_secs(3600))] {
+        let mut stage = Stage::default();
+        stage.fund("a", "1 EUR");
+        let (legs, missed) = (legs("c pays b 1 EUR"), Term::Once(stage.now()));
+        let own = Instruction { party: party("c"), key: key("c/t"), legs, sides: None };
+        let late = stage.ask(&party("c"), |it| it.instruct(own, missed)).unwrap();
+        let late = Call::begin(&stage, SubmitCommand::new(late, false).closing_if(true));
+        assert_eq!(late.finish_at("c", &mut stage).map(|it| it.state), Ok(TradeState::Refused));
+
+        let cancelling = Call::begin(&stage, Cancellation::new(party("c"), key("c/t")));
+        assert_eq!(cancelling.finish_at("c", &mut stage).err(), Some(Code::UnknownInstruction));
+        for side in ["a", "b"] {
+            stage.instruct_within(span, side, trade("c/t", "a pays b 1 EUR")).unwrap();
+        }
+        let coordinated = stage.coordinate_within(span, "c/t", &["a", "b"]);
+        assert_eq!(coordinated.err().map(|it| it.code), Some(Code::Cancelled));
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a cancellation does about an id under which its party has nothing.
 
-use ledger::{Offset, Party, Problem, Reference, TradeKey};
+use ledger::{Code, Offset, Party, Problem, Reference, TradeKey};
 use stream::Submission;
 
 use crate::snapshot::queries::{instructions, offers};
@@ -14,17 +14,33 @@ impl LedgerSnapshot<'_> {
     /// It fails with the cancellation's answer once nothing can be given under the id any more.
     pub(crate) fn closure(&self, party: &Party, key: &TradeKey) -> Answer<Submission> {
         let case = (party.clone(), key.clone());
-        let trade = TRADES.get(self.db, key)?;
+        let is_taken = (TRADES.get(self.db, key)?)
+            .is_some_and(|it| it.is_conclusive() && it.has_party(party, &self.context.names));
+        let is_closed = INSTRUCTION_RECORDS.get(self.db, &case)?.is_some();
+        // A coordination that finds all of its sides there is not filed, so its request is all that the log has.
+        if is_taken && !is_closed && *party == key.submitter {
+            let message = format!(
+                "The trade {} of {party} has been sequenced. Read the trade to see how it ends.",
+                key.id
+            );
+            return Err(Problem { message, ..Code::TooLate.into() }.into());
+        }
+        // That rules out the party's instruction, and not its coordination.
+        let is_refused = REFUSALS.get(self.db, &(case, Role::Side))?.is_some();
         if OfferLink::is_reserved(&key.id)
-            || trade
-                .is_some_and(|it| it.is_conclusive() && it.has_party(party, &self.context.names))
-            || INSTRUCTION_RECORDS.get(self.db, &case)?.is_some()
-            || REFUSALS.get(self.db, &(case, Role::Side))?.is_some()
+            || is_taken
+            || is_closed
+            || is_refused && *party != key.submitter
         {
             return Err(closed(instructions::unknown(party, key), "id").into());
         }
         let notice = Notice::Closure { party: party.clone(), key: key.clone() };
-        self.in_place_of(self.instruction_tag(party, key), notice)
+        let tag = match is_refused {
+            // The refusal has had the instruction's tag.
+            true => self.dedup_key(&("closure", party, key)),
+            false => self.instruction_tag(party, key),
+        };
+        self.in_place_of(tag, notice)
     }
 
     /// The same for an offer.
