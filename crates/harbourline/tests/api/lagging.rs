@@ -114,6 +114,36 @@ async fn a_node_that_was_paused_gives_no_instruction_a_short_expiry() {
 }
 
 #[tokio::test]
+async fn an_offers_span_counts_from_the_call_at_a_node_whose_offset_stands_still() {
+    const SPAN: Duration = Duration::from_secs(3600);
+    // After a longer silence, the node would turn the offer away unsent.
+    const SILENCE: Duration = Duration::from_secs(1);
+    let test = market().await;
+    let (raw, client) = (Raw::connect(test.profile("bank-a")).await, test.client("bank-a").await);
+    let before = client.offset().await.unwrap();
+    sequencers(&test, Supervisor::pause);
+    sleep(SILENCE).await;
+    let request = v1::MakeOfferRequest {
+        party: "bank-a".into(),
+        reference: "P-1".into(),
+        direction: v1::Direction::Receive.into(),
+        counterparty: "bank-b".into(),
+        instrument: "XS0001".into(),
+        quantity: 1,
+        settle_within_us: SPAN.as_micros().try_into().unwrap(),
+        ..Default::default()
+    };
+    let offer = async || raw.stub().make_offer(raw.request(request.clone())).await;
+    let (made, ()) =
+        tokio::join!(eventually("the offer is taken", async || offer().await.ok()), async {
+            sleep(SILENCE / 10).await;
+            sequencers(&test, Supervisor::resume);
+        });
+    let lifetime = Offset(made.get_ref().settle_by).since(before.plus(SILENCE));
+    assert!(lifetime >= SPAN - SILENCE / 2, "it had {lifetime:?}");
+}
+
+#[tokio::test]
 async fn the_next_page_of_updates_is_not_cut_short_at_a_twin_that_lags() {
     let test = market_with_a_twin().await;
     let (ahead, behind) = (only_replica(&test, 0), only_replica(&test, 1));

@@ -22,7 +22,7 @@ pub async fn make_offer(
 ) -> Result<OfferStatus, Problem> {
     caller.acting_for(&body.party)?;
     let (waits, timeline) = (body.wait, shared.timeline()?);
-    let offer = body.parse(timeline.now)?;
+    let offer = body.parse(shared.now())?;
     timeline.deadline("`settle_by`", offer.settle_by)?;
     offer.controls.settle_from.map(|it| timeline.date("`settle_from`", it)).transpose()?;
     let (term, controls) =
