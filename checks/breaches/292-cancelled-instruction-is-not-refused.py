@@ -21,8 +21,10 @@ def scenario():
             c.send(link, "bank-a", path, dict(party="bank-a", **body))
             return json.load(link.getresponse())
 
-        while (status := ask(links[0], "cancel-instruction", **name)).get("error", {}).get("code") == "UNKNOWN_INSTRUCTION" and time.time() < end:
+        # A cancellation that came first would close the id.
+        while ask(links[0], "instruction", **name).get("error", {}).get("code") == "UNKNOWN_INSTRUCTION" and time.time() < end:
             pass
+        status = ask(links[0], "cancel-instruction", **name)
         for link in links * 2 if status.get("state") == "STATE_CANCELLED" else ():
             at = int(status["offset"])
             answer = ask(link, "trade", submitter="bank-a", trade_id=name["trade_id"], expires_at=at - 10**6, min_offset=at)

@@ -27,7 +27,8 @@ def scenario():
         for party in "ab":
             assert "error" not in c.call(party, "instruct", party=party, hold=party == "a", legs=[leg("a", "b", 100)], settle_by=FAR, **key)
         assert "error" not in c.call("b", "coordinate", sides=["a", "b"], settle_by=FAR, **key)
-        releases = [dict(key, party="a", hold="HOLD_OFF", change_id=desk) for desk in ("desk-1", "desk-2")]
+        seen = c.call("a", "offset", before_change=True)["offset"]
+        releases = [dict(key, party="a", hold="HOLD_OFF", as_of=seen, change_id=desk) for desk in ("desk-1", "desk-2")]
         if CONTROL:
             answers = [c.call("a", "amend-instruction", **release) for release in releases]
         else:
