@@ -217,6 +217,25 @@ fn a_date_that_crosses_a_calendar_on_its_way_is_filed_by_the_new_one() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 6650")]
+fn a_date_that_crosses_a_calendar_and_both_openings_shows_the_new_one() {
+    let mut market = Market::new();
+    market.list(&[(10, 0, 1), (11, 3, 30)]);
+    let (legs, controls) = (legs("b pays a 5 EUR"), market.controls(On(11)));
+    let instruction = Instruction { party: party("a"), key: key("c/t"), legs, sides: None };
+    let term = Term::SettleBy(market.at(99));
+    let command = market.stage.ask(&party("a"), |it| it.instruct_with(instruction, term, controls));
+    market.stage.delay("a");
+    market.begin("a", participant::SubmitCommand::new(command.unwrap(), false));
+    market.list(&[(10, 0, 1), (11, 2, 30)]);
+    market.pass_to(4);
+    market.stage.let_through("a");
+    market.pass_to(5);
+    let shown = market.stage.instruction("a", "c/t").unwrap().controls.settle_from;
+    assert_eq!(shown, Some(market.at(2)), "known issue 6650");
+}
+
+#[test]
 fn a_deadline_follows_an_extension_and_a_repeat_compares_what_was_given() {
     let mut market = Market::new();
     market.agree(On(11), On(11));
