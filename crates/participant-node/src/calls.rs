@@ -12,6 +12,7 @@ use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Work};
 use crate::metrics::count_stop;
 use crate::service::Caller;
 use crate::shared::{Shared, not_ready};
+use crate::shared_barriers::{Passing, stopping};
 
 /// The node as one caller's command sees it. What the command sends counts against that caller's quota.
 struct Metered<'a> {
@@ -107,32 +108,23 @@ impl Shared {
         }
     }
 
-    /// Returns once the node has read all that was sequenced before this began. Callers share one
-    /// barrier at a time, which outlives them, so no number of calls can flood the log.
+    /// Returns once the node has read all that was sequenced before this began.
     pub async fn catch_up(self: &Arc<Self>) -> Result<(), Problem> {
         self.pass_barrier(Class::NewWork).await
     }
 
-    fn pass_barrier(self: &Arc<Self>, class: Class) -> BoxFuture<'static, Result<(), Problem>> {
-        let (shared, asked_at) = (self.clone(), self.uptime());
-        let last = self.last_barriers[usize::from(class == Class::Urgent)].clone();
+    fn pass_barrier(self: &Arc<Self>, class: Class) -> Passing {
+        let barriers = &self.barriers[usize::from(class == Class::Urgent)];
+        barriers.join(self.clone().pass_own_barrier(class))
+    }
+
+    /// It is boxed, since the calls that wait for it are driven as it is.
+    fn pass_own_barrier(self: Arc<Self>, class: Class) -> BoxFuture<'static, Result<(), Problem>> {
         Box::pin(async move {
-            let mut last = last.lock_owned().await;
-            if last.0 > asked_at {
-                return last.1.clone();
-            }
-            let passing = tokio::spawn(async move {
-                let began = shared.uptime();
-                // The store may be a batch ahead of the offset that the node has reported.
-                let passed = async {
-                    let barrier = ReadBarrier::default().of_class(class);
-                    let mut barrier = PendingCommand::new(barrier, shared.uptime());
-                    shared.reach(shared.drive_for(None, &mut barrier).await?).await
-                };
-                *last = (began, passed.await);
-                last.1.clone()
-            });
-            passing.await.map_err(|_| stopping())?
+            let barrier = ReadBarrier::default().of_class(class);
+            let mut barrier = PendingCommand::new(barrier, self.uptime());
+            // The store may be a batch ahead of the offset that the node has reported.
+            self.reach(self.drive_for(None, &mut barrier).await?).await
         })
     }
 
@@ -182,8 +174,4 @@ impl Shared {
         });
         reading.await.map_err(|_| stopping())?.0
     }
-}
-
-fn stopping() -> Problem {
-    Problem::new(Code::Unavailable, "The node is stopping")
 }

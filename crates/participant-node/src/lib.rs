@@ -43,6 +43,7 @@ mod saturation;
 mod server;
 mod service;
 mod shared;
+mod shared_barriers;
 mod signals;
 pub(crate) mod store_version;
 mod sweeper;

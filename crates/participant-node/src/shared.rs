@@ -23,6 +23,7 @@ use crate::deferred_calls::{Deferred, DeferredCalls, Subject};
 use crate::flusher::Flusher;
 use crate::metrics::{METRICS, count_stop};
 use crate::reconciliation::Reconciliation;
+use crate::shared_barriers::SharedBarriers;
 use crate::signals::Signals;
 use crate::sweeper::Sweeper;
 use crate::threads::block_until;
@@ -30,9 +31,6 @@ use crate::told::Told;
 use crate::workers::Workers;
 
 const NOT_READY_DELAY: Duration = Duration::from_millis(200);
-
-/// When it was begun, and how it ended.
-type LastBarrier = tokio::sync::Mutex<(Duration, Result<(), Problem>)>;
 
 pub struct Shared {
     /// `None` unless the node has caught up and its store is sound.
@@ -52,8 +50,8 @@ pub struct Shared {
     pub workers: Workers,
     pub cursors: Cursors,
     pub deferred_calls: DeferredCalls,
-    /// The last ordinary read barrier that calls have shared, and the last urgent one.
-    pub last_barriers: [Arc<LastBarrier>; 2],
+    /// The ordinary ones, and the urgent ones.
+    pub barriers: [Arc<SharedBarriers>; 2],
     started: Instant,
     clock: Mutex<LedgerClock>,
 }
@@ -114,7 +112,7 @@ impl Shared {
             workers: Workers::new(),
             cursors: Cursors::default(),
             deferred_calls: DeferredCalls::default(),
-            last_barriers: std::array::from_fn(|_| Arc::new((Duration::ZERO, Ok(())).into())),
+            barriers: Default::default(),
             started: Instant::now(),
             clock: Mutex::default(),
             periods: watch::Sender::default(),
