@@ -11,3 +11,7 @@
 **Which test shows it.** `thousands_of_repeated_holds_are_all_answered` in `harbourline/tests/api/retractions.rs`.
 
 **What it cost.** Such a call may wait for the rest of the barrier before its own.
+
+**It came back under format 7 (6350).** The test ran out of its 120 s in CI, and took 115 s on four busy cores. A repeated hold now waits for a barrier and then needs a revision.
+Calls left their barrier one by one, through a fair lock, so each could take a revision of its own, and each revision woke all the others (argued from the code, not profiled).
+They now await one shared future, and leave together. Answering a repeat without a revision, as format 6 did, would have been cheaper, but lets a release that was given up lift it.
