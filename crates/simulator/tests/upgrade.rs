@@ -11,7 +11,7 @@ use base::version::{Protocol, Version};
 use commit::Message;
 use commit::codec::decode;
 use harbourline_simulator::stage::{NODES, Stage, key, legs, member, offer, party, trade};
-use ledger::InstructionState::{InFlight, Pending, Settled};
+use ledger::InstructionState::{Expired, InFlight, Pending, Settled};
 use ledger::{
     Amendment, Amount, BusinessDay, Code, Controls, Coordination, Instruction, MandateTerms,
     Obstacle, Offset, Outcome, Rights, Term,
@@ -19,6 +19,7 @@ use ledger::{
 use participant::{Notice, PendingCommand, Poll, ReadBarrier};
 use seal::Change;
 use sequencer::Sequenced;
+use stream::{DedupKey, Submission};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -155,6 +156,51 @@ fn an_instruction_of_format_4_can_be_held_after_the_upgrade() {
         stage.fund("a", "10 EUR");
         pass(&mut stage, SECOND);
         assert_eq!(stage.instruction("b", "c/t").unwrap().state, state);
+    }
+}
+
+/// The deadline passes while the attempt is on its way.
+#[test]
+fn an_instruction_of_format_4_expires_for_all_its_parties_with_any_one() {
+    for hurried in ["a", "b", "c"] {
+        let mut stage = recorded("instructed", 4);
+        stage.upgrade();
+        let settle_by = Some(stage.now().plus(2 * SECOND));
+        stage.amend(hurried, "c/t", Amendment { settle_by, ..Amendment::NONE }).unwrap();
+        stage.keep_back("c", "mediator");
+        stage.fund("a", "10 EUR");
+        let funded_at = stage.now();
+        pass(&mut stage, 3 * SECOND);
+        stage.let_through("c");
+        pass(&mut stage, 5 * SECOND);
+        for node in ["a", "b", "c"] {
+            assert_eq!(stage.instruction(node, "c/t").unwrap().state, Expired, "{hurried}");
+            assert_eq!(stage.updates(node, funded_at), []);
+        }
+    }
+}
+
+/// They are more than the member's allowance has room for.
+#[test]
+fn withdrawals_from_before_the_upgrade_leave_a_members_allegements_their_room() {
+    for mut stage in [("market", 5), ("funded", 6)].map(|(name, format)| recorded(name, format)) {
+        let (author, until) = (stage.keyring(member("a")), stage.now().plus(5 * SECOND));
+        let withdrawal = |number| {
+            let (from, key, term) =
+                (party("a"), key(&format!("b/{number}")), Term::SettleBy(until));
+            let notice = Notice::Cancellation { from, key, term, to: [party("b")].into() };
+            let sent =
+                Notice::submission([(member("b"), notice)], DedupKey([0; 16]), until, &author);
+            Submission { once: None, ..sent.unwrap() }
+        };
+        stage.send_all(member("a"), (0..8200).map(withdrawal));
+        stage.upgrade();
+        for name in ["c/beside", "c/later"] {
+            instruct(&mut stage, "a", (name, "a pays b 10 EUR"), Controls::default());
+            pass(&mut stage, 3 * SECOND);
+            let shown = stage.instruction("b", name).unwrap().allegements;
+            assert_eq!(shown[0].legs, legs("a pays b 10 EUR"), "{name}");
+        }
     }
 }
 

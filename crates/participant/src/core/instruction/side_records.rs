@@ -18,7 +18,7 @@ use crate::core::Step;
 use crate::core::instruction::allegements::Key;
 use crate::core::instruction::controls::note_allegement;
 use crate::state::schema::{
-    ALLEGED_LEGS, ALLEGEMENTS, Alleged, CHARGES, InstructionKey, InstructionRecord, Recorded,
+    ALLEGED_LEGS, ALLEGEMENTS, Alleged, InstructionKey, InstructionRecord, Recorded,
     ShownLegs, Side, TRADES, Timing,
 };
 use crate::{OpenSide, SideRecord, SideState};
@@ -111,7 +111,7 @@ impl Step<'_> {
         if !legs.is_empty() {
             let charge = self.charge(case, from, bytes_of(legs), sent)?;
             recorded.shown_legs = ShownLegs::Omitted;
-            if self.has_room(&CHARGES, charge, ALLOWANCE_BYTES.get() as u64)? {
+            if self.has_room_for_allegement(charge)? {
                 (new.charge, recorded.shown_legs) = (charge, ShownLegs::Kept);
                 let mut legs = legs.to_vec();
                 legs.sort();
