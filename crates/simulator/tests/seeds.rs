@@ -45,7 +45,8 @@ fn every_guarantee_holds_with_any_features_under_any_faults_and_with_tiny_bounds
             (Group::Offers, "settled in a batch"),
             (Group::Attacks, "commits that a thief approved"),
             (Group::Recovery, "disasters that lost commits"),
-            (Group::Recovery, "withdrawals of all consent"),
+            (Group::Recovery, "changes that thaw mandates"),
+            (Group::Recovery, "desks' calls that were made again"),
         ],
     );
     exercising(COMBINED_SEEDS, 12, &[]);

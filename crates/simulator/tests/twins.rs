@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use harbourline_simulator::stage::{Stage, keys, member, offer, party};
-use ledger::InstructionState::{Cancelled, Expired, Settled};
+use ledger::InstructionState::{Cancelled, Expired, Pending, Settled};
 use ledger::{Amendment, OfferFilter, OfferStatus, Offset};
 use participant::Participant;
 use participant::state::schema::{
@@ -246,8 +246,9 @@ fn an_offer_that_one_twin_has_cancelled_does_not_settle_at_the_other_however_lat
     for text in ["a delivers b 3 EUR", "b receives a 3 EUR"] {
         twins.make("new", text);
     }
-    (0..3600).for_each(|_| twins.stage.pass_to(twins.stage.now().plus(Duration::from_millis(100))));
-    assert_eq!(twins.stage.offer("a", "new").state, Settled);
+    // It matches only once it is alleged again, after ten minutes.
+    (0..7200).for_each(|_| twins.stage.pass_to(twins.stage.now().plus(Duration::from_millis(100))));
+    assert_eq!(["sale", "new"].map(|it| twins.stage.offer("a", it).state), [Pending, Settled]);
     assert_eq!(twins.stage.balance("a", "EUR", "mint"), 997);
 
     twins.take_turns();

@@ -12,6 +12,9 @@ use crate::support::links::link;
 use crate::support::trading::trade;
 use crate::{market, member, role};
 
+/// No test in simulated time can stand in for these, so even a starved machine excuses only so many stops.
+const MOST_EXCUSED: usize = 5;
+
 async fn keyring(market: &TestCluster) -> Keyring {
     let cluster::RoleConfig::Participant(config) = role(market, "bank-c") else { panic!() };
     let keys = link::read_keys(&market.cluster().node_dir("bank-c").join(config.seed)).unwrap();
@@ -47,11 +50,15 @@ async fn trade_during(market: &TestCluster, mut submission: Submission, copies: 
         }
     });
     let client = market.client("bank-a").await;
+    let mut excused = 0;
     for number in 0.. {
         let is_over = attack.is_finished();
-        if payer.pay_unrefused(&client, &format!("t{number}")).await.is_some() && is_over {
-            break;
+        match payer.pay_unrefused(&client, &format!("t{number}")).await {
+            Some(_) if is_over => break,
+            Some(_) => {}
+            None => excused += 1,
         }
+        assert!(excused <= MOST_EXCUSED, "too many trades were stopped to blame the machine");
     }
     attack.await.unwrap();
 }

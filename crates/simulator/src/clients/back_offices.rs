@@ -88,10 +88,12 @@ enum Task {
 impl BackOffices {
     /// After a resumption, they give again what they had given in the plain way, and have not taken back.
     pub fn thaw(&mut self, env: &mut Environment) {
+        let log = &env.witness.log;
+        let halted_at = log.start_of_gap_before(log.resumed_at());
         for (index, chore) in self.chores.iter_mut().enumerate() {
             let plan = &mut self.plans[chore.plan];
-            // Its time has run on while it was frozen.
-            plan.must_settle = false;
+            // Any time that it had left has run on while it was frozen.
+            plan.must_settle &= plan.settle_by <= halted_at;
             if matches!(chore.task, Task::Instruct(..) | Task::Coordinate(..))
                 && plan.mixed_until.is_none()
                 && !plan.is_cancelled

@@ -22,8 +22,6 @@ pub struct Terms {
     pub expires_at: Offset,
 }
 
-impl Terms {}
-
 /// One call's revocations, and then its grants.
 #[derive(Clone, Debug)]
 pub struct Change {

@@ -351,7 +351,8 @@ pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<O
             && record.left_frozen.iter().any(|left| Some(left) == it.reference.as_ref())
     };
     let held_up = Vec::from_iter(open.iter().filter(is_left_frozen).map(|it| it.terms.quantity));
-    open.retain(|it| !held_up.contains(&it.terms.quantity));
+    let disagreement = agreement::of_offers(&open);
+    open.retain(|it| it.state == State::InFlight || !held_up.contains(&it.terms.quantity));
     let is_due = |it: &OfferStatus| {
         env.witness.comes_within_the_run(record.date_of(it), it.terms.cash.is_some())
     };
@@ -404,7 +405,7 @@ pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<O
             Vec::from_iter(plan.map(|it| format!("{it:?}")))
         )
     });
-    Ok(stuck.or_else(|| agreement::of_offers(&open)))
+    Ok(stuck.or(disagreement))
 }
 
 /// By sender and receiver, the latest settle-by time of the offers that found the sender's allowance used up.
