@@ -269,7 +269,10 @@ impl Step<'_> {
     }
 
     /// The withdrawals of these formats are charged too, but take none of that room.
-    pub(crate) fn has_room_for_allegement(&self, charge: (MemberId, u32)) -> Result<bool, StoreError> {
+    pub(crate) fn has_room_for_allegement(
+        &self,
+        charge: (MemberId, u32),
+    ) -> Result<bool, StoreError> {
         if self.has_room(&CHARGES, charge, ALLOWANCE_BYTES.get() as u64)? {
             return Ok(true);
         }

@@ -18,8 +18,8 @@ use crate::core::Step;
 use crate::core::instruction::allegements::Key;
 use crate::core::instruction::controls::note_allegement;
 use crate::state::schema::{
-    ALLEGED_LEGS, ALLEGEMENTS, Alleged, InstructionKey, InstructionRecord, Recorded,
-    ShownLegs, Side, TRADES, Timing,
+    ALLEGED_LEGS, ALLEGEMENTS, Alleged, InstructionKey, InstructionRecord, Recorded, ShownLegs,
+    Side, TRADES, Timing,
 };
 use crate::{OpenSide, SideRecord, SideState};
 
