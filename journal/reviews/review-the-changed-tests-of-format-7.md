@@ -21,7 +21,7 @@ This is a model's reading, by a reader who wrote none of the changes. It went th
 | test or rule | how | what it can hide |
 | --- | --- | --- |
 | `missed.rs` and its test | Deleted with the journal of retractions, which the study meant to keep for it. Run once: a node without a twin, on the drifted disk of `cancelled-at-one-5.bin`, settled the cancelled offer after the upgrade, and named none in `OFFERS_DIFFER`. That disk is altered to what bug 2607 leaves | A confirmed cancellation is lost, on a ledger that goes from format 5 straight to 7. The upgrade guide now says to run format 6 first |
-| Two overload tests with a pinned generator | They are as strict as they were, if the positions are the old ones, which this reader did not check. But they hold for one lucky workload. By their author, the burst is read in time for 5 of 20 seeds and the sudden overload is held for 8 of 12, much as before | The bounds in their names are not the product's |
+| Two overload tests with a pinned generator | They are as strict as they were, if the positions are the old ones, which this reader did not check. But they hold for one lucky workload. By their author, the burst is read in time for 5 of 20 seeds and the sudden overload is held for 8 of 12, much as before. Run here over 20 workloads, the burst missed its bound in 8, for 1 to 23 trades and by up to 1.1 s | The bounds in their names are not the product's |
 | `upgrade/saved.rs`, from two changes to four | Traced by its output. For the offer whose day was brought forward, both sides' streams gain the move, then a change whose `until` is the old opening again, and 8 to 20 ms later the new one. The likely cause is a first record after the upgrade that still has the old offset. One stream had all four | The second change is false, and the bound takes it. If the other node stopped between its two records, it would stay. That was not tried |
 | The decoy in `an_instruction_whose_legs_committed_unseen…` | Its subject has not gone. The attack came after the upgrade, with parcels of format 4, and requests of that form are still taken. It needs a new recording by the release | A wrong end of an instruction, given a thief, a hostile coordinator, and an upgrade straight from format 4 |
 | The three floods | On real processes they no longer bound what overtakes a trade, nor how many stops a starved machine excuses. `paces.rs` has both bounds, with no participant, and with a mediator eight times as fast in the flood of votes | A participant or a mediator that a flood slows more than the model does |
