@@ -43,7 +43,7 @@ For the parties' half, [freezing](freezing-after-a-resumption.md) withdraws all 
 Take two runs in which the member ends with the same rows, but held different contracts at the offset where the log is resumed. They exist once that offset is before its horizon: pruning removes just the rows that differ.
 The member must serve different books in the two, from the same bytes. Its counterparties have the same horizon. So it can serve in neither.
 
-**The best that can be done** is to serve nothing, to keep the store in `data/abandoned/`, and to say what it lacks. Today a node does that within its history too, which is [4496 and 4497](rewinding-a-stranded-node.md). No test has a resumption from before the horizon.
+**The best that can be done** is to serve nothing, to keep the store in `data/abandoned/`, and to say what it lacks. Within its history it [rewinds](rewinding-a-stranded-node.md). `no_store_is_rewound_to_before_its_horizon` asserts the refusal, and no test has it on real processes.
 
 ## A second reading
 

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""docs/operate/recovery.md, The way on: afterwards every member serves again. This is what the fixes of 3643 and 3922 leave.
+"""docs/operate/recovery.md, The way on: afterwards every member serves again.
 
 A sequencer stops. A member's disk is then replaced, and restored from its backup. The other sequencers lose their disks, and the object store is lost.
-After `resume-log` that member waits for good, although its disk is whole.
+After `resume-log` that member has no earlier store, and must rewind its own.
 
-Cause: all its earlier states (participant-node/src/earlier_stores.rs) lie beyond the surviving log's end. With CONTROL=1 the member only restarts."""
+With CONTROL=1 the member only restarts."""
 import os
 
 from harness import run

@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""docs/operate/recovery.md, The way on: afterwards every member serves again. This is what the fixes of 3643 and 3922 leave.
+"""docs/operate/recovery.md, The way on: afterwards every member serves again.
 
 All sequencers' disks are lost with the object store, and one sequencer has a copy of its disk from some segments ago. After `resume-log` the members
-wait for good, although their disks are whole.
+have no earlier store from then, and must rewind their own.
 
-Cause: a member keeps earlier states only for where each sequencer's log ends now (participant-node/src/earlier_stores.rs).
 With CONTROL=1 that sequencer has been down since the copy was made."""
 import os
 import shutil

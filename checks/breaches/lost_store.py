@@ -39,4 +39,7 @@ def resume_on_a_new_store(c):
         raise Broken(f"`resume-log` gave up {(last - lost_after) / 1e6:.1f} s of trades, and members whose disks were whole wait for good: {waiting}")
     if c.balance("bank-a") < 1000:
         raise Broken("bank-a has lost what it held before that offset")
+    before, at = c.balance("bank-a"), c.settle("central-bank", "after", leg("central-bank", "bank-a", 5, kind="KIND_ISSUE"))
+    if c.balance("bank-a", at_least=at) != before + 5 or not until(lambda: all(c.health(node)["backed_up"] >= at for node in MEMBERS), 30):
+        raise Broken(f"the members do not trade and back up again: {[c.health(node) for node in MEMBERS]}")
     return "every member serves again, with what it held before that offset"

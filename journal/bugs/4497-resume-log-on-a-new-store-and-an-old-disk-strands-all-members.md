@@ -6,6 +6,6 @@
 
 **The cause.** A member keeps earlier states only for where each sequencer's log ends now.
 
-**This bug is open.** The entry of 3922 has what was tried, and [a later entry](../rewinding-a-stranded-node.md) what a rewind would take.
+**The fix.** The node [rewinds its store](../rewinding-a-stranded-node.md).
 
-**Which test shows it.** Its script, which is expected to fail, and holds with `CONTROL=1`.
+**Which test shows it.** Its script.

@@ -306,8 +306,8 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3840: a closed day's fail legs changed their order](3840-a-closed-days-fail-legs-changed-their-order.md)
 - [3920: a full disk was never pruned after `resume-log`](3920-a-full-disk-was-never-pruned-after-resume-log.md)
 - [4467: a close at an offset in doubt has no statement](4467-a-close-at-an-offset-in-doubt-has-no-statement.md)
-- [4496: resume-log on a new store strands a member on a new disk](4496-resume-log-on-a-new-store-strands-a-member-on-a-new-disk.md) **(open)**
-- [4497: resume-log on a new store and an old disk strands all members](4497-resume-log-on-a-new-store-and-an-old-disk-strands-all-members.md) **(open)**
+- [4496: resume-log on a new store strands a member on a new disk](4496-resume-log-on-a-new-store-strands-a-member-on-a-new-disk.md)
+- [4497: resume-log on a new store and an old disk strands all members](4497-resume-log-on-a-new-store-and-an-old-disk-strands-all-members.md)
 - [6200: a count of resumptions came again](6200-a-count-of-resumptions-came-again.md)
 
 ## Sequencers' old disks and snapshots (54)

@@ -7,6 +7,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,9 +16,10 @@ use backup::{AbandonedHistories, BackupError, Damage, Limits, Need, Restored};
 use commit::{Keyring, Roster};
 use envelope::Keychain;
 use ledger::Offset;
+use participant::Rewind;
 use participant::state::schema::POSITION;
 use shell::Alarm;
-use store::{Folder, LsmStore, StoreError, lsm};
+use store::{Folder, LsmStore, Store, StoreError, lsm};
 use stream::{Abandoned, EpochHistory, Event, Position, Start, StreamError};
 use tokio_util::sync::CancellationToken;
 
@@ -293,6 +295,17 @@ async fn restore(
                     return adopt(config, &restoring);
                 }
             }
+            for (lost_after, evidence) in abandoned_stores(&config.data_dir) {
+                match rewind(config, &evidence, at_least..=lost_after, empty_disk).await {
+                    Ok(true) => return adopt(config, &restoring),
+                    Ok(false) => {}
+                    Err(Stop::Store(StoreError::Damaged(why) | StoreError::NotRestored(why))) => {
+                        tracing::error!(?evidence, why, "cannot rewind that store");
+                    }
+                    Err(Stop::Store(error)) => return Err(bad_disk(error)),
+                    Err(stop) => return Err(stop),
+                }
+            }
             let why = damage.into_iter().next().unwrap_or(Damage::NoneReaches(at_least));
             let what = format!("neither the log nor a backup has its envelopes up to {at_least}");
             shared.set_alarm(Alarm::ArchiveGap, Some(what));
@@ -301,6 +314,38 @@ async fn restore(
             )))
         }
     }
+}
+
+/// Each with the offset after which its history was given up, latest first.
+fn abandoned_stores(data_dir: &Path) -> Vec<(Offset, PathBuf)> {
+    let folders = fs::read_dir(data_dir.join(ABANDONED_DIRECTORY)).into_iter().flatten().flatten();
+    let mut stores = Vec::from_iter(folders.filter_map(|it| {
+        let lost_after = it.file_name().to_str()?.split('-').nth(1)?.parse().ok()?;
+        Some((Offset(lost_after), it.path()))
+    }));
+    stores.sort_by(|a, b| b.cmp(a));
+    stores
+}
+
+/// Makes a store of how that one stood at its last flush among those offsets, if the log has that position.
+async fn rewind(
+    config: &Config,
+    evidence: &Path,
+    offsets: RangeInclusive<Offset>,
+    empty_disk: impl Fn() -> Result<Folder, StoreError>,
+) -> Result<bool, Stop> {
+    let rows = store_version::look_at(evidence)?;
+    let rewind = Rewind::plan(&rows, *offsets.end())?;
+    let Some(rewind) = rewind.filter(|it| offsets.contains(&it.position.offset)) else {
+        return Ok(false);
+    };
+    if !is_on_the_log(config, (rewind.position, EpochHistory::default())).await? {
+        return Ok(false);
+    }
+    tracing::info!(offset = %rewind.position.offset, "no backup will do, so it rewinds its store");
+    let store = LsmStore::open(Arc::new(empty_disk()?), lsm::Limits::default(), None)?;
+    rewind.write_to(&store)?;
+    Ok(store.sync().map(|()| true)?)
 }
 
 /// The old store leaves in one step, as half of one could pass for a store.

@@ -59,7 +59,7 @@ pub fn open_read_only(directory: &Path) -> Result<View, StoreError> {
     Ok(store)
 }
 
-fn look_at(directory: &Path) -> Result<View, StoreError> {
+pub fn look_at(directory: &Path) -> Result<View, StoreError> {
     LsmStore::inspect(Arc::new(Folder::pinning(directory)))
 }
 

@@ -48,6 +48,7 @@ pub use offer_notice::OfferNotice;
 pub use reconcile::{
     Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,
 };
+pub use state::rewind::Rewind;
 pub use scheduler::FollowUps;
 pub use snapshot::submissions::admission;
 pub use snapshot::{

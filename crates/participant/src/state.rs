@@ -23,6 +23,7 @@ pub(crate) mod high_needs;
 pub(crate) mod legacy;
 pub(crate) mod openings;
 pub(crate) mod pool;
+pub(crate) mod rewind;
 pub mod schema;
 pub(crate) mod small_map;
 pub(crate) mod standing;
@@ -155,12 +156,18 @@ impl State {
     /// One write to the store, which notes for the backups how far it reaches.
     pub fn flush(&self) -> Result<(), StoreError> {
         self.store.flush(|changes, added| {
-            let through = POSITION.among(changes, &()).expect("every batch stages it").1.offset;
-            match changes.len() {
-                // The mere passing of time is not worth a backup.
-                1 => progress::record_idle(added, through.0),
-                _ => progress::record(added, through.0),
+            let position = POSITION.among(changes, &()).expect("every batch stages it").1;
+            // The mere passing of time is not worth a backup.
+            if changes.len() == 1 {
+                return progress::record_idle(added, position.offset.0);
             }
+            // Without pages, no rewind passes this flush. Whoever needs a row that cannot be read deals with that.
+            if self.context().is_live()
+                && let Ok(pages) = rewind::pages(&*self.flushed(), changes, position)
+            {
+                added.extend(pages);
+            }
+            progress::record(added, position.offset.0);
         })
     }
 }

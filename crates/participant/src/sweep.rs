@@ -175,7 +175,10 @@ pub fn pruned_keys(db: &dyn Read) -> impl Iterator<Item = Result<Range<Vec<u8>>,
     let updates = PRUNED_THROUGH
         .with_prefix(db, &())
         .map(|row| row.map(|(party, through)| UPDATES.keys(&party, &(party.clone(), through))));
-    pruned_changes::<OfferStatus>(db).chain(undo).chain(contracts).chain(changes).chain(updates)
+    let pages =
+        HORIZON.with_prefix(db, &()).map(|row| row.map(|it| crate::state::rewind::keys_before(it.1)));
+    let history = pruned_changes::<OfferStatus>(db).chain(undo).chain(contracts).chain(changes);
+    history.chain(updates).chain(pages)
 }
 
 /// Of the contracts that the account had consumed by `horizon`, if it had any.

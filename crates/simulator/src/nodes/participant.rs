@@ -304,6 +304,7 @@ impl ParticipantNode {
         let Phase::Reading(reading) = &self.phase else { return Err(self.halted("it is down")) };
         let member = member_of(self.node.participant);
         check_state(env, member, &*reading.store, reading.core.position())?;
+        crate::witness::stores::check_rewind(env, member, &*reading.store)?;
         self.check_backups(env)
     }
 

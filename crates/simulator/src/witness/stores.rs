@@ -55,6 +55,22 @@ fn read_afresh(env: &Environment, member: MemberId, at: Position) -> Checked<Par
         .map_err(|fault| Breach(format!("{member} halts if it reads its stream afresh: {fault}")))
 }
 
+/// So must one that is rewound to the middle of the trading. Pruning is not undone, so this is for runs without any.
+pub fn check_rewind(env: &Environment, member: MemberId, store: &dyn Store) -> Checked {
+    let (db, rewound) = (store.snapshot(), MemoryStore::default());
+    let failed = |error| Breach(format!("the store of {member} cannot be rewound: {error}"));
+    let rewind =
+        participant::Rewind::plan(&*db, crate::nodes::EPOCH.plus(env.scenario.calm_at / 2));
+    match rewind.map_err(failed)?.filter(|_| env.scenario.history.is_none()) {
+        Some(rewind) => {
+            rewind.write_to(&rewound).map_err(failed)?;
+            check_state(env, member, &rewound, rewind.position)
+                .map_err(|breach| Breach(format!("after a rewind, {}", breach.0)))
+        }
+        None => Ok(()),
+    }
+}
+
 /// The store must be just what a [`replay`] makes, once both have been pruned up to date.
 pub fn check_state(
     env: &Environment,

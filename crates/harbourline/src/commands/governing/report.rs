@@ -187,7 +187,7 @@ pub fn resumption(resumed: Resumed, output: Output) -> Result<ExitCode, Failure>
                  Every open instruction, offer and mandate is frozen until its owner gives it again, \
                  and every change must now name {named}.\n\
                  {kept}Start any node that has ended with LOG_FORKED.\n{registry} \
-                 Look at `harbourline registry`, and make again at once any change that it lacks."
+                 Look at `harbourline registry --as PARTY`, and make again at once any change that it lacks."
             );
             let json = json!({ "resumed": true, "lost_after": lost_after, "kept_through": kept_through, "offset": offset, "changes": changes, "changes_restored": are_restored, "ticket": ticket });
             output.print(text, json)?;
