@@ -48,7 +48,6 @@ pub use offer_notice::OfferNotice;
 pub use reconcile::{
     Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,
 };
-pub use state::rewind::Rewind;
 pub use scheduler::FollowUps;
 pub use snapshot::submissions::admission;
 pub use snapshot::{
@@ -58,6 +57,7 @@ pub use snapshot::{
 pub use state::announcements::Announcement;
 pub use state::change_rule::Tie;
 pub use state::context::Context;
+pub use state::rewind::Rewind;
 pub use state::{GROWING_TABLES, State};
 pub use sweep::{Pruning, Sweep, pruned_keys};
 pub use topic::Topic;

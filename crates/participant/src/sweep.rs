@@ -175,8 +175,9 @@ pub fn pruned_keys(db: &dyn Read) -> impl Iterator<Item = Result<Range<Vec<u8>>,
     let updates = PRUNED_THROUGH
         .with_prefix(db, &())
         .map(|row| row.map(|(party, through)| UPDATES.keys(&party, &(party.clone(), through))));
-    let pages =
-        HORIZON.with_prefix(db, &()).map(|row| row.map(|it| crate::state::rewind::keys_before(it.1)));
+    let pages = HORIZON
+        .with_prefix(db, &())
+        .map(|row| row.map(|it| crate::state::rewind::keys_before(it.1)));
     let history = pruned_changes::<OfferStatus>(db).chain(undo).chain(contracts).chain(changes);
     history.chain(updates).chain(pages)
 }

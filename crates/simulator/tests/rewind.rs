@@ -58,13 +58,17 @@ fn no_store_is_rewound_to_before_its_horizon() {
         stage.pass_to(stage.now().plus(Duration::from_secs(2)));
         stage.now()
     });
-    let disk = stage.altered_disk("a", |db| participant::state::schema::HORIZON.put(db, &(), &times[0]));
+    let disk =
+        stage.altered_disk("a", |db| participant::state::schema::HORIZON.put(db, &(), &times[0]));
     assert!(rewound(&disk, times[0]).is_none() && rewound(&disk, times[1]).is_some());
 
     let db = disk.snapshot();
     let needless = participant::pruned_keys(&*db).flat_map(|keys| db.scan(keys.unwrap()));
     let needless = store::Changes::from_iter(needless.map(|row| (row.unwrap().0, None)));
-    assert!(needless.keys().any(|key| key[0] == backup::OWN_ROWS), "the earlier rows are never pruned");
+    assert!(
+        needless.keys().any(|key| key[0] == backup::OWN_ROWS),
+        "the earlier rows are never pruned"
+    );
     drop(db);
     disk.write(&needless).unwrap();
     assert!(rewound(&disk, times[1]).is_some());
