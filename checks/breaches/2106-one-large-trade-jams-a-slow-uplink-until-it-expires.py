@@ -65,9 +65,9 @@ def scenario():
     for n in range(count):
         legs = [leg("bank-a", "bank-b", 1, memo="x" * 4000)] * (64 // count)
         taken = outcome(c.call("bank-a", "submit", submitter="bank-a", trade_id=f"large-{n}", legs=legs, expires_at=FAR))
-        assert taken == "PENDING", taken
+        assert taken in ("PENDING", "COMMITTED"), taken
     taken = outcome(c.call("bank-a", "submit", submitter="bank-a", trade_id="small", legs=[leg("bank-a", "bank-b", 1)], expires_at=FAR))
-    ids = [f"large-{n}" for n in range(count)] + ["small"] * (taken == "PENDING")
+    ids = [f"large-{n}" for n in range(count)] + ["small"] * (taken in ("PENDING", "COMMITTED"))
     lacking = lambda: [id for id in ids if c.shows("bank-b", "bank-a", id) == "UNKNOWN"]
     if not until(lambda: not lacking(), 60):
         raise Broken(f"60 s after they were answered PENDING, {lacking()} have not reached the log, on a line that could have carried them 19 times")

@@ -32,13 +32,14 @@ def scenario():
         cluster.send(link, "b", path, dict(body, party="b"))
         answer = json.load(link.getresponse())
         assert "error" not in answer and int(answer["offset"]) < soon - 2 * 10**6, answer
+        return answer
 
     for n in PAIRS:
         terms = {"reference": f"R{n}", "instrument": "XS1", "quantity": n}
         assert "error" not in cluster.call("a", "make-offer", party="a", counterparty="b", direction="DIRECTION_DELIVER", settle_by=FAR, **terms)
-        as_b("make-offer", counterparty="a", direction="DIRECTION_RECEIVE", settle_by=soon, **terms)
+        made = as_b("make-offer", counterparty="a", direction="DIRECTION_RECEIVE", settle_by=soon, **terms)
         time.sleep(1 if os.environ.get("CONTROL") else 0)
-        as_b("amend-offer", reference=f"R{n}", settle_by=FAR)
+        as_b("amend-offer", reference=f"R{n}", settle_by=FAR, as_of=made["offset"])
     assert until(lambda: int(cluster.call("a", "offset")["offset"]) > soon + 10**6, 30)
     cluster.up("registrar")
     states = lambda party: [cluster.call(party, "offer", party=party, reference=f"R{n}")["state"] for n in PAIRS]
