@@ -23,6 +23,7 @@ class Estate(Cluster):
     def __init__(self):
         self.root = tempfile.mkdtemp(prefix="repro-")
         self.dir, self.processes = self.root + "/c", {}
+        self.ticket, self.granted, self.to_grant_again = None, {}, {}
         self.net, self.port = f"127.{int(random.randrange(20, 250))}.{int(random.randrange(250))}.", random.randrange(10000, 30000)
         self.machines = SEQUENCERS + ["members"]
         text = "".join(f'[[machine]]\nname = "{name}"\nsite = "one"\naddress = "{self.net}{n}"\n' for n, name in enumerate(self.machines, 1))
