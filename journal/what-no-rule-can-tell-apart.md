@@ -38,7 +38,7 @@ In these, H is a run that P2 promises. The best that remains is to halt as soon 
 - **H.** At time *t* every machine loses power. All sequencers and the store come back. Member M stays down.
 - **L.** At *t* the sequencers' disks are copied, and the store goes away. M commits a payment. Everything stops, the copies are put back, and the store returns. M stays down.
 
-The disks hold what they held at *t*, and the store what it held at *t*. The members that are up were off since *t* in both. Only M differs, and it is away. H must go on by P2, so L does.
+The disks hold what they held at *t*, and the store what it held at *t*. The members that are up were off since *t* in both. Only M and the mediators that ran after *t* differ, and those are away or have lost their disks, in both runs. One that is back with its disk [halts L](a-mediator-keeps-its-position.md). H must go on by P2, so L does.
 L has more than half of the disks bad, so it is beyond the model. **Test:** `old_disks_that_a_stale_store_has_vouched_for_halt_once_the_member_that_knows_is_back`, and the script.
 
 ### 1330: a ghost and a bad disk
@@ -160,4 +160,4 @@ The scripts of 986, 2353, 3342 and 4224 now demand the halt, its words, and the 
 
 ## A second reading
 
-[Another model](reviews/review-the-proofs-of-the-limits.md) found that P1 leaves out the mediator, so that part of 2353 can be fixed. That part, and the short step of 981, are known issues again.
+[Another model](reviews/review-the-proofs-of-the-limits.md) found that P1 leaves out the mediator, so that part of 2353 could be fixed, and [it has been](a-mediator-keeps-its-position.md). The pairs of 1330, 135 and 898 likewise need the mediator that decided to be away. The short step of 981 is a known issue again.

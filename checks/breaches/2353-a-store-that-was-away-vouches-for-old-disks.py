@@ -3,14 +3,26 @@
 The log then forks, and halts once a witness that knows better is back."
 
 The object store goes away as the sequencers' disks are copied, and the ledger trades on for 15 s. Everything then stops, and the copies are put back.
-Two members whose machines were off all along trade on them. Once the others have booted, every sequencer must halt. CONTROL=1 leaves the store running."""
+The mediators have read that time, so every sequencer must halt before it serves. What is left is the same with mediators that have lost their disks:
+two members whose machines were off all along then trade on the copies. Once the others have booted, every sequencer must halt. CONTROL=1 leaves the store running."""
 from harness import *
 
 
 def scenario():
     c = Cluster({"central-bank": 1, "bank-a": 1, "registrar": 1, "bank-b": 1}, object_server=True, sequencers=4)
     sequencers = [node for node in c.nodes if node.startswith("sequencer")]
-    core, cash, bonds = sequencers + ["mediator-0", "mediator-1"], ["central-bank", "bank-a"], ["registrar", "bank-b"]
+    mediators, cash, bonds = ["mediator-0", "mediator-1"], ["central-bank", "bank-a"], ["registrar", "bank-b"]
+
+    def start_on_the_copies(*wiped: str) -> None:
+        c.kill(*list(c.processes))
+        c.wipe(*sequencers, *wiped)
+        for node in sequencers:
+            shutil.copytree(f"{c.root}/{node}", f"{c.dir}/nodes/{node}/data")
+        c.start("objects-0", *mediators, *sequencers, *bonds)
+
+    def have_halted() -> bool:
+        return all("LOG_LOST" in c.health(node).get("alarms", ()) for node in sequencers)
+
     c.up()
     c.grant("bank-a", "central-bank", "EUR"), c.grant("bank-b", "registrar", "XS1")
     time.sleep(2)
@@ -26,19 +38,18 @@ def scenario():
     time.sleep(5)
     c.settle("central-bank", "first", leg("central-bank", "bank-a", 1000, kind="KIND_ISSUE"))
     time.sleep(10)
-    c.kill(*list(c.processes))
-    c.wipe(*sequencers)
-    for node in sequencers:
-        os.rename(f"{c.root}/{node}", f"{c.dir}/nodes/{node}/data")
-    c.start("objects-0", *core, *bonds)
+    start_on_the_copies()
+    if not until(have_halted, 20) or any(c.health(node)["ready"] for node in bonds):
+        raise Broken("disks that lack 15 s of commits go on, although the mediators that decided those are back")
+    start_on_the_copies(*mediators)
     if not until(lambda: all(c.health(node)["ready"] for node in c.processes), 20):
         return "the old disks did not go on: {}".format(c.health(sequencers[0]).get("waiting_for"))
     if outcome(c.submit("registrar", "second", leg("registrar", "bank-b", 5, "XS1", kind="KIND_ISSUE"))) != "COMMITTED":
         return "nothing committed on the old disks"
     c.start(*cash)
-    if not until(lambda: all("LOG_LOST" in c.health(node).get("alarms", ()) for node in sequencers), 15):
+    if not until(have_halted, 15):
         raise Broken("disks that lack 15 s of commits go on, although members that have read those are back")
-    return "the log forked, and halted once a witness was back"
+    return "the mediators halted the old disks; without their files the log forked, and halted once a witness was back"
 
 
 run(scenario)

@@ -310,7 +310,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4497: resume-log on a new store and an old disk strands all members](4497-resume-log-on-a-new-store-and-an-old-disk-strands-all-members.md)
 - [6200: a count of resumptions came again](6200-a-count-of-resumptions-came-again.md)
 
-## Sequencers' old disks and snapshots (54)
+## Sequencers' old disks and snapshots (55)
 
 - [102: a replaced sequencer made a second majority](102-replaced-sequencer-makes-a-second-majority.md)
 - [103: old disks went on when no witness answered](103-old-sequencer-disks-spend-cash-twice.md)
@@ -366,6 +366,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3680: a snapshot held up the event loop](3680-a-snapshot-held-up-the-event-loop.md)
 - [4441: a real disk that is back just before old ones elect is outvoted](4441-a-real-disk-is-back-just-before-an-election.md)
 - [5100: crashed members vouched for old disks](5100-crashed-members-vouched-for-old-disks.md)
+- [6150: a revived tail passes for a lost commit](6150-a-revived-tail-passes-for-a-lost-commit.md) **(open)**
 
 ## Keys, governance and bundles (85)
 

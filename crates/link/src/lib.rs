@@ -2,6 +2,7 @@
 
 mod driver;
 mod seed_file;
+mod slots;
 mod socket;
 
 use std::future::poll_fn;
@@ -21,6 +22,7 @@ use tokio_util::sync::PollSender;
 
 pub use self::driver::Driver;
 pub use self::seed_file::{passes_in, read_keys, read_lost_keys, reread_keys};
+pub use self::slots::Slots;
 use shell::Addresses;
 use stream::wire::{MAX_REPLY_BYTES, Promise, Reply, Request};
 use stream::{

@@ -11,6 +11,7 @@ mod node;
 mod request;
 mod stall;
 mod tally;
+mod witness;
 
 pub use decide::Mediator;
 pub use node::{Config, run};

@@ -1,4 +1,4 @@
-//! The addresses to which governance has moved sequencers. They are all that a mediator keeps on its disk, since after a
+//! The addresses to which governance has moved sequencers. A mediator keeps them on its disk, since after a
 //! start it can read the registry only from a replica that it finds.
 //!
 //! The file is only a hint. A replica proves who it is, and the configured address is tried as well.

@@ -1,4 +1,4 @@
-//! The mediator's shell: a link to the sequencer, and the addresses at which to find that.
+//! The mediator's shell: a link to the sequencer, the addresses at which to find that, and how far it has read.
 
 use std::future::poll_fn;
 use std::path::PathBuf;
@@ -11,13 +11,14 @@ use envelope::PublicKeys;
 use link::{Driver, Sender};
 use serde::{Deserialize, Serialize};
 use shell::{Health, TlsFiles};
-use stream::{Batch, Event, StreamError};
+use stream::{Batch, EpochHistory, Event, Start, StreamError};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::Mediator;
 use crate::metrics::Vitals;
 use crate::moves::Moves;
+use crate::witness::Witness;
 
 /// Beside `node.toml`, as for every other node. A node runs in that folder.
 const DATA_DIR: &str = "data";
@@ -45,9 +46,9 @@ pub async fn run(
     let threads = available_parallelism().map_or(1, |it| it.get().min(MAX_POOL_THREADS));
     // It fails if the process has its pool already.
     let _ = rayon::ThreadPoolBuilder::new().num_threads(threads).build_global();
-    let mut lost = Vec::new();
+    let (mut lost, mut witness) = (Vec::new(), Witness::load(DATA_DIR.as_ref()));
     loop {
-        let mut node = Node::start(&config, &lost)?;
+        let mut node = Node::start(&config, &lost, &mut witness)?;
         let turns = poll_fn(|context| match node.turn(context) {
             Ok(()) => {
                 health.send_if_modified(|health| node.report(health));
@@ -90,7 +91,7 @@ pub async fn run(
 }
 
 enum Stop {
-    /// The log is pruned past this replica, or what it has read has been abandoned. It begins again,
+    /// The log is pruned past this replica, or lacks what it had read before. It begins again,
     /// as after a crash.
     StartAfresh(StreamError),
     /// So it does if it is far behind, and is sent nothing.
@@ -104,22 +105,33 @@ struct Node<'a> {
     sender: Sender,
     driver: Driver,
     moves: Moves,
+    witness: &'a mut Witness,
+    /// The driver is at the witness's mark, only so that a replica judges that.
+    is_showing: bool,
+    epochs: EpochHistory,
     is_connected: bool,
     has_caught_up: bool,
     vitals: Vitals,
 }
 
 impl<'a> Node<'a> {
-    fn start(config: &'a Config, lost: &[Lost]) -> Result<Self, NodeError> {
+    fn start(
+        config: &'a Config,
+        lost: &[Lost],
+        witness: &'a mut Witness,
+    ) -> Result<Self, NodeError> {
         let keys = commit::with_stand_ins(link::read_keys(&config.seed)?, lost);
         let core = Mediator::new(keys, config.governance);
-        let (sender, driver) = link::open(
+        let (shown, epochs) = witness.mark.clone().unzip();
+        let (sender, mut driver) = link::open(
             config.sequencers.clone(),
             config.nearest_sequencer,
             &config.tls,
             link::passes_in(&config.seed),
-            Mediator::START,
+            shown.map_or(Mediator::START, Start::After),
         )?;
+        let epochs = epochs.unwrap_or_default();
+        driver.set_epochs(&epochs);
         let (moves, vitals) = (Moves::load(DATA_DIR.as_ref()), Vitals::new());
         sender.learn_addresses(&moves.addresses);
         Ok(Self {
@@ -128,6 +140,9 @@ impl<'a> Node<'a> {
             sender,
             driver,
             moves,
+            witness,
+            is_showing: shown.is_some(),
+            epochs,
             is_connected: false,
             has_caught_up: false,
             vitals,
@@ -138,7 +153,7 @@ impl<'a> Node<'a> {
         let mut batch = None;
         let event = self.driver.poll_into(context, &mut batch, MAX_MERGED_DELIVERIES);
         batch.map_or(Ok(()), |batch| self.on_batch(&batch, context)).map_err(Stop::Failed)?;
-        event.map_or(Ok(()), |event| self.on_event(event))?;
+        event.map_or(Ok(()), |event| self.on_event(event, context))?;
         self.driver.flush(context);
         if self.is_connected && self.core.is_stalled(self.sender.log_time()) {
             return Err(Stop::Stalled);
@@ -165,6 +180,10 @@ impl<'a> Node<'a> {
             let _ = self.sender.send(verdict);
         }
         self.sender.has_read(batch);
+        // Until then it reads the registry from the beginning, far behind its mark.
+        if self.core.is_caught_up() {
+            self.witness.has_read(batch.through, &self.epochs);
+        }
         if batch.is_governed() {
             self.moves.learn(&self.core.roster().moved_sequencers);
             self.sender.learn_addresses(&self.moves.addresses);
@@ -172,16 +191,32 @@ impl<'a> Node<'a> {
         Ok(())
     }
 
-    fn on_event(&mut self, event: Event) -> Result<(), Stop> {
+    fn on_event(&mut self, event: Event, context: &mut Context) -> Result<(), Stop> {
         match event {
+            // A replica names its head only to a reader whose position the log has.
+            Event::Head(_) if self.is_showing => {
+                self.is_showing = false;
+                self.driver.subscribe(Mediator::START);
+                context.waker().wake_by_ref();
+            }
+            // The replicas have halted if the mark proves a loss. Otherwise it is another ledger's.
+            Event::Broken(error @ StreamError::Fork { .. }) if self.is_showing => {
+                self.witness.mark = None;
+                return Err(Stop::StartAfresh(error));
+            }
             Event::Head(head) => {
                 self.is_connected = true;
                 self.core.on_head(head);
             }
             Event::Batch(_) => unreachable!("batches are merged"),
             Event::Disconnected => self.is_connected = false,
-            Event::Abandoned(_) | Event::Epochs(_) => {}
-            Event::Broken(error @ (StreamError::Pruned { .. } | StreamError::Abandoned(_))) => {
+            Event::Abandoned(_) => {}
+            Event::Epochs(epochs) => self.epochs = epochs,
+            Event::Broken(error @ StreamError::Abandoned(_)) => {
+                self.witness.mark = None;
+                return Err(Stop::StartAfresh(error));
+            }
+            Event::Broken(error @ StreamError::Pruned { .. }) => {
                 return Err(Stop::StartAfresh(error));
             }
             Event::Broken(error) => return Err(Stop::Failed(error.into())),

@@ -7,8 +7,6 @@
 //! A quiet node syncs first. One that has lately synced only writes first, which outlasts a kill, and syncs every
 //! [`BUSY_FOR`]. If a sync is slow, it goes on so for twice that time, and then waits. The core never waits for either.
 
-mod slots;
-
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,13 +14,13 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use ledger::Offset;
+use link::Slots;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use store::StoreError;
 use stream::{EpochHistory, Position};
 use tokio::sync::watch;
 
-use self::slots::Slots;
 use crate::threads::named;
 
 const FILE: &str = "told";
@@ -42,7 +40,7 @@ pub struct Told {
 }
 
 struct Inner {
-    file: Mutex<Option<Slots>>,
+    file: Mutex<Option<Slots<Mark>>>,
     read: Mutex<Mark>,
     /// The latest change that an answer may be waiting to tell.
     wanted: AtomicU64,
@@ -68,7 +66,8 @@ impl Told {
     /// first, if it had told more than the store has.
     pub fn open(&self, data_dir: &Path, stored: Mark) -> Result<Option<Mark>, StoreError> {
         let mut file = self.inner.file.lock();
-        let (slots, told) = Slots::open(&data_dir.join(FILE)).map_err(StoreError::unavailable)?;
+        let (slots, told) =
+            Slots::<Mark>::open(&data_dir.join(FILE)).map_err(StoreError::unavailable)?;
         let ahead = told.filter(|it| it.position.offset > stored.position.offset);
         let mark = ahead.clone().unwrap_or(stored);
         self.inner.synced.store(mark.position.offset.0, Ordering::Release);

@@ -8,7 +8,7 @@ use stream::{Class, Policy};
 
 use super::lost_disks::running;
 use super::old_disks::{admit, assert_no_alarm, copy_disks, roll_back};
-use super::put_back::cut_off_with_a_tail;
+use super::put_back::{cut_off_with_a_tail, turn_up};
 use super::sites::commits_within;
 use super::world::World;
 use super::{SMALL, replica_count, submission, sweep};
@@ -162,6 +162,50 @@ fn a_revived_tail_is_neither_served_nor_archived_until_a_stamp_follows_it() {
     assert!(!world.whole_log().contains(&"tail".to_owned()), "the scene was not set");
     world.run_ms(5000);
     assert!((0..3).all(|it| world.health(it).alarms.is_empty()));
+}
+
+/// All lose power as soon as a new leader has synced its first stamp, which so reaches nobody. Returns that leader.
+fn stamps_alone(world: &mut World) -> usize {
+    let term =
+        |world: &World, replica| world.replica(replica).map_or(0, |it| it.term_of_last_stamp());
+    let latest = (0..4).map(|it| term(world, it)).max().unwrap();
+    let stamper = |world: &World| (0..4).find(|it| term(world, *it) > latest);
+    world.until("a new leader stamps", |world| stamper(world).is_some());
+    world.run_ms(5);
+    let leader = stamper(world).unwrap();
+    assert!((0..4).all(|it| it == leader || term(world, it) <= latest), "the scene was not set");
+    (0..4).for_each(|replica| world.lose_power(replica));
+    leader
+}
+
+/// Only two of the four ever have a bad disk. The first cold start revives "tail", and the second passes it over again.
+#[test]
+#[should_panic(expected = "known issue 6150")]
+fn a_disk_whose_revived_tail_nobody_was_told_of_is_not_turned_away() {
+    let (mut world, member) = running(4, Retention::default());
+    world.machines.iter_mut().for_each(|machine| machine.late_ms = 20);
+    let deposed = cut_off_with_a_tail(&mut world, member);
+    world.members[member].is_frozen = true;
+    let early = copy_disks(&world);
+    let successor = stamps_alone(&mut world);
+    let with_rival = copy_disks(&world);
+
+    world.machines[deposed].is_cut_off = false;
+    roll_back(&mut world, &early, [successor].into_iter());
+    (0..4).filter(|it| *it != successor).for_each(|replica| world.start(replica));
+    assert_eq!(stamps_alone(&mut world), deposed, "the scene was not set");
+    let real = world.machines[deposed].disk.copy();
+
+    roll_back(&mut world, &with_rival, [deposed, successor].into_iter());
+    (0..4).filter(|it| ![deposed, successor].contains(it)).for_each(|it| world.start(it));
+    assert!(commits_within(&mut world, Duration::from_secs(10)));
+    let log = world.whole_log();
+    assert!(log.starts_with(&world.members[member].texts()), "something is lost");
+    assert!(!log.contains(&"tail".to_owned()), "the scene was not set");
+
+    let ended_with = turn_up(&mut world, deposed, real);
+    assert_ne!(ended_with.as_deref(), Some("LOG_ABANDONED"), "known issue 6150");
+    world.all_ready();
 }
 
 /// The leader dies with "tail", which its followers have synced and it has not. Returns after how many milliseconds a reader

@@ -4,7 +4,7 @@ use futures::TryStreamExt;
 use futures::executor::block_on;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
-use stream::{Class, StreamError, Timestamp};
+use stream::{Class, MemberId, StreamError, Timestamp};
 
 use super::disk::FakeDisk;
 use super::lost_disks::{running, stays_halted};
@@ -402,10 +402,9 @@ fn told_after_an_order(world: &mut World, member: usize) -> Option<StreamError> 
     world.members[member].broken.take()
 }
 
-/// Bug 940. The real disks have run again, so they are kept although the archive has the other branch.
-/// Its member is back before the archive has heard of any order.
-#[test]
-fn one_more_order_is_enough_for_a_member_of_an_archived_branch_that_was_started_twice() {
+/// The real disks have run again, so an order keeps them although the archive has the other branch, which was started twice.
+/// Returns its member, which will be back before the archive has heard of any order.
+fn resumed_without_an_archived_branch() -> (World, usize) {
     let (mut world, member) = running(3, SMALL);
     fill_a_segment(&mut world);
     world.say(member, "shared");
@@ -426,7 +425,26 @@ fn one_more_order_is_enough_for_a_member_of_an_archived_branch_that_was_started_
     stays_halted(&mut world);
     world.resume_log();
     world.machines.iter_mut().for_each(|it| it.store_late_ms = 200);
+    (world, forked)
+}
 
+#[test]
+fn a_mediator_of_a_branch_that_was_given_up_calls_for_no_further_order() {
+    let (mut world, forked) = resumed_without_an_archived_branch();
+    world.members[forked].id = MemberId::MEDIATOR;
+    come_back(&mut world, forked);
+    world.until("it is answered", |world| world.members[forked].broken.is_some());
+    world.members[forked].is_frozen = true;
+    let told = world.members[forked].broken.take();
+    assert!(matches!(told, Some(StreamError::Abandoned(_))), "{told:?}");
+    world.run_ms(3000);
+    world.all_ready();
+}
+
+/// Bug 940.
+#[test]
+fn one_more_order_is_enough_for_a_member_of_an_archived_branch_that_was_started_twice() {
+    let (mut world, forked) = resumed_without_an_archived_branch();
     let answer = |world: &mut World| {
         come_back(world, forked);
         world.until("it is answered", |world| world.members[forked].broken.is_some());

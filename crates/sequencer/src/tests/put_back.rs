@@ -157,7 +157,7 @@ fn a_real_disk_that_turns_up_after_old_ones_have_gone_on_is_turned_away_and_harm
 }
 
 /// Puts `disk` back, and returns the code with which its sequencer ends, if it does.
-fn turn_up(world: &mut World, replica: usize, real: FakeDisk) -> Option<String> {
+pub fn turn_up(world: &mut World, replica: usize, real: FakeDisk) -> Option<String> {
     world.machines[replica].may_end = true;
     world.restart(replica, |disk, _| *disk = real);
     world.run_ms(3000);

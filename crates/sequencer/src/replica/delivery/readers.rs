@@ -168,8 +168,12 @@ impl Readers {
             let fork = StreamError::Fork { at: after.offset };
             let mut shown = Branches::default();
             shown.hear(epochs, history.epochs(), &history.head);
-            let error = match lineage::place_reader(history.epochs(), &history.head, after, &shown)
-            {
+            let placement = match member {
+                // It has no clients that an order could have sent back too little.
+                MemberId::MEDIATOR => history.place(after),
+                _ => lineage::place_reader(history.epochs(), &history.head, after, &shown),
+            };
+            let error = match placement {
                 // One that reads back what it sent names only a time.
                 _ if reads_sent => None,
                 Placement::OnLog => None,

@@ -1,25 +1,28 @@
-//! A file of fixed size with the two latest marks. Overwriting the older one takes a single sync and no
-//! new room, and a write that is torn leaves the other.
+//! A file of fixed size with a member's two latest marks of how far it has read. Overwriting the older one takes a
+//! single sync and no new room, and a write that is torn leaves the other.
 
 use std::fs::File;
 use std::io;
+use std::marker::PhantomData;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use super::Mark;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 /// More than the longest mark, and a whole number of pages.
 const SLOT_BYTES: usize = 8 << 10;
 const CHECKSUM_BYTES: usize = 8;
 
-pub struct Slots {
+pub struct Slots<Mark> {
     file: Arc<File>,
     /// The number of the last mark that was synced. Its parity is that mark's slot.
     number: u64,
+    mark: PhantomData<Mark>,
 }
 
-impl Slots {
+impl<Mark: Serialize + DeserializeOwned> Slots<Mark> {
     pub fn open(path: &Path) -> io::Result<(Self, Option<Mark>)> {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
@@ -38,7 +41,7 @@ impl Slots {
         File::open(path.with_file_name("."))?.sync_all()?;
         let (number, mark) =
             bytes.chunks(SLOT_BYTES).filter_map(decode).max_by_key(|it| it.0).unzip();
-        Ok((Self { file: file.into(), number: number.unwrap_or(0) }, mark))
+        Ok((Self { file: file.into(), number: number.unwrap_or(0), mark: PhantomData }, mark))
     }
 
     pub fn save(&mut self, mark: &Mark) -> io::Result<()> {
@@ -59,7 +62,7 @@ impl Slots {
     }
 }
 
-fn decode(slot: &[u8]) -> Option<(u64, Mark)> {
+fn decode<Mark: DeserializeOwned>(slot: &[u8]) -> Option<(u64, Mark)> {
     let (numbered, rest) = postcard::take_from_bytes(slot).ok()?;
     rest.starts_with(&checksum(&slot[..slot.len() - rest.len()])).then_some(numbered)
 }
@@ -70,8 +73,7 @@ fn checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
 
 #[cfg(test)]
 mod tests {
-    use ledger::Offset;
-    use stream::{EpochHistory, Position};
+    use stream::{EpochHistory, Position, Timestamp};
 
     use super::*;
 
@@ -79,9 +81,9 @@ mod tests {
     fn a_torn_write_leaves_the_mark_before_it() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("told");
-        let marks = [7, 8, 3].map(|offset| Mark {
-            position: Position { offset: Offset(offset), ..Position::default() },
-            epochs: EpochHistory(vec![1; EpochHistory::MAX_BYTES].into()),
+        let marks = [7, 8, 3].map(|offset| {
+            let position = Position { offset: Timestamp(offset), ..Position::default() };
+            (position, EpochHistory(vec![1; EpochHistory::MAX_BYTES].into()))
         });
         for mark in &marks {
             Slots::open(&path).unwrap().0.save(mark).unwrap();
