@@ -16,7 +16,7 @@ def scenario():
     c.fund("bank-a", 1000)
     c.grant("bank-b", "bank-a", "EUR")
     time.sleep(2)
-    store, disks = c.dir + "/objects", ["%s/nodes/%s/data" % (c.dir, node) for node in c.nodes if not node.startswith("mediator")]
+    store, disks = c.dir + "/objects", ["%s/nodes/%s/data" % (c.dir, node) for node in c.nodes]
     c.send_signal(signal.SIGSTOP, *c.nodes)
     time.sleep(0.3)
     for folder in [store, *disks]:

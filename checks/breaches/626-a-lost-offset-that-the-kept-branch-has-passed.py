@@ -20,7 +20,7 @@ int clock_gettime(clockid_t id, struct timespec *time) {
 def scenario():
     c = Cluster({"central-bank": 1, "bank-a": 1, "bank-b": 1})
     members = [node for node in c.nodes if node not in SEQUENCERS]
-    data = {node: "%s/nodes/%s/data" % (c.dir, node) for node in c.nodes if not node.startswith("mediator")}
+    data = {node: "%s/nodes/%s/data" % (c.dir, node) for node in c.nodes}
     data["objects"] = c.dir + "/objects"
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", c.root + "/clock.so", "-"], input=CLOCK.encode(), check=True)
 
