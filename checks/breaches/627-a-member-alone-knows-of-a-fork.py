@@ -23,7 +23,7 @@ def scenario():
     c = Cluster({"central-bank": 1, "bank-a": 1}, SETTINGS)
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", c.root + "/clock.so", "-"], input=CLOCK.encode(), check=True)
     folders = ["%s/nodes/%s/data" % (c.dir, node) for node in SEQUENCERS] + [c.dir + "/objects"]
-    pruned = lambda: max(map(int, os.listdir(p)), default=0) if os.path.isdir(p := c.dir + "/objects/archive/pruned") else 0
+    pruned = lambda: max(map(int, filter(str.isdigit, os.listdir(p))), default=0) if os.path.isdir(p := c.dir + "/objects/archive/pruned") else 0
     is_kept = lambda: os.path.isdir(p := c.dir + "/objects/archive/kept") and os.listdir(p)
 
     def swap(away, back):
