@@ -3,7 +3,7 @@
 `scripts/journal-index` writes this page. A bug's mechanism is in [mechanisms.toml](mechanisms.toml), where a model has sorted the titles by their words, so some could as well stand elsewhere.
 Those that are marked as open are among the [known issues](../../docs/known-issues.md).
 
-## The tests and the simulator (32)
+## The tests and the simulator (33)
 
 - [294: a replay metered a process that had ended](294-replay-meters-a-process-that-has-ended.md)
 - [501: the simulator judged only what a replica had applied](501-the-simulator-judges-the-commit-index.md)
@@ -37,6 +37,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [2069: R12 wanted a fail for a cancelled instruction](2069-r12-wanted-a-fail-for-a-cancelled-instruction.md)
 - [2070: the simulator crossed no bound, and kept features apart from faults](2070-the-simulator-crossed-no-bound.md)
 - [4420: new seeds of the simulator fail](4420-new-seeds-of-the-simulator-fail.md)
+- [6800: a test's heartbeat was malformed](6800-a-tests-heartbeat-was-malformed.md)
 
 ## The console (23)
 

@@ -123,9 +123,14 @@ async fn a_member_cannot_send_as_governance() {
 #[tokio::test]
 async fn a_member_is_not_heard_as_a_replica() {
     let market = market().await;
-    // Two passes, no retirement, no doubt and two times, then Raft's heartbeat from a leader of the last term.
-    let header = ([u64::MAX; 2], (0u64, 0u8, false), 0u8, [u64::MAX; 2]);
-    let heartbeat = framed(&(header, 3u8, u64::MAX, 4u8, u64::MAX, ""));
+    let (none, no_time) = (None::<u8>, std::time::Duration::ZERO);
+    // A run, three replicas and two passes. No crash is known, and there is no retirement, doubt or lapse.
+    let sender = (1u64, 3u8, [u64::MAX; 2]);
+    let standing = ((0u64, [0u64; 6], false), (0u64, 0u8, false), 0u8, none, [none; 2], none);
+    let header = (sender, standing, [u64::MAX; 2], false);
+    // Raft's heartbeat from a leader of the last term.
+    let call = (4u8, u64::MAX, none, "", (0u64, [no_time; 2]), [u64::MAX; 2]);
+    let heartbeat = framed(&(header, 3u8, u64::MAX, call));
     // The padding makes the first frame too long for a member, so that none is answered even as itself.
     let padding = vec![0u8; MAX_REQUEST_BYTES];
     let consensus = [framed(&(None::<String>, &padding)), heartbeat].concat();
@@ -134,8 +139,11 @@ async fn a_member_is_not_heard_as_a_replica() {
     }
     pay(&market, "t1").await;
 
-    let replica = credentials(&market, "sequencer-1");
-    assert_eq!(first_byte(&market, &replica, &consensus).await, Some(0), "a pulse");
+    // The first pulse can leave before the bytes are read, so only a later one shows that they were understood.
+    let mut replica = dial(&market, &credentials(&market, "sequencer-1"), 0).await.unwrap();
+    replica.write_all(&consensus).await.unwrap();
+    replica.flush().await.unwrap();
+    assert_eq!(timeout(PATIENCE, replica.read_u32()).await.unwrap().unwrap(), 0, "four pulses");
 }
 
 /// Bug 417.
