@@ -17,5 +17,16 @@ virtual machine of 32 AMD EPYC cores that did nothing else, and were built with 
 [Writing the position before telling](syncing-before-telling.md), timed alone, cost 1.7 ms at the median and 3% of the CPU, so it explains about all of this.
 [Keeping the rows that a flush replaces](rewinding-a-stranded-node.md) came later, and was timed alone too. No other cause was.
 
-This job has no offers, dates, priorities or netting, where most of the fixes are, and only a quarter of its trades are instructed. The counterparty's workload
-was not timed. There, the logged coordination and the sums of normal priorities may cost more.
+This job has no offers, dates, priorities or netting, where most of the fixes are, and only a quarter of its trades are instructed.
+
+## Through one counterparty
+
+`675e7b18` was timed in the same way, with `--counterparty --counterparty-cash --settle-within-ms 3000 --rate 4000` added. Every guarantee held.
+
+| | `1d234e7d` | `675e7b18` |
+| --- | --- | --- |
+| p50, ms | 23.5, 23.4, 25.7 | 27.7, 32.2, 30.3 |
+| p99, ms | 59.9, 42.0, 53.1 | 65.5, 63.9, 62.2 |
+| CPU for a trade, ms | 2.90, 2.96, 2.96 | 3.05, 3.14, 3.07 |
+
+The wait is about a fifth longer, and the CPU 4% higher. Which fix costs that is not known, and no higher rate was tried.

@@ -15,3 +15,5 @@ and 14 of the sequencer's tests of cold starts and old disks failed, among them 
 **Which test shows it.** `old_disks_that_a_stale_store_has_vouched_for_halt_once_the_member_that_knows_is_back` demands the halt that follows, and so does its script.
 
 [A later reading](../reviews/review-the-proofs-of-the-limits.md) found that the proof covers only a part, since the mediators had read the lost time and were back. [They now keep their position](../a-mediator-keeps-its-position.md), and halt that run before it forks. The limit is what is left when they are away or wiped too.
+
+The tests of a mediator's faults had asserted that it loses no bytes with its disk. They now assert that a wipe takes its position, and that it keeps no more than that file.

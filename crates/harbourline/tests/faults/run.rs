@@ -170,7 +170,11 @@ impl Run {
             }
             match (fault.action.as_str(), node.split('-').next()) {
                 ("pause" | "kill" | "cut" | "slow" | "stutter", _) => {}
-                (_, Some("mediator")) => assert_eq!(fault.lost_bytes, 0, "it keeps nothing"),
+                // It keeps only its position, in a file that is written in place.
+                (action, Some("mediator")) => {
+                    let expected = u64::from(action == "wipe")..=16 << 10;
+                    assert!(expected.contains(&fault.lost_bytes), "{fault:?}");
+                }
                 ("corrupt", _) => assert!(logged("cutting off a torn or damaged tail")),
                 ("wipe", Some("p")) => assert!(fault.lost_bytes > 0 && logged(" backup")),
                 _ => assert!(fault.lost_bytes > 0, "it lost nothing: {fault:?}"),
