@@ -71,3 +71,13 @@ These rules were changed after a first reading of a record.
 
 `resume-log` and its freeze, the upgrade, sealed trades, gRPC, the libraries, the gateway, the feed, the console, canaries, hostile members, losses of power, snapshots of memory, dropped days and holidays,
 allegements beyond their allowance, and more than about 60 deals a second outside bursts. The rule on ranks leaves out trades with a date, net funding or an amended priority, and payments that allow netting.
+
+## Repeated after the last fixes
+
+| commit | seeds (sequencers) | seconds of faults each | calls | faults | result |
+| --- | --- | --- | --- | --- | --- |
+| `8b5545b9` | 21 (4), 22 (6) | 100 | 42,182 | 35 | All 29 rules held |
+| `bfaf7e4c` | 31 (4), 32 (6) | 150 | 55,979 | 37 | All held. With seed 32 one forgery was missed, for a cause that was not traced |
+| `675e7b18` | 41 (4), 42 (6) | 75 | 37,913 | 26 | All held, and every forgery was caught |
+
+A second reading found the test of bug 6800 stricter than before, and the script of 2304 weaker: it now gives `sides`, and its first case still fails.
