@@ -45,3 +45,8 @@ One without a settle-by time still makes its attempt whatever its sides have all
 
 Both `held_coordinations.rs` of the live code, of which the core's 55 lines now serve replay alone, the shell's `coordinations.rs`, `remainder` and `withdrawal`, the polling of calls that have no client,
 the resending under retired keys, and the simulator's account of logged expiries. 729 lines of source went, and 292 came.
+
+## A test that assumed the old rule
+
+`other_trades_and_instructions_go_on_while_a_coordinator_holds_its_request_back` once got `UNAVAILABLE` for `NODE_SILENT`, on a starved machine. By a reading, it had coordinated before its node had read the seller's side, so the
+coordination was logged and waited. The test now lets the node read that far first, and asserts the same. It passed eight times in a row. The race was not forced, and the change has had no second reading.

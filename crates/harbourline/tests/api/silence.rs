@@ -101,6 +101,8 @@ async fn other_trades_and_instructions_go_on_while_a_coordinator_holds_its_reque
         let sides = [party("bank-a"), party("bank-b")].into();
         Order::from(Coordination { key: key(coordinator, "t1"), sides })
     };
+    // A coordination that comes before its node has read every side is logged, and then waits.
+    pass(&client, seller.offset().await.unwrap()).await;
     let held = client.send(&sides("bank-a"), expires_at, Wait::ForOutcome).await;
     assert_eq!(failed(held), Code::NodeSilent);
 
