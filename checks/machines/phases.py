@@ -46,7 +46,8 @@ def main() -> None:
             cash.add(item["name"])
         elif item["type"] == "trade":
             delivers = any(leg["from"] == "ccp" and leg["instrument"] not in cash for leg in item["legs"])
-            trades[item["id"]] = item["at_ms"], "deliveries" if delivers else "trades"
+            # One that is sent twice keeps its first due time.
+            trades.setdefault(item["id"], (item["at_ms"], "deliveries" if delivers else "trades"))
 
     rows: dict[str, list[tuple[list[float], str, int]]] = {}
     with outcomes.open() as lines:
