@@ -265,7 +265,7 @@ async fn assert_resumes(saved: Saved) {
     };
     let proposed = eventually("the sequencers halt", async || resume("1")).await;
     let resumed = resume(&proposed["lost_after"].to_string()).unwrap();
-    assert_eq!(resumed["resumed"], true);
+    assert_eq!(resumed["resumed"], true, "{proposed} and then {resumed}");
     tell_the_ticket(&saved.test, &resumed);
     saved.start().await;
     for node in PARTICIPANTS {

@@ -197,12 +197,11 @@ fn is_left_open(line: &Value) -> bool {
     LEFT_OPEN.iter().any(|(field, name)| line[field] == *name)
 }
 
-/// The upgrade from format 5 has each open date follow its day. A stream gains only those moves:
-/// for each, that of its own side, and that of the other once it has alleged again.
+/// The upgrade from format 5 has each open date follow its day. A stream gains only those moves.
 fn note_moved_dates(before: &mut Value, now: &mut Value, is_stream: bool) {
     if is_stream {
         let gained = take_gains(before, now);
-        assert!(gained.len() <= 2 * MOVED_OPENINGS.len(), "{gained:?}");
+        assert!(gained.len() <= MOVED_OPENINGS.len(), "{gained:?}");
         for gained in gained {
             let kind = gained["waiting_for"][0]["kind"].as_str();
             assert!(matches!(kind, Some("date" | "KIND_DATE")), "{gained}");

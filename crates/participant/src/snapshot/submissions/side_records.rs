@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use ledger::{Instruction, Offset, Party, Term};
+use ledger::{Instruction, Offset, Party, SettleFrom, Term, Until};
 use stream::MemberId;
 
 use crate::matching::MatchState;
 use crate::snapshot::{Answer, LedgerSnapshot};
+use crate::state::dates::Times;
+use crate::state::legacy::dates::Format6;
 use crate::state::schema::{FORMER_DEADLINES, Timing};
 use crate::{Notice, OpenSide, SideRecord, SideState};
 
@@ -17,9 +19,11 @@ impl LedgerSnapshot<'_> {
         side: &Instruction,
         match_state: &MatchState,
         term: Term,
-        timing: Timing,
+        mut timing: Timing,
     ) -> Answer<Vec<(MemberId, Notice)>> {
         let MatchState { case, life, .. } = match_state;
+        SettleFrom { at: timing.settle_from, on: timing.settle_on } =
+            self.start_of(match_state, timing)?;
         let released_until = self.released_until(match_state, term)?;
         let addressees = BTreeSet::from_iter(match_state.addressees().into_iter().cloned());
         let mut told = addressees.clone();
@@ -49,6 +53,17 @@ impl LedgerSnapshot<'_> {
             let record = SideRecord::new(case.clone(), term, SideState::Open(open), to);
             SideRecord { released_until, ..record }.into()
         })
+    }
+
+    /// A row from before format 7 whose day has moved may not have followed yet. The others would take its offset for a time.
+    fn start_of(&self, side: &MatchState, timing: Timing) -> Answer<SettleFrom> {
+        let from = SettleFrom { at: timing.settle_from, on: timing.settle_on };
+        let undated = from.at.filter(|_| from.on.is_none() && side.life.term.retries());
+        let old = undated.map(|_| Format6::if_filed_at(self.db, side.life.filed_at));
+        let Some(old) = old.transpose()?.flatten() else { return Ok(from) };
+        let times = Times { from: old.start(from)?, until: Until::Offset, deadline: Offset::MAX };
+        let present = times.resolved(self.context, self.offset).from;
+        Ok(if present.at == from.at { from } else { present })
     }
 
     pub(crate) fn cancelled_record(
