@@ -40,7 +40,7 @@ from before the repair keep the offsets and numbers that each twin gave them. A 
 **Missed changes.** No replica's store may have a cancellation any more, as at a lone node that replayed it against other numbers. But the
 node's journal of retractions has it by reference. After each start and each upgrade the node compares the two, names the offer in `OFFERS_DIFFER`, and makes the hold, cancellation or earlier deadline again.
 A node with a twin waits for format 6 with that, since a number could hit another offer there. A request to cancel that a later change may have withdrawn comes back as a hold.
-Format 7 has [no such journal](../freezing-after-a-resumption.md), so this repair takes a start under format 6.
+Format 7 keeps [no such journal](../freezing-after-a-resumption.md), and [reads the old one at the upgrade](7400-a-direct-upgrade-lost-a-confirmed-cancellation.md).
 One is missed if other changes have since brought the offer's revision up to the number of its retractions. The feed's view `offers` tells
 offers apart by number, so it keeps the last row under a renumbered offer's old one.
 

@@ -727,7 +727,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7100: a cancellation was unknown behind a trade that settled](7100-a-cancellation-was-unknown-behind-a-trade-that-settled.md)
 - [7101: a refused instruction kept a cancellation from closing the id](7101-a-refused-instruction-kept-a-cancellation-from-closing-the-id.md)
 
-## What sides tell each other (81)
+## What sides tell each other (83)
 
 - [208: after a pause, an instruction without an expiry got 3 s](208-an-instruction-got-three-seconds.md)
 - [209: funded trades were told `EXPIRED` under overload](209-expiry-said-under-overload.md)
@@ -810,6 +810,8 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4492: an issuer reserves funds until it is told of an expiry](4492-an-issuer-reserves-funds-until-it-is-told-of-an-expiry.md)
 - [4498: a rival ousts a coordination before its call has answered](4498-a-rival-ousts-a-coordination-before-its-call-has-answered.md)
 - [5102: a side missed its counterparty's expiry](5102-a-side-misses-its-counterpartys-expiry.md)
+- [7400: a direct upgrade lost a confirmed cancellation](7400-a-direct-upgrade-lost-a-confirmed-cancellation.md)
+- [7401: a moved day showed its old opening again](7401-a-moved-day-showed-its-old-opening-again.md)
 
 ## Overload and quotas (26)
 

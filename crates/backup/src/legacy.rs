@@ -1,3 +1,4 @@
 //! What earlier formats wrote otherwise.
 
+mod retractions;
 pub mod v4;

@@ -39,6 +39,7 @@ mod reader;
 mod reconciliation;
 mod recovery;
 mod reserve;
+mod retractions;
 mod saturation;
 mod server;
 mod service;

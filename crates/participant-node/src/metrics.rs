@@ -99,11 +99,11 @@ impl Vitals {
             count += usize::from(is_current);
             if self.logged_disputes.insert(key.clone()) {
                 let (code, party, number) = (Alarm::OffersDiffer.code(), key.0, key.1.0);
-                tracing::error!(code, %party, number, is_current, "a twin has dealt with an offer otherwise");
+                tracing::error!(code, %party, number, is_current, "a twin, or this node before, has dealt with an offer otherwise");
             }
         }
         Ok((count > 0)
-            .then(|| format!("offers that differ from a twin's: {count}; the log names them")))
+            .then(|| format!("offers that differ from a twin's or from what this node had confirmed: {count}; the log names them")))
     }
 
     pub fn take_if_due(

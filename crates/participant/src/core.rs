@@ -56,6 +56,7 @@ use self::speculation::Watched;
 pub(crate) use self::step::Step;
 pub use self::trade::look_ahead::LookAhead;
 use self::trade::look_ahead::Results;
+use crate::legacy::missed::{Journal, Retraction};
 use crate::scheduler::FollowUps;
 use crate::state::directory::StoredDirectory;
 use crate::state::schema::{HIGH_NEEDS, LAST_THEFT, OfferKey, POSITION, read_roster};
@@ -294,6 +295,18 @@ impl Participant {
     /// The offers that a twin has dealt with otherwise, and whether each still calls for the alarm.
     pub fn disputed_offers(&self) -> Result<Vec<(OfferKey, bool)>, StoreError> {
         crate::legacy::restatements::disputes(&*self.state.snapshot())
+    }
+
+    /// Whether offers from before an upgrade from format 5 wait for [`Self::on_retractions`].
+    pub fn lacks_retractions(&self) -> bool {
+        self.instructions.reminders.lacks_journal
+    }
+
+    /// All that this replica's journal of format 5 has, which may be nothing.
+    pub fn on_retractions(&mut self, all: Vec<Retraction>) {
+        let reminders = &mut self.instructions.reminders;
+        (reminders.journal, reminders.lacks_journal) = (Some(Journal::new(all)), false);
+        reminders.wake();
     }
 
     pub fn is_pruning(&self) -> bool {

@@ -9,6 +9,7 @@ pub(crate) mod census;
 mod changes;
 pub(crate) mod dates;
 mod held_coordinations;
+pub(crate) mod missed;
 mod priorities;
 mod repetitions;
 pub(crate) mod restatements;
@@ -76,7 +77,7 @@ impl Step<'_> {
         if begins(Feature::StableOffers) {
             self.take_census(now)?;
             if before.allows(Feature::Offers) && self.context.is_live() {
-                self.begin_roll_call();
+                self.begin_roll_call()?;
             }
         }
         // So nothing that was approved under one format commits under another.

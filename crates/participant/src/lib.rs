@@ -37,6 +37,7 @@ pub use commands::{
     Node, PendingCommand, Poll, ReadBarrier, Step, SubmitCommand,
 };
 pub use inspect::Inspection;
+pub use legacy::missed::{Consent, Retraction};
 pub use netting_notice::{
     Answer as NettingAnswer, NettingNotice, ProposalId, Prospect, Question as NettingQuestion,
 };

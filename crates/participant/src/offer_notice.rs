@@ -7,7 +7,7 @@ use store::{Read, StoreError};
 
 pub use crate::state::schema::OfferChange;
 use crate::state::schema::{
-    Advice, Census, Disclosure, OFFER_ALLOWANCES, OfferFate, OfferId, OfferKey, OfferName,
+    Advice, Census, Disclosure, Missed, OFFER_ALLOWANCES, OfferFate, OfferId, OfferKey, OfferName,
     OfferRecord,
 };
 use crate::{Context, Notice};
@@ -47,6 +47,8 @@ pub enum OfferNotice {
     MadeWithNote { offer: Offer, id: OfferId, release: Option<Release>, note: ledger::OfferNote },
     /// From a replica to its member: it has logged all that this many different censuses have called for.
     Present { replica: u8, censuses: u64 },
+    /// The same, before that: what its journal of format 5 has, and its store lacks.
+    Missed(Vec<(OfferName, Missed)>),
 }
 
 /// How an offer stands at one replica.

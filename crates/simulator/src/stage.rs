@@ -432,7 +432,19 @@ impl Stage {
         self.mediator.on_head(self.now);
     }
 
+    /// It has yet to be [given](Participant::on_retractions) its journal of format 5.
+    pub fn restart_without_journal(&mut self, name: &str) {
+        self.start_without_journal(member(name), self.disk(name));
+        self.run();
+    }
+
     fn start(&mut self, member: MemberId, disk: MemoryStore) {
+        self.start_without_journal(member, disk);
+        let core = self.nodes.get_mut(&member).and_then(|it| it.core.as_mut().ok());
+        core.into_iter().for_each(|it| it.on_retractions(Vec::new()));
+    }
+
+    fn start_without_journal(&mut self, member: MemberId, disk: MemoryStore) {
         let mut node = Node::open(member, self.keychain(member), disk);
         node.core.iter_mut().for_each(|core| core.on_head(self.now));
         self.nodes.insert(member, node);

@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use harbourline_simulator::stage::{Stage, keys, member, offer, party};
 use ledger::InstructionState::{Cancelled, Expired, Pending, Settled};
-use ledger::{Amendment, OfferFilter, OfferStatus, Offset};
-use participant::Participant;
+use ledger::{Amendment, OfferFilter, OfferStatus, Offset, Priority};
 use participant::state::schema::{
     EXPIRIES, OFFER_ALLOWANCES, OFFER_COUNTS, OfferAllowance, OfferCounts, POSITION,
 };
+use participant::{Consent, Participant, Retraction};
 use store::{MemoryStore, Store};
 use stream::MemberId;
 
@@ -269,4 +269,59 @@ fn an_offer_from_before_the_upgrade_settles_once_each_twin_has_answered() {
     assert_eq!(twins.stage.offer("a", "r").settled_quantity, 0);
     twins.take_turns();
     assert_eq!(twins.both(|stage| stage.offer("a", "r").state), [Settled; 2]);
+}
+
+/// A node without a twin, whose journal has this of `sale`. It has read the log again, and given that to no offer.
+fn upgraded_with_journal(change: (Amendment, bool), meanwhile: impl Fn(&mut Stage)) -> Stage {
+    let mut twins =
+        Twins::of_which_one_was_full(include_bytes!("formats/stages/cancelled-at-one-5.bin"));
+    twins.swap();
+    let mut stage = twins.stage;
+    assert_ne!(stage.offer("a", "sale").state, Cancelled);
+    let of = Consent::Offer("sale".parse().unwrap(), change);
+    let journal = vec![Retraction { at: stage.now(), party: party("a"), of }];
+    stage.restart_without_journal("a");
+    stage.upgrade();
+    meanwhile(&mut stage);
+    stage.make_offer(offer("purchase", "b receives a 7 EUR")).unwrap();
+    // It matches only once it is alleged again, after ten minutes.
+    (0..720).for_each(|_| stage.pass_to(stage.now().plus(Duration::from_secs(1))));
+    assert_eq!(stage.offer("a", "sale").state, Pending);
+    stage.core_mut("a").on_retractions(journal);
+    (0..50).for_each(|_| stage.pass_to(stage.now().plus(Duration::from_millis(100))));
+    stage
+}
+
+/// Bugs 2607 and 7400.
+#[test]
+fn a_cancellation_that_missed_its_offer_when_the_log_was_read_again_is_named_and_made_again() {
+    // As the first release of format 5 wrote it, as a later one did, and the end that followed.
+    let revised = Amendment { if_revision: Some(1), ..hold(true) };
+    for change in [(hold(true), true), (revised, true), (Amendment::default(), false)] {
+        let mut stage = upgraded_with_journal(change, |_| ());
+        let status = stage.offer("a", "sale");
+        assert_eq!(disputed(&stage), [status.number]);
+        // It has matched meanwhile, so it takes the request of both.
+        stage.cancel_offer("b", "purchase").unwrap();
+        let state = stage.offer("a", "sale").state;
+        assert_eq!((state, stage.balance("a", "EUR", "mint")), (Cancelled, 1000));
+    }
+}
+
+#[test]
+fn a_hold_that_missed_its_offer_is_made_again_although_an_amendment_comes_first() {
+    let mut stage = upgraded_with_journal((hold(true), false), |stage| {
+        let high = Amendment { priority: Some(Priority::High), ..Amendment::default() };
+        stage.amend_offer("a", "sale", high).unwrap().unwrap();
+    });
+    assert_eq!(stage.offer("a", "sale").state, Pending);
+    stage.amend_offer("a", "sale", hold(false)).unwrap().unwrap();
+    assert_eq!(stage.offer("a", "sale").state, Settled);
+}
+
+#[test]
+fn a_retraction_that_the_store_has_and_that_was_undone_is_not_made_again() {
+    let released = Amendment { if_revision: Some(0), ..hold(true) };
+    let stage = upgraded_with_journal((released, false), |_| ());
+    assert_eq!((stage.offer("a", "sale").state, disputed(&stage)), (Settled, vec![]));
 }

@@ -144,3 +144,20 @@ async fn a_gateway_without_its_state_repeats_nothing_from_before_the_upgrade_and
     assert_eq!(sent.matches(">GAPS<").count(), 1);
     assert!(sent.contains("an earlier format") && !sent.contains("S/204"), "{sent}");
 }
+
+/// Bug 7400. The journal gains its own last line again, for an offer that the store has as open.
+#[tokio::test]
+async fn a_cancellation_that_only_the_journal_of_format_5_has_is_made_again() {
+    let saved = Saved::unpack(5);
+    let file = saved.test.cluster().data_dir("dealer").join("retractions");
+    let journal = fs::read_to_string(&file).unwrap();
+    let (line, _) = journal.lines().last().unwrap().split_once(' ').unwrap();
+    let line = line.replace(&hex::encode("cancelled"), &hex::encode("unmatched"));
+    let checksum = blake3::hash(line.as_bytes()).to_hex();
+    fs::write(file, format!("{journal}\n{line} {checksum:.16}")).unwrap();
+    saved.start().await;
+    assert_eq!(saved.offer("unmatched", "dealer")["state"], "STATE_UNMATCHED");
+    saved.upgrade();
+    saved.make_offer("deliver 16 XS0002 --to dealer --reference new --as broker", "1000 CHF");
+    saved.wait_for_offer("unmatched", "dealer", "STATE_CANCELLED").await;
+}

@@ -5,21 +5,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backup::Need;
+use futures::FutureExt;
 use ledger::Offset;
 use parking_lot::Mutex;
-use participant::{CommitOffsets, Fault, LookAhead, OwnVotes, Participant, Theft, VotesUnread};
+use participant::{
+    CommitOffsets, Fault, LookAhead, OwnVotes, Participant, Retraction, Theft, VotesUnread,
+};
 use shell::Alarm;
 use store::Store;
 use stream::{AdmissionError, Batch, Delivery, Event, StreamError, Submission, Work};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 
-use crate::Config;
 use crate::helpers::SerialQueue;
 use crate::metrics::{METRICS, Vitals};
 use crate::placement::Place;
 use crate::reader::Stop;
 use crate::shared::{Serving, Shared};
+use crate::{Config, retractions};
 
 /// A busy node has a batch of this many opened by helpers. A smaller one is done before they wake.
 const WORTH_LOOKING_AHEAD: usize = 16;
@@ -44,6 +48,8 @@ pub struct Applier {
     shared: Arc<Shared>,
     is_connected: bool,
     vitals: Vitals,
+    /// While the journal of format 5 is being read.
+    retractions: Option<JoinHandle<Option<Vec<Retraction>>>>,
 }
 
 impl Applier {
@@ -64,6 +70,7 @@ impl Applier {
             shared,
             is_connected: false,
             vitals: Vitals::default(),
+            retractions: None,
         }
     }
 
@@ -114,7 +121,21 @@ impl Applier {
         Ok(rewinds)
     }
 
+    fn fetch_retractions(&mut self) {
+        let reading = self.retractions.get_or_insert_with(|| {
+            let read = retractions::read(self.config.clone(), self.core.context().keyring.clone());
+            tokio::spawn(self.serving.stop.clone().run_until_cancelled_owned(read))
+        });
+        if let Some(read) = reading.now_or_never() {
+            self.retractions = None;
+            read.into_iter().flatten().for_each(|all| self.core.on_retractions(all));
+        }
+    }
+
     pub fn report(&mut self) -> Result<(), Stop> {
+        if self.core.lacks_retractions() {
+            self.fetch_retractions();
+        }
         let Self { core, serving, shared, .. } = self;
         let legs = core.missing_legs().map(|CommitOffsets { requested_at, .. }| {
             let last = core.last_request_ahead().unwrap_or(requested_at);

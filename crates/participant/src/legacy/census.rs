@@ -14,6 +14,7 @@ use commit::codec::encode;
 use ledger::{Offset, Party};
 use store::{Read, StoreError};
 
+use super::missed::Journal;
 use super::restatements::unstated;
 use super::roll_call;
 use crate::core::Step;
@@ -68,6 +69,9 @@ impl Step<'_> {
                 all.iter().try_for_each(|it| self.on_restatement(it, now))
             }
             OfferNotice::Present { replica, censuses } => self.on_answer(*replica, *censuses),
+            OfferNotice::Missed(all) if self.context.is_live() => {
+                all.iter().try_for_each(|it| self.on_missed(it, now))
+            }
             _ => Ok(()),
         }
     }
@@ -153,10 +157,14 @@ impl Step<'_> {
 }
 
 /// What this replica has yet to log about it.
-pub fn owed_to_twins(db: &dyn Read, context: &Context) -> Result<Vec<OfferNotice>, StoreError> {
+pub fn owed_to_twins(
+    db: &dyn Read,
+    context: &Context,
+    journal: Option<&mut Journal>,
+) -> Result<Vec<OfferNotice>, StoreError> {
     let census = UNLOGGED_CENSUS.get(db, &())?.map(OfferNotice::Census);
     let stated = Some(unstated(db)?).filter(|it| !it.is_empty()).map(OfferNotice::Restated);
-    Ok([census, stated, roll_call::answer(db, context)?].into_iter().flatten().collect())
+    Ok([census, stated, roll_call::answer(db, context, journal)?].into_iter().flatten().collect())
 }
 
 fn rows<K: Key, V: Row>(

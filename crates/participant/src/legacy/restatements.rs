@@ -84,7 +84,7 @@ impl Step<'_> {
         Ok(())
     }
 
-    fn merge(
+    pub(super) fn merge(
         &mut self,
         record: &mut OfferRecord,
         other: OfferChange,

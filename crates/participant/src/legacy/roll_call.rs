@@ -1,4 +1,5 @@
-//! Twins that come straight from format 5 finish their [census](super::census) before any votes on an earlier offer.
+//! Replicas that come straight from format 5 finish their [census](super::census), and log what their stores have
+//! [missed](super::missed), before any votes on an earlier offer.
 //!
 //! **Invariant: no offer from before the upgrade settles until the log has all that each replica knows of it.** One
 //! of them alone may have its hold or its cancellation. A replica answers the roll call once it has nothing left to log.
@@ -8,20 +9,22 @@ use std::collections::BTreeSet;
 
 use store::{Read, StoreError};
 
+use super::missed::Journal;
 use crate::core::Step;
 use crate::matching::offer_link;
 use crate::state::schema::{
-    InstructionKey, LOGGED_CENSUSES, OFFERS, ROLL_CALL, UNLOGGED_CENSUS, UNSTATED_OFFERS,
-    UPGRADED_AT,
+    InstructionKey, LOGGED_CENSUSES, OFFER_COUNTS, OFFERS, ROLL_CALL, UNLOGGED_CENSUS,
+    UNSTATED_OFFERS, UPGRADED_AT,
 };
 use crate::{Context, OfferNotice};
 
 impl Step<'_> {
-    pub(super) fn begin_roll_call(&mut self) {
-        if self.context.replica_count() > 1 {
+    pub(super) fn begin_roll_call(&mut self) -> Result<(), StoreError> {
+        if OFFER_COUNTS.with_prefix(&self.db, &()).next().transpose()?.is_some() {
             ROLL_CALL.put(&mut self.db, &(), &BTreeSet::new());
             self.instructions.reminders.wake();
         }
+        self.note_revisions()
     }
 
     pub(super) fn void_answers(&mut self) -> Result<(), StoreError> {
@@ -47,10 +50,23 @@ impl Step<'_> {
     }
 }
 
-/// What this replica has to answer now, if anything.
-pub(super) fn answer(db: &dyn Read, context: &Context) -> Result<Option<OfferNotice>, StoreError> {
-    let is_due = ROLL_CALL.get(db, &())?.is_some_and(|it| !it.contains(&context.replica))
-        && UNLOGGED_CENSUS.get(db, &())?.is_none()
+pub fn awaits_answer(db: &dyn Read, context: &Context) -> Result<bool, StoreError> {
+    Ok(ROLL_CALL.get(db, &())?.is_some_and(|it| !it.contains(&context.replica)))
+}
+
+/// What this replica has to answer now, if anything. It cannot until it has been given its `journal`.
+pub(super) fn answer(
+    db: &dyn Read,
+    context: &Context,
+    journal: Option<&mut Journal>,
+) -> Result<Option<OfferNotice>, StoreError> {
+    let is_asked = awaits_answer(db, context)?;
+    let Some(journal) = journal.filter(|_| is_asked) else { return Ok(None) };
+    let missed = journal.missed(db, context)?;
+    if !missed.is_empty() {
+        return Ok(Some(OfferNotice::Missed(missed)));
+    }
+    let is_due = UNLOGGED_CENSUS.get(db, &())?.is_none()
         && UNSTATED_OFFERS.with_prefix(db, &()).next().transpose()?.is_none();
     let censuses = census_count(db)?;
     Ok(is_due.then_some(OfferNotice::Present { replica: context.replica, censuses }))

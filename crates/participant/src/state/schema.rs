@@ -43,7 +43,7 @@ pub use self::directory::{
     INSTRUMENT_TABLES, PARTY_TABLES, SectionTables, all_parties, hosted_parties, read_details,
     write_details,
 };
-pub use self::drift::{Census, OfferDispute, OfferFate, OfferName};
+pub use self::drift::{Census, Missed, OfferDispute, OfferFate, OfferName};
 pub use self::instructions::{
     Alleged, Expiry, InstructionKey, InstructionRecord, Kept, NettingConsent, Recorded, Role,
     Shortfall, ShownLegs, Side, TimeLimit, Timer,
@@ -309,6 +309,10 @@ pub const UNLOGGED_CENSUS: Table<(), Census> = Table::new(0x01);
 pub const LOGGED_CENSUSES: Table<(), Vec<Census>> = Table::new(0x02);
 /// The replicas that have [answered](crate::legacy::roll_call), until all have.
 pub const ROLL_CALL: Table<(), BTreeSet<u8>> = Table::new(0xa0);
+/// The revisions of the offers that were open and had been amended when that roll call began.
+pub const REVISIONS_AT_UPGRADE: Table<OfferName, u32> = Table::new(0xcd);
+/// What replicas have logged as [missed](crate::legacy::missed).
+pub const MADE_UP: Table<OfferName, Missed> = Table::new(0xce);
 /// How offers stood here when the replicas were last found to differ.
 pub const OFFER_FATES: Table<OfferName, OfferFate> = Table::new(0x03);
 /// Those that this replica has yet to restate.

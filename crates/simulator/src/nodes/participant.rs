@@ -362,6 +362,7 @@ impl ParticipantNode {
             Err(fault) => return self.recover_from(env, fault, store.is_whole()),
         };
         core.set_replica(self.node.replica);
+        core.on_retractions(Vec::new());
         let epochs = match core.epochs() {
             Ok(epochs) => epochs,
             Err(fault) => return self.recover_from(env, fault, store.is_whole()),

@@ -15,7 +15,8 @@ use store::{Read, StoreError};
 use stream::{MemberId, Submission};
 
 use crate::core::Step;
-use crate::legacy::census;
+use crate::legacy::missed::Journal;
+use crate::legacy::{census, roll_call};
 use crate::state::schema::{InstructionKey, MandateKey, UNTOLD_CANCELLATIONS, UNTOLD_REVOCATIONS};
 use crate::{CallError, Context, LedgerSnapshot};
 
@@ -29,6 +30,9 @@ pub struct Reminders {
     /// The last round found no rows.
     is_idle: bool,
     has_news: bool,
+    pub journal: Option<Journal>,
+    /// The last round could not answer the roll call without that.
+    pub lacks_journal: bool,
 }
 
 impl Reminders {
@@ -45,7 +49,8 @@ impl Reminders {
         db: &dyn Read,
         context: &Context,
     ) -> Result<Vec<Submission>, StoreError> {
-        let for_twins = census::owed_to_twins(db, context)?;
+        let for_twins = census::owed_to_twins(db, context, self.journal.as_mut())?;
+        self.lacks_journal = self.journal.is_none() && roll_call::awaits_answer(db, context)?;
         match LedgerSnapshot::new(db, context)
             .and_then(|snapshot| Ok((snapshot.offset(), snapshot.reminders(&for_twins)?)))
         {

@@ -97,7 +97,10 @@ impl Step<'_> {
                 let Some(key) = offer_key(&self.db, name)? else { return Ok(()) };
                 self.on_offer_notice(&OfferNotice::Advised { key, told: *told }, delivery)
             }
-            OfferNotice::Census(_) | OfferNotice::Restated(_) | OfferNotice::Present { .. }
+            OfferNotice::Census(_)
+            | OfferNotice::Restated(_)
+            | OfferNotice::Present { .. }
+            | OfferNotice::Missed(_)
                 if delivery.sender == self.context.me() =>
             {
                 self.on_word_of_twin(notice, now)

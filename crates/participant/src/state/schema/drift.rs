@@ -46,3 +46,34 @@ pub struct OfferDispute {
     /// When it turned out that the twin had other amendments.
     pub merged_at: Option<Offset>,
 }
+
+/// What a replica's journal has taken back of an offer, beyond what its store had at the upgrade.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Missed {
+    /// The last that those changes took.
+    pub revision: u32,
+    pub holds: bool,
+    pub cancels: bool,
+    pub settle_by: Offset,
+}
+
+impl Missed {
+    pub const NOTHING: Self =
+        Self { revision: 0, holds: false, cancels: false, settle_by: Offset::MAX };
+
+    /// The stricter of the two, field by field.
+    pub fn with(self, other: Self) -> Self {
+        Self {
+            revision: self.revision.max(other.revision),
+            holds: self.holds || other.holds,
+            cancels: self.cancels || other.cancels,
+            settle_by: self.settle_by.min(other.settle_by),
+        }
+    }
+
+    pub fn restricts(self, record: &OfferRecord) -> bool {
+        self.cancels && !record.is_cancel_requested
+            || self.holds && !record.offer.controls.is_held
+            || self.settle_by < record.offer.settle_by
+    }
+}
