@@ -57,7 +57,7 @@ The C++ search also refuted a first draft, in which each replica dropped its own
 | Votes as new messages | Answers already carry a report, and the rounds already repeat. A vote is one more field |
 | A ballot names each voter's *run* | The first build. It passed every storm. The model refuted it in 16 steps, since a replica can go on and stop again within one run. A ballot now names each voter's *stop* |
 | Followers learn only of decided commits | Then only a leader would hold anything undecided. But followers could not apply their logs during an audit, nor judge a member's position |
-| The log alone says nothing of what is decided | A follower that is far behind could archive nothing until it had caught up, and might fill its disk first. So what precedes the last epoch, or the last 24 entries, counts as decided |
+| The log alone says nothing of what is decided | A follower that is far behind could archive nothing until it had caught up, and might fill its disk first. So what preceded the last epoch, or the last 24 entries, counted as decided. The first half was wrong ([bug 6150](bugs/6150-a-revived-tail-passes-for-a-lost-commit.md)), and each stamp now says it |
 
 Reading found one more hole. A leader that runs on from a snapshot makes two branches of one term, and the longer may be the uncommitted one. The ballot's entry would have put it beyond [the prefix rule](prefix-rule.md).
 So a replica drops stamps that the others' logs rule out before it votes.

@@ -367,7 +367,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3680: a snapshot held up the event loop](3680-a-snapshot-held-up-the-event-loop.md)
 - [4441: a real disk that is back just before old ones elect is outvoted](4441-a-real-disk-is-back-just-before-an-election.md)
 - [5100: crashed members vouched for old disks](5100-crashed-members-vouched-for-old-disks.md)
-- [6150: a revived tail passes for a lost commit](6150-a-revived-tail-passes-for-a-lost-commit.md) **(open)**
+- [6150: a revived tail passes for a lost commit](6150-a-revived-tail-passes-for-a-lost-commit.md)
 
 ## Keys, governance and bundles (85)
 

@@ -11,6 +11,8 @@
 use stateright::{Model, Property};
 
 pub const NOTHING_LOST: &str = "the latest leader that may stamp has every commit that is promised";
+pub const NONE_TURNED_AWAY: &str =
+    "the latest leader that may stamp has all that any disk shows to be decided";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Faults {
@@ -18,6 +20,8 @@ pub enum Faults {
     Disks,
     /// The same, and each vote of a cold start is a step of its own.
     DisksBetweenVotes,
+    /// The same as the first, but all are down while a disk changes. That leaves few enough states for several cold starts in a row.
+    DisksWhileAllAreDown,
     /// One replica goes back to a snapshot of its memory, as a follower, any number of times. The promise is the same.
     Ghost,
     /// Any number of disks are bad. A commit that a disk shows at a cold start is promised, unless a fork has stamped before.
@@ -33,6 +37,8 @@ pub enum Weakening {
     JoinAlone,
     /// A leader's log is served as soon as its election's entry is committed.
     ServeAtElection,
+    /// A stamp is taken to show that all of earlier terms is decided, since its leader had seen that committed.
+    GuessFromEpochs,
     /// A replica stops only as it votes, and need not have been stopped ever since the ballot was proposed.
     OneRound,
     /// A cold start does without one replica.
@@ -66,6 +72,8 @@ struct Entry {
     /// Otherwise it is an election's.
     is_stamp: bool,
     is_served: bool,
+    /// Of a stamp: how far it says that the log is decided.
+    decided: EntryId,
     /// Under [`Faults::Beyond`]: it was promised at the last cold start.
     is_shown: bool,
 }
@@ -173,6 +181,12 @@ impl State {
 
     fn last_stamp(&self, log: EntryId) -> EntryId {
         self.walk(log).find(|it| self.entry(*it).is_stamp).unwrap_or(0)
+    }
+
+    /// Or no leader of the last term may stamp.
+    fn latest_leader_has(&self, entry: EntryId) -> bool {
+        let is_latest = |it: &&Replica| it.role == Role::MayStamp && it.term == self.last_term;
+        self.replicas.iter().filter(is_latest).all(|it| self.holds(it.log, entry))
     }
 
     fn among(&self, seats: Seats) -> impl Iterator<Item = &Replica> {
@@ -283,10 +297,7 @@ impl Ballots {
         if state.entry(through).is_stamp || self.is_weakened(Weakening::ServeAtElection) {
             state.serve(through);
         } else {
-            // What comes before the last stamp's own term is decided by that stamp.
-            let last = state.entry(state.last_stamp(through)).term;
-            let earlier = state.walk(through).find(|it| state.entry(*it).term < last);
-            state.serve(earlier.unwrap_or(0));
+            state.serve(state.entry(state.last_stamp(through)).decided);
         }
         Some(())
     }
@@ -347,7 +358,13 @@ impl Ballots {
                 let Replica { log, term, role, .. } = state.replicas[leader];
                 let stamps = state.entries.iter().filter(|it| it.is_stamp).count();
                 require(role == Role::MayStamp && stamps <= self.stamps)?;
-                state.replicas[leader].log = state.add(log, term, true);
+                let is_guessed =
+                    |it: Entry| self.is_weakened(Weakening::GuessFromEpochs) && it.term < term;
+                let is_decided = |it: Entry| it.is_served || (it.is_stamp && is_guessed(it));
+                let decided = state.walk(log).find(|it| is_decided(state.entry(*it)))?;
+                let stamp = state.add(log, term, true);
+                state.entries[usize::from(stamp)].decided = decided;
+                state.replicas[leader].log = stamp;
             }
             Action::Append { leader, follower, through } => {
                 let (term, own) = (state.replicas[leader].term, state.replicas[follower]);
@@ -366,6 +383,13 @@ impl Ballots {
             }
             Action::AnotherDisk { replica, log } => {
                 self.restart(state, replica);
+                if self.faults == Faults::DisksWhileAllAreDown {
+                    // The cold start that must follow sets every term.
+                    for own in &mut state.replicas {
+                        own.stop();
+                        own.term = 0;
+                    }
+                }
                 let (term, is_bad) = (state.entry(log).term, self.faults != Faults::Beyond);
                 state.replicas[replica] = Replica { log, term, is_bad, ..state.replicas[replica] };
                 state.entries.iter_mut().for_each(|it| it.is_shown = false);
@@ -384,10 +408,13 @@ impl Ballots {
             Faults::Beyond => state.entry(*id).is_shown,
             _ => state.entry(*id).is_served,
         };
-        let is_latest = |it: &&Replica| it.role == Role::MayStamp && it.term == state.last_term;
-        let has_all =
-            |it: &Replica| state.ids().filter(is_promised).all(|id| state.holds(it.log, id));
-        state.replicas.iter().filter(is_latest).all(has_all)
+        state.ids().filter(is_promised).all(|id| state.latest_leader_has(id))
+    }
+
+    /// Any log that has ever existed may turn up. Its replica ends if the leader lacks what that shows to be decided.
+    fn turns_none_away(&self, state: &State) -> bool {
+        self.faults == Faults::Beyond
+            || state.entries.iter().all(|it| state.latest_leader_has(it.decided))
     }
 }
 
@@ -431,7 +458,9 @@ impl Model for Ballots {
                 actions.extend(others().map(|leader| Action::JoinAlone { replica, leader }));
             }
             let halves = self.sets_of(count.div_ceil(2)).filter(|it| it >> replica & 1 == 0);
-            actions.extend(halves.map(|vouchers| Action::WarmStart { replica, vouchers }));
+            if self.faults != Faults::DisksWhileAllAreDown {
+                actions.extend(halves.map(|vouchers| Action::WarmStart { replica, vouchers }));
+            }
             let majorities = self.sets_of(count / 2 + 1).filter(|it| it >> replica & 1 == 1);
             actions.extend(majorities.map(|voters| Action::Elect { candidate: replica, voters }));
             actions.extend([Action::Steady(replica), Action::Stamp(replica)]);
@@ -463,6 +492,7 @@ impl Model for Ballots {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NOTHING_LOST, Self::loses_nothing),
+            Property::always(NONE_TURNED_AWAY, Self::turns_none_away),
             Property::sometimes("a stamp of a later term is served", |_, it: &State| {
                 it.entries.iter().any(|entry| entry.is_served && entry.term > 0)
             }),

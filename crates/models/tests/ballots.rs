@@ -1,6 +1,6 @@
 //! A cold start by ballot loses nothing that was served, and no part of it can be left out.
 
-use models::ballots::{Ballots, Faults, NOTHING_LOST, Weakening};
+use models::ballots::{Ballots, Faults, NONE_TURNED_AWAY, NOTHING_LOST, Weakening};
 use models::{check, refute};
 
 #[track_caller]
@@ -39,6 +39,17 @@ fn four_replicas_lose_nothing_to_a_ghost_and_three_can() {
 #[test]
 fn a_commit_that_any_disk_shows_before_a_fork_has_stamped_is_kept() {
     holds(4, 2, 1, Faults::Beyond);
+}
+
+/// It takes a tail, its rival, and a stamp after the revived tail, with an election and two cold starts.
+#[test]
+fn a_disk_is_turned_away_only_if_what_is_decided_is_guessed() {
+    let (faults, weakening) = (Faults::DisksWhileAllAreDown, Some(Weakening::GuessFromEpochs));
+    let guessing = Ballots { replicas: 3, terms: 3, stamps: 3, faults, weakening };
+    let report = refute(guessing, NONE_TURNED_AWAY);
+    println!("{report}");
+    assert!(report.counter_example.is_some());
+    holds(3, 3, 3, faults);
 }
 
 #[test]

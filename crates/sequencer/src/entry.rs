@@ -50,8 +50,27 @@ pub struct Stamp {
     pub resumed: Resumed,
     /// The time of the last order that a leader has seen the archive record. An older copy of the store may lack it.
     pub recorded_order_at: Timestamp,
+    pub footer: Footer,
+}
+
+/// Two facts in one number. With no decided index, it is the one flag that a stamp had here before format 7.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Footer(u64);
+
+impl Footer {
+    pub fn new(decided_index: u64, closes_segment: bool) -> Self {
+        Self(decided_index << 1 | u64::from(closes_segment))
+    }
+
+    /// How far its leader knew the log to be [decided](crate::consensus::decided). That stays true of any longer log.
+    pub fn decided_index(self) -> u64 {
+        self.0 >> 1
+    }
+
     /// The leader decides, so that every replica cuts the log in the same places.
-    pub closes_segment: bool,
+    pub fn closes_segment(self) -> bool {
+        self.0 & 1 == 1
+    }
 }
 
 /// The last time that an operator resumed the log, or by default never.
@@ -284,7 +303,7 @@ impl Draft {
             chain: chain(&self.previous, offset, position.epoch, &self.body),
             sequenced_bytes: self.previous.sequenced_bytes + self.body.len() as u64,
             registry_count: self.previous.registry_count + u64::from(self.has_registry),
-            closes_segment,
+            footer: Footer::new(self.previous.footer.decided_index(), closes_segment),
             ..self.previous
         };
         let mut data = postcard::to_stdvec(&stamp).expect("it serialises");
@@ -309,11 +328,12 @@ impl Checkpoint {
     /// The same point of the log, under the `id` that an order to go on from the archive has given it. No
     /// entry has closed a segment under that id, which is what tells it from any other checkpoint.
     pub fn renumbered(self, id: LogId) -> Self {
-        Self { id, stamp: Stamp { closes_segment: false, ..self.stamp } }
+        let footer = Footer::new(self.stamp.footer.decided_index(), false);
+        Self { id, stamp: Stamp { footer, ..self.stamp } }
     }
 
     pub fn is_renumbered(&self) -> bool {
-        self.stamp.epoch_count > 0 && !self.stamp.closes_segment
+        self.stamp.epoch_count > 0 && !self.stamp.footer.closes_segment()
     }
 }
 

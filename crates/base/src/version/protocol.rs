@@ -69,6 +69,8 @@ pub enum Feature {
     OrderedChanges,
     /// A business date follows its day when the calendar changes, and a closed day stays as it was.
     BusinessDates,
+    /// Each entry of a sequencer's log says how far that was known to be decided.
+    DecidedIndex,
     /// The rules by which this build trades. The log of an earlier format is replayed by those in `legacy`.
     LiveRules,
 }
@@ -104,6 +106,7 @@ impl Feature {
             Self::CurrentParts => Version(6),
             Self::OrderedChanges => Version(6),
             Self::BusinessDates => Version(6),
+            Self::DecidedIndex => Version(7),
             Self::LiveRules => Version(7),
         }
     }

@@ -1,14 +1,14 @@
 //! What may leave the replicas. Raft commits a predecessor's last stamps with a new leader's election entry, but a
 //! [cold start](super::rollback::cold_start) goes by stamps alone, and may prefer a rival of theirs.
 //!
-//! **Invariant.** No entry is served, archived, noted or marked until it is *decided*: a stamp of its own term or a later one has
-//! been committed in that stamp's term, or a stamp of a later term has been committed at all. A majority then has a stamp that
-//! outranks every rival. The rest is applied all the same, since a leader needs its whole log to make its first stamp.
+//! **Invariant.** No entry is served, archived, noted or marked until it is *decided*: it or a later stamp has been committed in
+//! that stamp's own term. A majority then has a stamp that outranks every rival. Only those who were there can know that,
+//! so each stamp passes on what its leader knew. The rest is applied all the same, since a leader needs its whole log to make its first stamp.
 
 use stream::Position;
 
 use super::Consensus;
-use crate::entry::{LogId, Stamp};
+use crate::entry::LogId;
 use crate::replica::MAX_ENTRIES_IN_FLIGHT;
 
 impl Consensus {
@@ -17,7 +17,12 @@ impl Consensus {
         self.node.store().stamp_at(self.decided.index).position
     }
 
-    /// The same, whether or not it has been applied.
+    /// Of the same entry.
+    pub fn decided_index(&self) -> u64 {
+        self.decided.index
+    }
+
+    /// As [`Self::decided_position`], whether or not it has been applied.
     pub fn decided_by_now(&self) -> Position {
         let decided = self.decided_by(self.node.raft.raft_log.committed).max(self.decided);
         self.node.store().stamp_at(decided.index).position
@@ -36,16 +41,16 @@ impl Consensus {
         if last.term == self.term() { last } else { self.known_from_log(committed) }
     }
 
-    /// The last entry that its log up to `index` alone shows to be committed. A leader begins its epoch only once all
-    /// before is, and then has only so many entries in flight.
+    /// The last entry that its log up to `index` alone shows to be decided.
     pub(crate) fn known_from_log(&self, index: u64) -> LogId {
-        let (last, Stamp { epoch_count, .. }) = self.stamped_at(index);
-        let is_of_last_epoch = |index: &u64| {
-            let stamp = self.node.store().get(*index).and_then(|entry| entry.stamp());
-            stamp.is_some_and(|it| it.epoch_count == epoch_count)
+        let (last, stamp) = self.stamped_at(index);
+        let index = match stamp.footer.decided_index() {
+            // A stamp of an earlier format does not say. But its leader had only so many of its own in flight.
+            0 => Some(last.index.saturating_sub(MAX_ENTRIES_IN_FLIGHT as u64))
+                .filter(|it| self.stamped_at(*it).1.epoch_count == stamp.epoch_count),
+            said => Some(said),
         };
-        let in_flight = (1..=last.index).rev().take(MAX_ENTRIES_IN_FLIGHT);
-        self.stamped_at(last.index - in_flight.take_while(is_of_last_epoch).count() as u64).0
+        self.stamped_at(index.unwrap_or(0)).0
     }
 
     /// Raft replaces nothing that it holds to be committed, and a cold start may have replaced whatever is not decided. So a replica

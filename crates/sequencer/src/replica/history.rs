@@ -145,7 +145,7 @@ impl History {
         self.head = stamp;
         self.tags.forget_through(self.offset().minus(ONCE_WINDOW));
         self.open.push(stamp.position, &entry.data, &records, addressed);
-        if stamp.closes_segment {
+        if stamp.footer.closes_segment() {
             self.resends.forget_idle(stamp.position.offset);
             let boundary = self.open.boundary().next(stamp.position, self.open.recipients());
             let next = Segment::new(Checkpoint { id: entry.id, stamp }, boundary);

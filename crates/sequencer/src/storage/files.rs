@@ -164,7 +164,7 @@ impl SegmentFile {
     /// Where the next segment begins, if this one is complete.
     pub fn end(&self) -> Option<Checkpoint> {
         let last = self.entries.last()?;
-        let stamp = last.stamp().filter(|stamp| stamp.closes_segment)?;
+        let stamp = last.stamp().filter(|stamp| stamp.footer.closes_segment())?;
         Some(Checkpoint { id: last.id, stamp })
     }
 }

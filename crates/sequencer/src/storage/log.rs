@@ -590,7 +590,7 @@ impl<D: Disk> Log<D> {
     fn append(&mut self, entries: &[Entry]) -> io::Result<()> {
         let Some(first) = entries.first() else { return Ok(()) };
         self.remove_segments_from(first.id.index)?;
-        let closes = |entry: &Entry| entry.stamp().filter(|stamp| stamp.closes_segment);
+        let closes = |entry: &Entry| entry.stamp().filter(|stamp| stamp.footer.closes_segment());
         for run in entries.split_inclusive(|entry| closes(entry).is_some()) {
             let segment = self.segments.back_mut().expect("committed entries are never replaced");
             let name = segment_name(segment.after_index);

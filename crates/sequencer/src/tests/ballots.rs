@@ -180,7 +180,6 @@ fn stamps_alone(world: &mut World) -> usize {
 
 /// Only two of the four ever have a bad disk. The first cold start revives "tail", and the second passes it over again.
 #[test]
-#[should_panic(expected = "known issue 6150")]
 fn a_disk_whose_revived_tail_nobody_was_told_of_is_not_turned_away() {
     let (mut world, member) = running(4, Retention::default());
     world.machines.iter_mut().for_each(|machine| machine.late_ms = 20);
@@ -204,7 +203,7 @@ fn a_disk_whose_revived_tail_nobody_was_told_of_is_not_turned_away() {
     assert!(!log.contains(&"tail".to_owned()), "the scene was not set");
 
     let ended_with = turn_up(&mut world, deposed, real);
-    assert_ne!(ended_with.as_deref(), Some("LOG_ABANDONED"), "known issue 6150");
+    assert_ne!(ended_with.as_deref(), Some("LOG_ABANDONED"));
     world.all_ready();
 }
 

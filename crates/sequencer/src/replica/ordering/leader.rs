@@ -17,7 +17,7 @@ use stream::{Amendment, Class, MemberId, Policy, Position, Premise, Submission, 
 
 use crate::Retention;
 use crate::archive::PrunedThrough;
-use crate::entry::{Draft, Origin, Reached, Stamp, Tagged};
+use crate::entry::{Draft, Footer, Origin, Reached, Stamp, Tagged};
 use crate::quotas::{Charge, Quotas};
 use crate::replica::HEARTBEAT;
 use crate::replica::archiving::Backlog;
@@ -452,6 +452,11 @@ impl Leader {
     /// Whether it has lately had members turn work away.
     pub fn is_refusing(&self, now: Duration) -> bool {
         self.refused_at.is_some_and(|at| now < at + REFUSING_FOR)
+    }
+
+    /// For the entries that it opens from now on to say.
+    pub fn note_decided(&mut self, index: u64) {
+        self.tip.footer = Footer::new(index, self.tip.footer.closes_segment());
     }
 
     pub fn last_timestamp(&self) -> Timestamp {
