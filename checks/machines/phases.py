@@ -35,7 +35,8 @@ def main() -> None:
     machines: dict[str, set[str]] = {}
     for node in tomllib.loads(cluster.read_text())["node"]:
         machines.setdefault(node.get("participant", ""), set()).add(node["machine"])
-    places, cash, trades = {}, set(), {}
+    places, cash = {}, set()
+    trades: dict[str, tuple[float, str]] = {}
     for line in sys.stdin:
         if line.startswith('{"type":"trade"') and not sampled(line):
             continue

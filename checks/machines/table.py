@@ -12,7 +12,8 @@ Sample = dict[str, Any]
 
 
 def print_table(rows: list[list[object]]) -> None:
-    for row in [rows[0], ["---"] * len(rows[0]), *rows[1:]]:
+    rule: list[object] = ["---"] * len(rows[0])
+    for row in [rows[0], rule, *rows[1:]]:
         print("| " + " | ".join(map(str, row)) + " |")
     print()
 
