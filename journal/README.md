@@ -83,7 +83,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [A batch names its absentees](a-batch-names-its-absentees.md) | When the mediator cuts a netting batch off, it tells the agent whose votes were missing, and the agent keeps those members' trades apart from all others for a while. | current |
 | [A date is stored as a date](a-date-is-stored-as-a-date.md) | Calls, notices and rows say whether a time was given as a date, a span or an offset. | current |
 | [A date that has begun keeps its statement](a-date-that-has-begun-keeps-its-statement.md) | No calendar may change the date of an offset that has passed, and an expiry is a fail of one day only. | current |
-| [A change is judged by what its caller saw](judging-a-change.md) | One function decides every amendment, request to cancel and grant, from the request's `as_of` or `if_revision` and from stored rows. A fix of its one remainder failed, and is kept as [a patch](a-coordinators-hold.patch). | current |
+| [A change is judged by what its caller saw](judging-a-change.md) | One function decides every amendment, request to cancel and grant, from the request's `as_of` or `if_revision` and from stored rows. | current |
 | [One record for each side](one-record-for-each-side.md) | A node tells the others of its party's side in one record, which is sent whole, replaces any of a lower revision, and is never dropped. | current |
 | [`PENDING` means sequenced](pending-means-sequenced.md) | A call is answered `PENDING` only once the log has what it handed in, and a coordination that must wait for its sides is logged, so that either twin sees it through. | current |
 | [Priorities go by sums](priorities-by-sums.md) | A low payment spends only what is left after all normal ones that are matched, due and not held, as every payment already did after the high ones. | current |

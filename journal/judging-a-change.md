@@ -48,10 +48,7 @@ The patch kept that offset as the subject's last change, which would have made t
 
 - The first form took an instruction's `filed_at` for when it was made. That moves when a coordinator adds its own side, without a new revision, so one copy could be refused while another was sequenced. It now goes by the first of the two roles, but for the release of a hold that came with the second.
 - That hold then took a revision, so that `if_revision` alone would guard it too. Nearly every seed with treasuries failed, since they release at revision 0 what they have just given, as any program may.
-  It takes none. A caller that releases a coordination which is not on hold, and names only its revision, can therefore lift the hold of an instruction that overtakes the request. With `as_of` it cannot.
-  A release that finds no hold is sent without one, so that it lifts none which crosses it. Seed 180022000364 showed what that broke: a replica that had read only the coordination confirmed a release, and the hold stayed. Such a release now reads a barrier first.
-  [A second try](a-coordinators-hold.patch) at the revision (bug 6351, still open) deleted both of those patches, and had the treasuries release at revision 1. The stage tests passed, but seed 74000000025 found revision 0 there. Its trade had expired, so the instruction was probably never filed: the treasuries should take the revision from the answer.
-  The late request and the rightful one are the same bytes, so any fix changes what a program must send.
+  So for a while it took none, which left [bug 6351](bugs/6351-a-release-of-a-coordination-lifted-a-later-hold.md) and needed two patches of its own. It now takes one again, and the treasuries read their revision.
 - A hold that names a revision and has no id takes another revision at each retry. Telling a retry from a new hold was what `LIKENESS` did. The answer has the new revision, and an id prevents it.
   But 20,000 such retries at once then took a revision each, one after another, and the test of bug 2462 ran out of time. A hold that loses its turn now reads a barrier, and is content with any later revision that leaves its subject held.
 - A hold with a deadline that found its work done was first always taken, and could then pass for a change that had seen everything. Refusing it always broke a retry that names only a revision. It conflicts only with its `as_of`.

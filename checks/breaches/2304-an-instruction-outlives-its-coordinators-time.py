@@ -2,7 +2,7 @@
 """An instruction goes on waiting for a counterparty that was REFUSED, although the coordinator's time is over and the id is dead.
 
 Promise (docs/integrate/instructions.md, Waiting): "The earliest of the sides' and the coordinator's times counts, and the others'
-instructions then expire too, even those that are given later." A coordinator that has not coordinated must name them in `sides`.
+instructions then expire too, even those that are given later."
 
 What happens: a pays b and c in one trade, which b coordinates. c instructs with a day's time. b instructs with 3 s, and its
 Coordinate, like a's Instruct, comes after that time and is answered REFUSED. b's id is closed for ever, so nothing can settle.
@@ -26,7 +26,7 @@ def scenario():
     cluster.call("c", "instruct", party="c", legs=[to_c], settle_by=FAR, **key)
     soon = int(cluster.call("b", "offset")["now"]) + 3 * 10**6
     coordinate = lambda: outcome(cluster.call("b", "coordinate", sides=["a", "b", "c"], settle_by=soon, **key))
-    assert outcome(cluster.call("b", "instruct", party="b", legs=[to_b], sides=["a", "b", "c"], settle_by=soon, **key)) == "PENDING"
+    assert outcome(cluster.call("b", "instruct", party="b", legs=[to_b], settle_by=soon, **key)) == "PENDING"
     if os.environ.get("CONTROL"):
         assert coordinate() == "PENDING"
     assert until(lambda: status("b")["state"] == "STATE_EXPIRED", 20)

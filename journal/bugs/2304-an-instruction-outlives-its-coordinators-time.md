@@ -13,3 +13,19 @@
 **What it cost.** It needs format 6. Each such answer leaves a row. A stranger that guesses such an id, and instructs under it, learns that it is closed.
 
 That is known issue 3733, and `a_stranger_cannot_tell_an_id_that_has_expired_from_one_that_was_never_used` is expected to fail. No rule has both it and the test above pass. Until the sides are named, the coordinator's node reads the same allegement from a true side as from a stranger, so it tells both or neither.
+
+## Again under format 7
+
+The fix of [3733](3733-a-guessed-id-shows-that-it-has-expired.md) stopped answering unnamed parties, and this bug's script was given `sides` so that it passed. That hid three cases in which the coordinator *had* named the side.
+
+| case | why nobody was told | the fix |
+| --- | --- | --- |
+| The coordinator names the side only in a `Coordinate` that comes after its own instruction has expired. This is the script's case | The call was `REFUSED` from the store, and its list never reached the core | Such a call is answered only once the log has its refusal, with the sides. The core tells each that has alleged, or does so later |
+| It names the side only in `sides`, and the side expires | `sides` counted for the coordinator's expiry, and not for the side's | One function, `MatchState::needed`, serves both ways. After 2 s the coordinator asks any such side that it has not heard from, as a coordination does |
+| The same, and the coordinator cancels | The cancellation went only to counterparties | It goes to all that are needed |
+
+The script is as it first was. The tests are in `simulator/tests/agreement.rs`: `a_side_expires_with_a_coordinator_whose_late_coordination_names_it`, `a_coordinator_expires_with_a_side_that_it_has_named_only_among_its_sides`
+and `a_side_ends_at_the_time_of_a_cancelled_coordinator_that_named_it_only_among_its_sides`.
+
+**A party that the coordinator has named in no call is not its side.** The coordinator's node reads the same log whether that party is meant to take part or has guessed the id. Telling it is 3733. Ending with it would let any member end
+any coordinator's instruction, which could still settle without it (`a_strangers_expiry_ends_no_instruction_of_a_coordinator`). It hears from its own counterparties, and until then its status is true: it waits for them.

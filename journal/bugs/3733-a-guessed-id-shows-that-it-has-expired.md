@@ -10,6 +10,6 @@ It was the price of the fix of [2304](2304-an-instruction-outlives-its-coordinat
 | Answer the same for an id that was never used | A side may instruct before its coordinator, and would then expire |
 | Have a side prove itself by `sides_secret` | Most trades have none |
 
-**The fix.** It is the first of those, with one addition. A coordinator that names further sides in its own instruction's `sides` has them told too. One that names them neither there nor in a coordination leaves them to hear from their counterparties, or to wait out their own time. Nobody else is answered, and `ANSWERED_SIDES` serves replay alone. See [one record for each side](../one-record-for-each-side.md).
+**The fix.** It is the first of those, with one addition. A coordinator that names further sides in its own instruction's `sides` has them told too. One that names them neither there nor in a coordination, even a late one, leaves them to hear from their counterparties, or to wait out their own time. Nobody else is answered, and `ANSWERED_SIDES` serves replay alone. See [one record for each side](../one-record-for-each-side.md).
 
-**Which test shows it.** `a_stranger_cannot_tell_an_id_that_has_expired_from_one_that_was_never_used`. The test of 2304 now gives `sides`.
+**Which test shows it.** `a_stranger_cannot_tell_an_id_that_has_expired_from_one_that_was_never_used`.

@@ -647,7 +647,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4303: a low payment overtakes while a high one is in flight](4303-a-low-payment-overtakes-while-a-high-one-is-in-flight.md)
 - [5103: a restored trade was never netted](5103-a-restored-trade-is-never-netted.md)
 
-## Repeats and changes (77)
+## Repeats and changes (79)
 
 - [161: a suspension that the members had denied was never made up](161-a-denied-suspension-was-never-made-up.md)
 - [288: a revocation reported success while its mandates stood](288-a-revocation-crossed-lost-keys.md)
@@ -724,8 +724,10 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4463: a release behind a hold in a Java exchange lifts another's hold](4463-a-release-behind-a-hold-in-a-java-exchange-lifts-anothers-hold.md)
 - [4483: a bare release that is delayed lifts a later hold](4483-a-bare-release-that-is-delayed-lifts-a-later-hold.md)
 - [4487: a twin repeats a withdrawn request to cancel](4487-a-twin-repeats-a-withdrawn-request-to-cancel.md)
+- [6351: a release of a coordination lifted a later hold](6351-a-release-of-a-coordination-lifted-a-later-hold.md)
 - [7100: a cancellation was unknown behind a trade that settled](7100-a-cancellation-was-unknown-behind-a-trade-that-settled.md)
 - [7101: a refused instruction kept a cancellation from closing the id](7101-a-refused-instruction-kept-a-cancellation-from-closing-the-id.md)
+- [7300: a cancelled coordination was told of a mismatch](7300-a-cancelled-coordination-was-told-of-a-mismatch.md)
 
 ## What sides tell each other (83)
 

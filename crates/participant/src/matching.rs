@@ -153,10 +153,11 @@ impl MatchState {
         Self::of(db, case.clone(), life, INSTRUCTIONS.get(db, case)?.flatten()).map(Some)
     }
 
-    /// Whether the case [names](Self::named) `other`, and an attempt could begin at that offset or is in
-    /// pending request. It reads nothing that another member has sent.
+    /// Whether the case [needs](Self::needed) `other`, and an attempt could begin at that offset or is in
+    /// flight. It reads nothing that another member has sent.
     pub fn awaits(
         db: &dyn Read,
+        context: &Context,
         case: &InstructionKey,
         other: &Party,
         at: Offset,
@@ -166,7 +167,7 @@ impl MatchState {
         let Some(life) = INSTRUCTION_RECORDS.get(db, case)?.filter(is_open) else {
             return Ok(false);
         };
-        Ok(Self::own_part(db, case, life)?.named().contains(other))
+        Ok(Self::own_part(db, case, life)?.needed(context).contains(other))
     }
 
     /// The match state without anything that another member has sent.
@@ -188,11 +189,11 @@ impl MatchState {
         })
     }
 
-    /// Whether it must end, since the time of a party that it names is over.
+    /// Whether it must end, since the time of a party that it needs is over.
     pub fn needs_expired_party(&self, context: &Context) -> bool {
         !self.life.lapsed.is_empty()
             && context.protocol().allows(Feature::SharedExpiry)
-            && self.named().iter().any(|it| self.life.lapsed.contains(it))
+            && self.needed(context).iter().any(|it| self.life.lapsed.contains(it))
     }
 
     /// Those to whom the party's instruction is alleged: its counterparties, and the coordinator.
@@ -202,15 +203,27 @@ impl MatchState {
         others
     }
 
-    /// The sides that the party coordinates, has not heard from, and sends no allegement to.
-    pub fn unheard_sides<'a>(&self, obstacles: &'a [Obstacle]) -> impl Iterator<Item = &'a Party> {
+    /// The sides that the party coordinates or is to coordinate, has not heard from, and sends no allegement to.
+    pub fn unheard_sides<'a>(
+        &'a self,
+        db: &dyn Read,
+        obstacles: &'a [Obstacle],
+    ) -> Result<Vec<&'a Party>, StoreError> {
         let told = self.addressees();
-        obstacles.iter().filter_map(move |it| match it {
+        let mut unheard = Vec::from_iter(obstacles.iter().filter_map(|it| match it {
             Obstacle::NotInstructed(side) if *side != self.case.0 && !told.contains(side) => {
                 Some(side)
             }
             _ => None,
-        })
+        }));
+        for side in self.further_sides() {
+            if !ALLEGERS.get(db, &self.case)?.is_some_and(|it| it.contains(side))
+                && !CONTRIBUTORS.get(db, &self.case.1)?.is_some_and(|it| it.contains_key(side))
+            {
+                unheard.push(side);
+            }
+        }
+        Ok(unheard)
     }
 
     pub fn legs(&self) -> impl Iterator<Item = &Leg> + Clone {
@@ -230,6 +243,15 @@ impl MatchState {
             self.case.0 == self.case.1.submitter && self.life.coordinates.is_none();
         let (sides, named) = (self.side.iter().flat_map(|it| &it.sides), self.named());
         sides.flat_map(|it| &it.parties).filter(move |it| is_to_coordinate && !named.contains(it))
+    }
+
+    /// Those without whom it cannot settle, as the party itself has said. Its end and theirs are one.
+    pub fn needed(&self, context: &Context) -> FlatSet<&Party> {
+        let mut needed = self.named();
+        if context.is_live() {
+            needed.extend(self.further_sides());
+        }
+        needed
     }
 
     /// Those that reserve funds on the party's word.
@@ -498,13 +520,15 @@ impl MatchState {
         obstacles: &[Obstacle],
         now: Offset,
     ) -> Result<Option<Offset>, StoreError> {
-        let Some(sides) = self.life.coordinates.as_ref().filter(|_| self.life.must_recall) else {
+        if !self.life.must_recall {
             return Ok(None);
-        };
+        }
+        let sides = self.life.coordinates.iter().flatten();
         if !may_be_dropped(db, context, &self.case.1, sides, now)?.is_empty() {
             return Ok(Some(Offset::ZERO));
         }
-        Ok(self.unheard_sides(obstacles).next().map(|_| self.life.filed_at.plus(ASK_SIDES_AFTER)))
+        let unheard = self.unheard_sides(db, obstacles)?;
+        Ok(unheard.first().map(|_| self.life.filed_at.plus(ASK_SIDES_AFTER)))
     }
 
     /// Once, and again whenever its record has changed.

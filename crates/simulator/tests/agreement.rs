@@ -9,9 +9,10 @@ use harbourline_simulator::stage::{Stage, key, legs, member, offer, party, trade
 use ledger::InstructionState::{self, Alleged, Expired, InFlight, Pending, Settled, Unmatched};
 use ledger::{
     Amendment, Amount, Code, Controls, Coordination, Instruction, Offer, Offset, Sides, Term,
+    TradeState,
 };
-use participant::Notice;
 use participant::state::schema::CHARGES;
+use participant::{Notice, PendingCommand, Poll, SubmitCommand};
 use seal::Change;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -101,16 +102,81 @@ fn a_latecomer_that_extends_hears_of_the_expiry_although_its_first_answer_was_ne
 fn a_side_expires_with_a_coordinator_that_has_named_it_only_among_its_sides() {
     for delay in [0, 3] {
         let mut stage = Stage::default();
-        let side = |name, text| {
-            let sides = Some(Sides::from_iter(["a", "b", "c"].map(party)));
-            Instruction { party: party(name), key: key("b/t"), legs: legs(text), sides }
-        };
-        stage.hand_in(side("b", PAYMENT), Some(2 * SECOND)).unwrap();
+        stage.hand_in(among_three("b", PAYMENT), Some(2 * SECOND)).unwrap();
         pass(&mut stage, delay * SECOND);
-        stage.hand_in(side("c", "a pays c 5 EUR"), Some(HOUR)).unwrap();
+        stage.hand_in(among_three("c", "a pays c 5 EUR"), Some(HOUR)).unwrap();
         pass(&mut stage, 3 * SECOND);
         assert_eq!(state(&stage, "c", "b/t"), Ok(Expired), "{delay}");
     }
+}
+
+/// Bug 2304. The coordinator `b` has no leg with `c`.
+#[test]
+fn a_side_expires_with_a_coordinator_whose_late_coordination_names_it() {
+    for is_there_before in [true, false] {
+        let mut stage = Stage::default();
+        let side = |stage: &mut Stage| {
+            stage.instruct_within(Some(HOUR), "c", trade("b/t", "a pays c 5 EUR")).unwrap();
+        };
+        instruct(&mut stage, "b", "b/t", 2 * SECOND);
+        if is_there_before {
+            side(&mut stage);
+        }
+        pass(&mut stage, 3 * SECOND);
+        let sides = ["a", "b", "c"].map(party).into();
+        let (late, term) = (Coordination { key: key("b/t"), sides }, Term::SettleBy(stage.now()));
+        let late = stage.ask(&party("b"), |it| it.coordinate(late, term)).unwrap();
+        let mut call = PendingCommand::new(SubmitCommand::new(late, false), Duration::ZERO);
+        let answer = (0..10).find_map(|_| {
+            pass(&mut stage, SECOND / 10);
+            let polled = stage.poll_at(member("b"), &mut call, Duration::ZERO).unwrap();
+            if let Poll::Ready(status) = polled { Some(status) } else { None }
+        });
+        assert_eq!(answer.map(|it| it.state), Some(TradeState::Refused));
+        if !is_there_before {
+            side(&mut stage);
+        }
+        pass(&mut stage, SECOND);
+        assert_eq!(state(&stage, "c", "b/t"), Ok(Expired), "{is_there_before}");
+    }
+}
+
+fn among_three(name: &str, text: &str) -> Instruction {
+    let sides = Some(Sides::from_iter(["a", "b", "c"].map(party)));
+    Instruction { party: party(name), key: key("b/t"), legs: legs(text), sides }
+}
+
+/// Bug 2304. The side's time is over before it alleges, after that, or before the coordinator instructs.
+#[test]
+fn a_coordinator_expires_with_a_side_that_it_has_named_only_among_its_sides() {
+    for (span, delay) in [(SECOND / 5, 0), (2 * SECOND, 0), (SECOND / 5, 3), (2 * SECOND, 3)] {
+        let mut stage = Stage::default();
+        stage.hand_in(among_three("c", "a pays c 5 EUR"), Some(span)).unwrap();
+        pass(&mut stage, delay * SECOND);
+        stage.hand_in(among_three("b", PAYMENT), Some(HOUR)).unwrap();
+        pass(&mut stage, 3 * SECOND);
+        assert_eq!(state(&stage, "b", "b/t"), Ok(Expired), "{span:?}, {delay}");
+    }
+}
+
+#[test]
+fn a_side_ends_at_the_time_of_a_cancelled_coordinator_that_named_it_only_among_its_sides() {
+    let mut stage = Stage::default();
+    stage.hand_in(among_three("c", "a pays c 5 EUR"), Some(HOUR)).unwrap();
+    stage.hand_in(among_three("b", PAYMENT), Some(3 * SECOND)).unwrap();
+    pass(&mut stage, SECOND);
+    assert!(stage.cancel("b", "b/t").unwrap());
+    pass(&mut stage, 3 * SECOND);
+    assert_eq!(state(&stage, "c", "b/t"), Ok(Expired));
+}
+
+#[test]
+fn a_strangers_expiry_ends_no_instruction_of_a_coordinator() {
+    let mut stage = Stage::default();
+    instruct(&mut stage, "b", "b/t", HOUR);
+    stage.instruct_within(Some(SECOND), "c", trade("b/t", "a pays c 5 EUR")).unwrap();
+    pass(&mut stage, 4 * SECOND);
+    assert_eq!(state(&stage, "b", "b/t"), Ok(Unmatched));
 }
 
 #[test]

@@ -340,6 +340,32 @@ fn of_a_coordinators_only_attempt_and_its_cancellation_that_cross_the_first_coun
     }
 }
 
+/// Bug 7300. The coordinator's node has read neither when it sends the second.
+#[test]
+fn a_coordination_whose_only_attempt_its_cancellation_overtakes_is_told_that_it_is_cancelled() {
+    let mut stage = Stage::default();
+    stage.fund("a", "1 EUR");
+    for side in ["a", "b"] {
+        stage.instruct(side, trade("c/t", "a pays b 1 EUR")).unwrap();
+    }
+    stage.pause("c");
+    let sides = ["a", "b"].map(party).into();
+    let coordination = ledger::Coordination { key: key("c/t"), sides };
+    let term = Term::Once(stage.now().plus(Duration::from_secs(30)));
+    let coordinating = stage.ask(&party("c"), |it| it.coordinate(coordination, term)).unwrap();
+    let mut coordinating = Call::begin(&stage, SubmitCommand::new(coordinating, true));
+    let mut cancelling = Call::begin(&stage, Cancellation::new(party("c"), key("c/t")));
+    stage.poll_at(member("c"), &mut cancelling.0, Duration::ZERO).unwrap();
+    pass(&mut stage, 1);
+    stage.poll_at(member("c"), &mut coordinating.0, Duration::ZERO).unwrap();
+    pass(&mut stage, 1);
+    stage.wake("c");
+    pass(&mut stage, 10);
+    let voted_down = ledger::InstructionState::Failed(Code::InstructionMismatch);
+    assert_eq!(stage.instruction("a", "c/t").unwrap().state, voted_down);
+    assert_eq!(coordinating.finish_at("c", &mut stage).err(), Some(Code::Cancelled));
+}
+
 #[test]
 fn a_coordinator_whose_own_instruction_was_refused_still_closes_the_id() {
     for span in [None, Some(Duration::from_secs(3600))] {
@@ -469,7 +495,7 @@ fn a_coordinator_that_instructs_on_hold_ends_a_release_that_was_given_up() {
         let mut stage = Stage::default();
         stage.coordinate_within(Some(Duration::from_secs(3600)), "a/t", &["a", "b"]).unwrap();
         assert!(!was_held || stage.amend("a", "a/t", HOLD).unwrap());
-        let named = Amendment { if_revision: Some(1), ..RELEASE };
+        let named = Amendment { if_revision: Some(was_held.into()), ..RELEASE };
         let late = [(RELEASE, stage.tie()), (named, Tie::default())]
             .map(|(to, tie)| Call::begin(&stage, Amend::new(party("a"), key("a/t"), to).tied(tie)));
         let legs = legs("a pays b 1 EUR");
@@ -482,27 +508,23 @@ fn a_coordinator_that_instructs_on_hold_ends_a_release_that_was_given_up() {
 }
 
 #[test]
-fn a_release_of_a_coordination_lifts_a_hold_that_came_before_its_call_and_none_that_crosses_it() {
-    for is_earlier in [true, false] {
+fn a_release_at_a_replica_that_has_read_only_the_coordination_lifts_only_a_hold_that_it_names() {
+    for revision in [0, 1] {
         let mut stage = Stage::default();
         stage.coordinate_within(Some(Duration::from_secs(3600)), "a/t", &["a", "b"]).unwrap();
         let term = stage.instruction("a", "a/t").unwrap().term.unwrap();
         let legs = legs("a pays b 1 EUR");
         let side = Instruction { party: party("a"), key: key("a/t"), legs, sides: None };
-        let mut release = Call::begin(&stage, Amend::new(party("a"), key("a/t"), FIRST_RELEASE));
-        let mut look = |stage: &mut Stage| {
-            stage.poll_at(member("a"), &mut release.0, Duration::ZERO).unwrap();
-            pass(stage, 1);
-        };
-        if !is_earlier {
-            look(&mut stage);
-        }
+        let named = Amendment { if_revision: Some(revision), ..RELEASE };
+        let mut release = Call::begin(&stage, Amend::new(party("a"), key("a/t"), named));
         stage.pause("a");
         stage.instruct_with(side, term, Controls { is_held: true, ..Controls::default() }).unwrap();
-        look(&mut stage);
+        stage.poll_at(member("a"), &mut release.0, Duration::ZERO).unwrap();
+        pass(&mut stage, 1);
         stage.wake("a");
-        let controls = release.finish(&mut stage).unwrap().controls;
-        assert_eq!((controls.is_held, controls.revision), (!is_earlier, 1));
+        assert_eq!(release.finish(&mut stage).err(), (revision == 0).then_some(Code::IdConflict));
+        let controls = stage.instruction("a", "a/t").unwrap().controls;
+        assert_eq!((controls.is_held, controls.revision), (revision == 0, revision + 1));
     }
 }
 

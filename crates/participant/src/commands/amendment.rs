@@ -58,23 +58,12 @@ fn look(
         true => Next::Wait,
         false => change.next(snapshot, snapshot.made_at(&match_state, amendment)?, turn, is_met)?,
     };
-    // A replica that lags may have read the coordination, and not the instruction that came on hold.
-    let may_miss_hold = amendment.hold == Some(false)
-        && !controls.is_held
-        && life.side.is_none()
-        && !change.is_fresh;
     Ok(match next {
-        Next::Send if may_miss_hold => {
-            Found::Met(snapshot.instruction(party, key, &|_| false)?.into())
-        }
         Next::Send if !is_ending => {
             if let Some(at) = amendment.settle_by.filter(|_| !is_met && !change.has_sent_change()) {
                 snapshot.check_new_deadline(party, key, at, amendment)?;
             }
-            // A release that finds no hold must not lift one with which a coordinator instructs meanwhile.
-            let hold = amendment.hold.filter(|holds| *holds || controls.is_held);
-            let sent = Amendment { hold, ..*amendment };
-            Found::Send(snapshot.amendment(&match_state, &sent, change.nonce)?, turn)
+            Found::Send(snapshot.amendment(&match_state, amendment, change.nonce)?, turn)
         }
         Next::Wait if !is_ending => Found::Waits,
         _ if !is_met || stops && fate == Some(State::InFlight) => Found::Waits,

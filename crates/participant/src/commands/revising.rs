@@ -52,7 +52,7 @@ pub(super) struct Revising {
     /// Until then, the notice that the change was met may yet be sequenced.
     receipt_until: Option<Offset>,
     barrier: ReadBarrier,
-    pub is_fresh: bool,
+    is_fresh: bool,
     was_fresh_when_sent: bool,
 }
 

@@ -139,7 +139,9 @@ impl SubmitCommand {
             let state = &progress.status.state;
             let must_close = (trade_command.has_default_expiry || trade_command.closes_if_refused)
                 && state.is_final()
-                && !progress.is_sequenced;
+                && !progress.is_sequenced
+                || matches!(state, TradeState::Refused | TradeState::Overloaded)
+                    && snapshot.has_untold_sides(trade_command)?;
             let closing = must_close
                 .then(|| snapshot.refusal(trade_command, *state == TradeState::Overloaded));
             Ok((progress, closing.transpose()?))
@@ -150,8 +152,8 @@ impl SubmitCommand {
         };
         if let Some(closing) = closing {
             let offset = progress.status.offset;
-            let owed =
-                if trade_command.has_default_expiry { DEFAULT_EXPIRY } else { Duration::ZERO };
+            let is_by_default = trade_command.has_default_expiry && !progress.is_sequenced;
+            let owed = if is_by_default { DEFAULT_EXPIRY } else { Duration::ZERO };
             if age + MAX_LAG < owed {
                 let what = "The node lagged, so the expiry that it chose has passed already";
                 return Err(Problem::new(Code::Unavailable, what));

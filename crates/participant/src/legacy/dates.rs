@@ -193,7 +193,7 @@ impl Step<'_> {
             return Ok(false);
         };
         // An issuer keeps a withdrawal for as long as the release that it revokes.
-        if alleged.is_withdrawn && !MatchState::awaits(&self.db, case, sender, now)? {
+        if alleged.is_withdrawn && !MatchState::awaits(&self.db, self.context, case, sender, now)? {
             return Ok(false);
         }
         let before @ (old_from, old_end) =
@@ -203,7 +203,7 @@ impl Step<'_> {
         if (from, end) == before {
             return Ok(false);
         }
-        if MatchState::awaits(&self.db, case, sender, now)? {
+        if MatchState::awaits(&self.db, self.context, case, sender, now)? {
             self.note_past_close(case, old_end, moves, now)?;
         }
         if end != old_end {

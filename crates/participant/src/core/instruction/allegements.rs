@@ -76,8 +76,8 @@ impl Step<'_> {
         bytes: u32,
         (sender, now): (MemberId, Offset),
     ) -> Result<(MemberId, u32), StoreError> {
-        let is_asked_for =
-            sender == self.context.me() || MatchState::awaits(&self.db, case, from, now)?;
+        let is_asked_for = sender == self.context.me()
+            || MatchState::awaits(&self.db, self.context, case, from, now)?;
         Ok((sender, if is_asked_for { 0 } else { bytes }))
     }
 

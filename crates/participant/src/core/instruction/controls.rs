@@ -35,7 +35,7 @@ impl Step<'_> {
     }
 
     /// A hold that the party has put on its coordination stays. So does a priority, unless it gives another.
-    /// A second hold takes a revision, which ends any release of the first that is on its way.
+    /// A hold takes a revision there, which ends any release that was decided on the coordination alone.
     pub(crate) fn file_controls(
         &mut self,
         life: &mut InstructionRecord,
@@ -55,7 +55,10 @@ impl Step<'_> {
                 if given.priority == Priority::Unspecified {
                     control.controls.priority = priority;
                 }
-                if is_held && given.is_held && life.coordinates.is_some() {
+                if given.is_held
+                    && life.coordinates.is_some()
+                    && (is_held || self.context.is_live())
+                {
                     control.controls.revision = revision.saturating_add(1);
                     let subject = Changeable::instruction(&side.party, &side.key);
                     subject.note_change(&mut self.db, self.context, None, now);

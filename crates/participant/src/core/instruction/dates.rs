@@ -67,7 +67,8 @@ impl Step<'_> {
         let times = stored.resolved(self.context, now);
         // An issuer keeps a withdrawal for as long as the release that it revokes.
         if times.offsets() == stored.offsets()
-            || alleged.is_withdrawn && !MatchState::awaits(&self.db, case, sender, now)?
+            || alleged.is_withdrawn
+                && !MatchState::awaits(&self.db, self.context, case, sender, now)?
         {
             return Ok(());
         }
@@ -187,7 +188,7 @@ impl Step<'_> {
             && let Some(life) = INSTRUCTION_RECORDS.get(&self.db, case)?
             && end <= now
             && end < life.term.end()
-            && MatchState::awaits(&self.db, case, sender, end)?
+            && MatchState::awaits(&self.db, self.context, case, sender, end)?
         {
             self.keep_earliest(table, case, end)?;
         }

@@ -168,6 +168,11 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         life.side = Some(Side::of(&instruction.legs, SidesDigest::of(instruction)));
         life.filed_at = now;
+        // A side that it names only among its `sides` gets no allegement, and may have expired already.
+        life.must_recall |= self.context.is_live()
+            && life.coordinates.is_none()
+            && instruction.party == instruction.key.submitter
+            && instruction.sides.is_some();
         self.file_controls(life, instruction, controls, now)?;
         note_release(life, release);
         Ok(())

@@ -4,9 +4,9 @@
 //! without a message, when the party's allegement or contribution runs out. The rest are told, through the
 //! outbox of `reminders.rs`: those that never had its true time, and those that come after it.
 //!
-//! **Invariant:** an instruction ends early only on the word of a party that it names, which could as well
-//! have withheld its consent. Only such parties are told, and the `sides` of a coordinator's own instruction. Each
-//! that comes later is answered once, which is enough since no record is dropped.
+//! **Invariant:** an instruction ends early only on the word of a party that it [needs](MatchState::needed), which
+//! could as well have withheld its consent. Only such parties are told, and the sides of a coordination that came too
+//! late. Each that comes later is answered once, which is enough since no record is dropped.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -41,7 +41,7 @@ impl Step<'_> {
         case: &InstructionKey,
         now: Offset,
     ) -> Result<(), StoreError> {
-        if self.shares_expiry() && MatchState::awaits(&self.db, case, other, now)? {
+        if self.shares_expiry() && MatchState::awaits(&self.db, self.context, case, other, now)? {
             self.amend(case, now, |life| _ = life.lapsed.insert(other.clone()))?;
         }
         Ok(())
@@ -108,15 +108,18 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// A refusal has closed the id of a party that has no instruction under it. Each of the `named` parties
-    /// is told once it has alleged its own.
+    /// A refusal has closed the id of a party that has no instruction under it, or one that has expired. Each of
+    /// the `named` parties is told once it has alleged its own.
     pub(crate) fn announce_refusal(
         &mut self,
         case: &InstructionKey,
         named: &BTreeSet<Party>,
         now: Offset,
     ) -> Result<(), StoreError> {
-        if named.is_empty() || INSTRUCTION_RECORDS.get(&self.db, case)?.is_some() {
+        let has_record = INSTRUCTION_RECORDS.get(&self.db, case)?.is_some();
+        if named.is_empty()
+            || has_record && !(self.context.is_live() && self.owed_an_answer(case, now)?.is_some())
+        {
             return Ok(());
         }
         let mut unanswered = UNANSWERED.get(&self.db, case)?.unwrap_or_default();
@@ -195,8 +198,7 @@ impl Step<'_> {
         }
         let match_state = MatchState::own_part(&self.db, case, life)?;
         // Even a party whose time has run out here may come, with an extension that it made in time.
-        let further = match_state.further_sides().filter(|_| self.context.is_live());
-        let named = match_state.named().into_iter().chain(further);
+        let named = match_state.needed(self.context).into_iter();
         let named = named.filter(|it| **it != case.0).cloned().collect();
         UNANSWERED.insert(&mut self.db, case, &named);
         Ok(match_state.life)

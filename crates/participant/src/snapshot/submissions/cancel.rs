@@ -63,7 +63,7 @@ impl LedgerSnapshot<'_> {
 
     pub(crate) fn cancellation(&self, match_state: &MatchState) -> Answer<Withdrawal> {
         let ((party, key), term) = (&match_state.case, match_state.life.term);
-        let mut told: BTreeSet<_> = match_state.named().into_iter().cloned().collect();
+        let mut told: BTreeSet<_> = match_state.needed(self.context).into_iter().cloned().collect();
         told.extend(match_state.issuers(self.context));
         let to = told.clone();
         let alone = Notice::CancelledAlone { from: party.clone(), key: key.clone(), term, to };

@@ -130,11 +130,17 @@ impl LedgerSnapshot<'_> {
         let terms = seal::coordination_terms(it);
         let of_request = self.standing_of_request(&it.key, terms, Authority::Instructions)?;
         let case = (it.key.submitter.clone(), it.key.clone());
-        let (DedupStatus::Absent, Some(life)) =
-            (&of_request, INSTRUCTION_RECORDS.get(self.db, &case)?)
-        else {
-            return Ok(of_request);
-        };
+        let Some(life) = INSTRUCTION_RECORDS.get(self.db, &case)? else { return Ok(of_request) };
+        match &of_request {
+            DedupStatus::Absent => {}
+            // The cancellation came first, so this node has voted the request down.
+            DedupStatus::Sequenced(state)
+                if life.state == InstructionState::Cancelled && !has_committed(state) =>
+            {
+                return Err(cancelled().into());
+            }
+            _ => return Ok(of_request),
+        }
         let is_same = life.coordinates.as_ref().map(|filed| filed.iter().eq(&it.sides));
         match life.awaits_correction(&case.0, self.offset) {
             true if is_same == Some(true) => Err(self.mismatch(it, life.term)?.into()),
@@ -296,6 +302,11 @@ impl LedgerSnapshot<'_> {
         let whole = Self { is_brief: false, ..*self };
         record.map(|record| whole.state(party, key, &record)).transpose()
     }
+}
+
+/// Only stolen keys commit what this node has voted down.
+fn has_committed(state: &TradeState) -> bool {
+    matches!(state, TradeState::Decided(update) if update.outcome == Outcome::Committed)
 }
 
 fn cancelled() -> Problem {

@@ -59,7 +59,9 @@ impl LedgerSnapshot<'_> {
         let mut sides = life.coordinates.clone().unwrap_or_default();
         if let CoordinatorSignal::Recall = word {
             sides = may_be_dropped(self.db, self.context, &case.1, &sides, self.offset)?;
-            sides.extend(match_state.unheard_sides(&life.waiting_for).cloned());
+            sides.extend(
+                match_state.unheard_sides(self.db, &life.waiting_for)?.into_iter().cloned(),
+            );
         }
         self.tell_sides(&case.1, sides.iter().chain([&case.0]), word)
     }

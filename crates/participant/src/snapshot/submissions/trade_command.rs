@@ -15,11 +15,14 @@ use rand::CryptoRng;
 use seal::{Authority, CommandHash, Draft, Opened, Sealed};
 use stream::{AdmissionError, MemberId, Submission, Work};
 
+use crate::matching::MatchState;
 use crate::snapshot::submissions::admission;
 use crate::snapshot::submissions::dedup::DedupStatus;
 use crate::snapshot::submissions::request::{stale, unsound};
 use crate::snapshot::{Answer, LedgerSnapshot};
-use crate::state::schema::{CONTRIBUTORS, INSTRUCTION_RECORDS, InstructionKey, OfferLink, Role};
+use crate::state::schema::{
+    CONTRIBUTORS, INSTRUCTION_RECORDS, InstructionKey, OfferLink, REFUSALS, Role,
+};
 use crate::{Notice, Rider, overload};
 
 /// The longest time to retry for a coordination that a backlog turns away.
@@ -482,6 +485,19 @@ impl LedgerSnapshot<'_> {
             return Err(admission::refusal(AdmissionError::Overloaded(AFTER_A_BACKLOG), rng));
         }
         Ok(())
+    }
+
+    /// Whether it is a coordination that the expiry of its coordinator's own instruction has ruled out, and names a
+    /// side of which the core does not know. Only its [refusal](Self::refusal) can tell that side that the id is closed.
+    pub(crate) fn has_untold_sides(&self, trade_command: &TradeCommand) -> Answer<bool> {
+        let Task::Coordinate(coordination, ..) = &trade_command.task else { return Ok(false) };
+        let row @ (case, _) = &trade_command.role();
+        let life = INSTRUCTION_RECORDS.get(self.db, case)?;
+        let Some(life) = life.filter(|it| it.coordinates.is_none()) else { return Ok(false) };
+        let own = MatchState::own_part(self.db, case, life)?;
+        let needed = own.needed(self.context);
+        Ok(coordination.sides.iter().any(|it| !needed.contains(it))
+            && REFUSALS.get(self.db, row)?.is_none())
     }
 
     /// The notice that closes the trade command's id. Ask for it only at a ledger snapshot that has just found the trade command
