@@ -19,7 +19,7 @@ The node cannot tell that backup from an honest one, since the thief has its key
 **Premises.** Disks are finite. Others must always be able to revoke, cancel and change the registry, which sends the member envelopes. The member may take no backup, and read nothing, for any time.
 
 Let it stay away until those envelopes exceed all the room there is. The log must then refuse the next one, or drop an earlier one. Refusing breaks the second premise, for every member. Dropping strands this one, since its state is a function of its whole stream.
-So some bound exists, and only who accepts it is a choice. Governance now does so twice: it can release only a member that it has suspended. No member that may trade is ever dropped.
+So some bound exists, and only who accepts it is a choice. Governance now does so twice: it can release only a member that it has suspended. The archive heeds a release only during a suspension, so no member that may trade is ever dropped.
 
 **The best that can be done** is never to serve short books. The test of a hostile member that holds the archive, in `harbourline/tests/hostile/quotas.rs`, asserts both refusals, and that the stranded node stays unready with `ARCHIVE_GAP`.
 

@@ -6,9 +6,11 @@
 
 **The cause.** The sequencers bound their spare copies for released members, lest a hostile one fill them.
 
-**The fix.** `govern` releases only a suspended member, and restores none that is released. So a member that may trade is never released. A ledger that already has such a member keeps it until governance undoes that.
+**The fix.** `govern` releases only a suspended member, and restores none that is released. So a member that may trade is never released.
 What is left for a suspended one [cannot be fixed](../what-a-member-cannot-get-back.md).
 
 **Which tests show it.** Its script, and the test of a hostile member that holds the archive, in `harbourline/tests/hostile/quotas.rs`.
 
-[A later reading](../reviews/review-the-proofs-of-the-limits.md) found that the proof covers only a part. The rest is among the known issues.
+**The second fix.** [A later reading](../reviews/review-the-proofs-of-the-limits.md) found that only the command asked for the suspension, so a member that an earlier build had released could still be stranded.
+The archive and the restart rule now ask one question, `MemberPolicy::has_left`. `a_release_strands_no_member_that_is_not_suspended` fails without that, with `LOG_PRUNED`.
+The simulator's check of every pruned envelope asks for the suspension too.

@@ -30,13 +30,20 @@ pub struct Policy {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberPolicy {
     pub quota: Quota,
-    /// The archive is pruned without waiting for this member's backups.
+    /// It counts only [while the member is suspended](Self::has_left).
     pub is_archive_released: bool,
     /// The member's node goes on without the legs that no other node can give it, of the requests up to
     /// this one that were decided before the waiver.
     pub waived_request: Option<Timestamp>,
     /// Every request that it would have to confirm is aborted. It still reads, and votes on earlier ones.
     pub is_suspended: bool,
+}
+
+impl MemberPolicy {
+    /// The archive is then pruned without waiting for its backups, and no restart waits for its word.
+    pub fn has_left(&self) -> bool {
+        self.is_suspended && self.is_archive_released
+    }
 }
 
 /// Those of a member for which the log names none.
@@ -97,13 +104,13 @@ impl Policy {
         self.terms.get(&member).filter(|_| member >= MemberId::FIRST_PARTICIPANT).map(|it| it.quota)
     }
 
-    /// The members that have not left. One has left while it is suspended and the archive is released from it.
+    /// The members that have not [left](MemberPolicy::has_left).
     pub fn remaining(&self) -> impl Iterator<Item = MemberId> {
-        let stays = |terms: &MemberPolicy| !(terms.is_suspended && terms.is_archive_released);
-        self.terms.iter().filter(move |(_, terms)| stays(terms)).map(|(member, _)| *member)
+        self.terms.iter().filter(|(_, terms)| !terms.has_left()).map(|(member, _)| *member)
     }
 
+    /// Those that have.
     pub fn released(&self) -> impl Iterator<Item = MemberId> {
-        self.terms.iter().filter(|(_, terms)| terms.is_archive_released).map(|(member, _)| *member)
+        self.terms.iter().filter(|(_, terms)| terms.has_left()).map(|(member, _)| *member)
     }
 }

@@ -27,6 +27,10 @@ fn send_terms(world: &mut World, terms: MemberPolicy) -> usize {
     governance
 }
 
+fn has_left() -> MemberPolicy {
+    MemberPolicy { is_archive_released: true, is_suspended: true, ..MemberPolicy::default() }
+}
+
 fn govern(world: &mut World, terms: MemberPolicy) {
     let governance = send_terms(world, terms);
     world.until("the terms are in the log", |world| world.members[governance].outbox.is_empty());
@@ -195,7 +199,7 @@ fn a_member_that_holds_up_pruning_is_named_and_once_released_is_told_what_it_has
     assert!(alarm(&mut world, "PRUNING_HELD").unwrap().ends_with("by member-3"));
     assert!(pruned_through(&world) < sent_at);
 
-    govern(&mut world, MemberPolicy { is_archive_released: true, ..MemberPolicy::default() });
+    govern(&mut world, has_left());
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
     trade(&mut world, active, 4);
     assert!(pruned_through(&world) > sent_at);
@@ -305,7 +309,7 @@ fn a_released_member_that_cannot_write_loses_nothing_until_half_of_the_spare_roo
     for (bytes, is_kept) in [(1 << 10, true), (40 << 10, false)] {
         let retention = crate::Retention { spare_bytes: 64 << 10, ..super::SMALL };
         let mut world = World::new(3, retention, 0);
-        govern(&mut world, MemberPolicy { is_archive_released: true, ..MemberPolicy::default() });
+        govern(&mut world, has_left());
         let active = world.join_from_the_beginning(2, 0);
         world.say(active, "unread");
         let sent_at = world.members[active].position.offset;
@@ -323,4 +327,21 @@ fn a_released_member_that_cannot_write_loses_nothing_until_half_of_the_spare_roo
         });
         assert_eq!(world.members[released].has_read("unread"), is_kept);
     }
+}
+
+/// Bug 4495. Earlier formats could release a member that went on trading.
+#[test]
+fn a_release_strands_no_member_that_is_not_suspended() {
+    let retention = crate::Retention { spare_bytes: 64 << 10, ..super::SMALL };
+    let mut world = World::new(3, retention, 0);
+    govern(&mut world, MemberPolicy { is_suspended: false, ..has_left() });
+    let active = world.join_from_the_beginning(2, 0);
+    world.say(active, "unread");
+    world.send(active, submission(Class::NewWork, vec![b'x'; 40 << 10], &[3]));
+    trade(&mut world, active, 25);
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    trade(&mut world, active, 4);
+
+    let released = world.join_from_the_beginning(3, 0);
+    world.until("it has read what it had missed", |it| it.members[released].has_read("unread"));
 }

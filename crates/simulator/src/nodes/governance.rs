@@ -90,10 +90,9 @@ impl GovernanceNode {
         }
         if scenario.holds_the_archive {
             let name = HostileNode::MEMBER.to_string();
-            plan(
-                env.dice.up_to(scenario.calm_at),
-                Change::ReleaseArchive { name, is_released: true },
-            );
+            let (time, subject) = (env.dice.up_to(scenario.calm_at), Subject::Member(name.clone()));
+            plan(time, Change::Suspend { subject, is_suspended: true });
+            plan(time, Change::ReleaseArchive { name, is_released: true });
         }
         let mut time = Duration::ZERO;
         for addition in &consortium.additions {

@@ -171,7 +171,7 @@ impl Promises {
                         || kept.iter().any(|(to, after, through)| {
                             to == member && *after < it.timestamp && it.timestamp <= *through
                         })
-                        || log.roster.terms_of(*member).is_archive_released,
+                        || log.roster.terms_of(*member).has_left(),
                     "the envelope at {} is gone, though no backup of {member} covers it",
                     it.timestamp
                 );
