@@ -65,7 +65,7 @@ A member is overloaded while it has a pace, is turning work away for overload, o
 One that is down, paused or over its quota is not. The whole ledger is overloaded once a quarter of its members are (at least 3, and 32 are always enough), or while the sequencer has no room for new work.
 For 4 s after that, a member also counts as overloaded while 40 instructions a second reach it after their settle-by times, since those are the backlog. That ends 16 s after it has last seen any other sign.
 The leader marks an overload in the log at its first sign, again when it has lasted 1.25 s, and then every second. A mark also speaks for the time since the entry before it, however long the log stood still.
-A new leader's first entry has a mark for every participant, if the log ends during an overload or members have told of one while they looked for a leader. An outage alone is no overload. Each node also records there what its own admission control meets. So all replicas agree, and a
+A new leader's first entry has a mark for every participant, if the log ends during an overload or members have told any replica of one while they looked for a leader. So it has if a sequencer waited for a processor while the log stood still. An outage alone is no overload. Each node also records there what its own admission control meets. So all replicas agree, and a
 node that is starved need get no word in. Signs that are up to 2 s apart belong to one overload. A hiccup, which is shorter than 1.25 s, counts only for what ends within 1.45 s of its first sign. A lasting overload counts for 4 s more, and for up to 16 s after a long one, while those who were turned away come back. The 16 s are from its last sign, however late a new leader marks it.
 Only what was in the log before any reader could pass the settle-by time counts, so an instruction that has been shown as expired stays so. An overload begins with its first sign, which takes up to half a second to show ([journal](bugs/209-expiry-said-under-overload.md)).
 

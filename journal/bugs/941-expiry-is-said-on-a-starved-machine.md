@@ -1,6 +1,6 @@
 # Bug 941: on a starved machine, trades that an overload has held up are told that they expired
 
-**This bug is narrowed, and still open.** The last section argues that the rest is a limit. After the fix below, its script held once and then failed at `013bb4be`, with 370 wrong expiries beside 59,101 right codes, while eight other scripts shared its cores. It is what was left of [209](209-expiry-said-under-overload.md).
+**This took two fixes, and what is left is a [limit](../../docs/limits.md#availability-and-time).** After the first, its script held once and then failed at `013bb4be`, with 370 wrong expiries beside 59,101 right codes, while eight other scripts shared its cores. It is what was left of [209](209-expiry-said-under-overload.md).
 
 **How it shows.** The script of 209 gives a whole cluster two cores and 7,000 trades a second. If other work competes for those cores as well, some instructions that were funded and sent in time end as `EXPIRED`, and not as `OVERLOADED_UNTIL_DEADLINE`.
 At a load average of about 150 on 32 cores, that was between 500 and 7,900 of 70,000. They do not settle, and no party is told that they did. Only the reason is wrong.
@@ -56,3 +56,24 @@ and programs that wait for `STATE_EXPIRED` would break.
 **Why the rest cannot be mended,** by a model's argument. [A second reading](../reviews/review-the-proofs-of-the-limits.md#941-signs-that-exist-and-are-dropped) finds that it covers only a part. Take a funded instruction, and a counterparty whose node gets no turn until the deadline has passed. In one run that node is starved, and has its client's
 instruction in a socket. In the other it is paused, and its client never instructed. Nothing from it reaches the log in either, so every other node reads the same, and must give the same code, at once and for good.
 `OVERLOADED_UNTIL_DEADLINE` is false in the second. So the code must be one that names no cause, and `EXPIRED` is that: its message and the manual say so.
+
+## The second fix: three signs that were dropped
+
+That reading named three cases in which a fact was within reach. Each is now used, in `sequencer/src/replica/flow_control/signs.rs`.
+
+| the sign | what became of it | now | its test, in simulated time |
+| --- | --- | --- | --- |
+| A member told only a follower | It stayed in that replica's memory, and counted only if that one led next | Each replica tells all others, until the log has gone past it | `a_sign_that_reached_only_a_follower_is_marked_whoever_leads_next`, `a_sign_outlives_the_replica_that_heard_it` |
+| A starved member had few submissions stuck | It spoke only from the 17th on | One is enough | `a_single_submission_that_the_log_does_not_take_counts_as_stuck` |
+| A sequencer itself waited for a processor | Nothing read that | A wait of a quarter of its time, while the log has stood still for 0.5 s, is a sign for the whole ledger | `a_log_that_stops_while_its_sequencers_wait_for_processors_is_overloaded` |
+
+The three tests of the sequencer were seen to fail without the change. Four choices keep an outage from passing for an overload:
+
+- **Ages travel, and not the log's times.** A replica that has seen no leader may have a wrong clock, and a sign in the future would count at every election.
+  But a report that was held up makes its signs look young. So it names its sender's head, and is ignored once the log is 4 s beyond that. No replica passes on what it was told.
+- **A sequencer's wait counts only while the log stands still.** On a shared machine a healthy leader often waits that much.
+- **A follower's own wait does not count at a leader that commits,** since that follower may only be cut off.
+- **A replica that has seen no commit yet gives no sign of its own,** since every start is busy.
+
+**What stays a limit** is the pair of the last section: no node that could tell gets a turn, or every replica that it told is gone before the log passes the deadline.
+The script starves every node and pauses none, so each gets turns, and it asserts that no funded instruction expires. The script of 210 asserts the other half of the pair.

@@ -747,7 +747,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [666: `REFUSED` could still be followed by `ABORTED` when many instructions ended together](666-refused-and-aborted-behind-many-expiries.md)
 - [743: the room for cancellations went beyond a member's quota](743-the-overdraft-went-beyond-the-quota.md)
 - [927: a part that had been deleted could be needed again](927-a-deleted-part-can-still-be-needed-again.md)
-- [941: on a starved machine, trades that an overload has held up are told that they expired](941-expiry-is-said-on-a-starved-machine.md) **(open)**
+- [941: on a starved machine, trades that an overload has held up are told that they expired](941-expiry-is-said-on-a-starved-machine.md)
 - [952: a changed deadline was accepted and ignored](952-a-changed-deadline-was-ignored.md)
 - [955: a cancelled instruction "may have settled, or may yet"](955-a-cancelled-instruction-may-have-settled.md)
 - [957: a funded, matched instruction was never tried, and expired](957-a-funded-instruction-was-never-tried.md)

@@ -8,13 +8,12 @@
 
 use std::time::{Duration, Instant};
 
+use shell::run_queue_wait;
 use tokio::runtime::Handle;
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(250);
 /// The runtime does not count the time that it spends polling its sockets.
 const BUSY_SHARE: f64 = 0.85;
-/// A thread is starved if it waits for a processor for this share of its time.
-const STARVED_SHARE: f64 = 0.25;
 /// A pause of the process, however long, is only one.
 const SAMPLES_IN_A_ROW: u32 = 2;
 
@@ -60,17 +59,12 @@ impl Saturation {
         let is_busy = self.busy.iter().zip(before).any(|(busy, before)| *busy >= before + limit);
         let waited =
             std::mem::replace(&mut self.waited, (self.run_queue_wait)().unwrap_or_default());
-        let is_starved = is_stuck() && self.waited >= waited + elapsed.mul_f64(STARVED_SHARE);
+        let is_starved =
+            is_stuck() && shell::is_starved(self.waited.saturating_sub(waited), elapsed);
         self.in_a_row = if is_busy || is_starved { self.in_a_row.saturating_add(1) } else { 0 };
         self.sampled_at = now;
         Some(self.in_a_row >= SAMPLES_IN_A_ROW)
     }
-}
-
-/// How long the main thread, which serves the API, has been ready to run without a processor. Only Linux says.
-fn run_queue_wait() -> Option<Duration> {
-    let figures = std::fs::read_to_string("/proc/self/schedstat").ok()?;
-    figures.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
 
 fn busy_times(runtime: &Handle) -> Vec<Duration> {

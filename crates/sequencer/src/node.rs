@@ -191,6 +191,7 @@ impl Node {
                 .extend(std::iter::from_fn(|| from_members.try_recv().ok()).take(INPUTS_PER_POLL));
             let now = self.now();
             self.replica.note_running(self.watchdog.begin_turn(now.monotonic));
+            self.replica.sample_starvation(now, shell::run_queue_wait);
             // After the inputs have been taken, so that a turn in which a snapshot is restored can
             // only repeat what the original did with them.
             if self.generation.as_mut().is_some_and(Generation::has_changed) {

@@ -38,5 +38,5 @@ pub use pacing::network_of;
 pub use reception::{Connection, Reception, Visit};
 pub use seats::Seats;
 pub use tls::TlsFiles;
-pub use usage::{Disk, Usage};
+pub use usage::{Disk, Usage, is_starved, run_queue_wait};
 pub use validity::{RENEWAL_NOTICE, Validity};

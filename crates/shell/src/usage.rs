@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,17 @@ impl Usage {
             written_bytes,
         })
     }
+}
+
+/// How long the main thread has been ready to run without a processor. Only Linux says.
+pub fn run_queue_wait() -> Option<Duration> {
+    let figures = fs::read_to_string("/proc/self/schedstat").ok()?;
+    figures.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+}
+
+/// A thread is starved if it waits for a processor for a quarter of its time.
+pub fn is_starved(waited: Duration, within: Duration) -> bool {
+    waited >= within / 4
 }
 
 /// The file system that holds a node's data.

@@ -454,7 +454,7 @@ impl Outbox {
         self.is_saturation_due |= is_saturated;
     }
 
-    /// Whether a line of new work is waiting for the log, and not for the member's quota.
+    /// Whether any new work has waited long for the log, and not for the member's quota.
     pub fn is_stuck(&self, now: Duration) -> bool {
         self.check_quota().is_ok() && self.admission.deferral.in_flight.is_stuck(now)
     }
@@ -858,6 +858,19 @@ mod tests {
         assert!(matches!(outbox.admit(NOW, &starts, Work::New), Err(AdmissionError::OverQuota(_))));
         assert_eq!(outbox.admit(NOW, &urgent, Work::Unpaced), Ok(()));
         assert_eq!([outbox.send(starts), outbox.send(urgent)], [Ok(()); 2]);
+    }
+
+    /// Bug 941.
+    #[test]
+    fn a_single_submission_that_the_log_does_not_take_counts_as_stuck() {
+        let mut outbox = Outbox::new(Route::new(3, 0), 7);
+        outbox.send(submission(Class::NewWork, 1, 1)).unwrap();
+        reconnect(&mut outbox, 0);
+        let is_stuck =
+            |outbox: &Outbox| [400, 500].map(|ms| outbox.is_stuck(Duration::from_millis(ms)));
+        assert_eq!(is_stuck(&outbox), [false, true]);
+        outbox.receive(NOW, Reply::Status(Status { settled: [0, 1, 0], ..Status::default() }));
+        assert_eq!(is_stuck(&outbox), [false, false]);
     }
 
     #[test]

@@ -30,6 +30,7 @@ pub(crate) mod levels;
 pub(crate) mod overloads;
 pub(crate) mod pacing;
 pub(crate) mod shares;
+pub(crate) mod signs;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

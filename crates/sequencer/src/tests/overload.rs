@@ -799,3 +799,100 @@ fn leaders_that_follow_each_other_quickly_do_not_keep_an_overload_alive() {
     assert!(ended_at < last.unwrap().timestamp && seen_at <= ended_at, "no leader saw it again");
     assert!(ended_at.since(seen_at) < Duration::from_secs(2));
 }
+
+/// The first mark that the member reads, once the log has gone on.
+fn first_mark(world: &mut World, member: usize) -> Option<OverloadMark> {
+    world.run_ms(8_000);
+    world.members[member].read.iter().find_map(OverloadMark::of)
+}
+
+/// Bug 941. A starved member gets its word in with one follower, and then has no turn for a long time.
+#[test]
+fn a_sign_that_reached_only_a_follower_is_marked_whoever_leads_next() {
+    for (hearer, loses_leader) in [(1, false), (1, true), (2, true)] {
+        let mut world = super::quotas::with_a_small_quota();
+        let reader = world.join_from_the_beginning(2, 0);
+        world.run_ms(3000);
+        let leader = world.leader();
+        if loses_leader {
+            world.lose_power(leader);
+        }
+        let said_at = world.true_time();
+        world.call((leader + hearer) % 3, MemberId(4), [Request::Saturated]);
+        let mark = first_mark(&mut world, reader).expect("the sign is marked");
+        assert_eq!(mark.members[0].member, MemberId(4));
+        assert!(mark.members[0].seen_at.since(said_at) < Duration::from_millis(100), "{mark:?}");
+        assert!(!loses_leader || mark.after <= said_at, "{mark:?}");
+    }
+}
+
+/// Bug 941.
+#[test]
+fn a_sign_outlives_the_replica_that_heard_it() {
+    let mut world = super::quotas::with_a_small_quota();
+    let reader = world.join_from_the_beginning(2, 0);
+    world.run_ms(3000);
+    let leader = world.leader();
+    let hearer = (leader + 1) % 3;
+    world.machines[leader].is_frozen = true;
+    world.call(hearer, MemberId(4), [Request::Saturated]);
+    world.run_ms(100);
+    world.lose_power(hearer);
+    world.run_ms(500);
+    world.machines[leader].is_frozen = false;
+    assert_eq!(first_mark(&mut world, reader).unwrap().members[0].member, MemberId(4));
+}
+
+#[test]
+fn word_of_a_sign_that_comes_long_after_the_log_has_gone_on_is_not_marked_again() {
+    let mut world = super::quotas::with_a_small_quota();
+    let reader = world.join_from_the_beginning(2, 0);
+    world.run_ms(3000);
+    let leader = world.leader();
+    world.machines.iter_mut().for_each(|it| it.repeats_after_ms = Some(10_000));
+    world.call((leader + 1) % 3, MemberId(4), [Request::Saturated]);
+    world.run_ms(20);
+    world.machines.iter_mut().for_each(|it| it.repeats_after_ms = None);
+    world.run_ms(5_000);
+    world.members[reader].read.clear();
+    world.run_ms(5_100);
+    world.lose_power(leader);
+    assert_eq!(first_mark(&mut world, reader), None);
+}
+
+/// Bug 941. No member says a word. Sequencers that are merely paused have waited for no processor.
+#[test]
+fn a_log_that_stops_while_its_sequencers_wait_for_processors_is_overloaded() {
+    for is_starved in [true, false] {
+        let mut world = super::quotas::with_a_small_quota();
+        let reader = world.join_from_the_beginning(2, 0);
+        world.run_ms(3000);
+        let settle_by = world.true_time().plus(Duration::from_secs(2));
+        for machine in &mut world.machines {
+            machine.is_frozen = true;
+            machine.waited += Duration::from_secs(if is_starved { 4 } else { 0 });
+        }
+        world.run_ms(4000);
+        world.machines.iter_mut().for_each(|it| it.is_frozen = false);
+        let is_in_time = first_mark(&mut world, reader).map(|OverloadMark { after, members }| {
+            let whole = members.iter().find(|it| it.member == MemberId::SEQUENCER).unwrap();
+            after < settle_by && (whole.since..whole.seen_at).contains(&settle_by)
+        });
+        assert_eq!(is_in_time, is_starved.then_some(true));
+    }
+}
+
+#[test]
+fn a_wait_for_processors_is_no_overload_while_the_log_goes_on() {
+    let mut world = super::quotas::with_a_small_quota();
+    let reader = world.join_from_the_beginning(2, 0);
+    world.run_ms(3000);
+    let cut_off = (world.leader() + 1) % 3;
+    for quarter in 0..40 {
+        // It is heard, but hears no commit.
+        world.cuts.extend((0..3).filter(|_| quarter > 20).map(|from| (from, cut_off)));
+        world.machines.iter_mut().for_each(|it| it.waited += Duration::from_millis(200));
+        world.run_ms(250);
+    }
+    assert_eq!(first_mark(&mut world, reader), None);
+}

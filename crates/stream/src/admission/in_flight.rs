@@ -67,9 +67,9 @@ impl InFlight {
         self.window().saturating_sub(self.unsettled.len())
     }
 
-    /// Whether half of the least window has been out for long.
+    /// Whether any has been out for long. A small member may never have more than one.
     pub fn is_stuck(&self, now: Duration) -> bool {
-        self.unsettled.get(LEAST_WINDOW / 2).is_some_and(|sent_at| now >= *sent_at + STUCK_AFTER)
+        self.unsettled.front().is_some_and(|sent_at| now >= *sent_at + STUCK_AFTER)
     }
 
     /// How long new work is queueing for the leader, if there is enough of it to be a queue.

@@ -14,6 +14,7 @@ use stream::{Approval, EpochHistory, MemberId, Order, Submission, Timestamp};
 use crate::consensus::Consensus;
 use crate::consensus::message::{Body, PeerMessage};
 use crate::entry::{Entry, LogId};
+use crate::replica::flow_control::signs::SignsReport;
 use crate::{Now, Output, Write};
 
 /// The latest of an operator's orders. The greatest spreads to every replica, and is kept on disk.
@@ -53,6 +54,8 @@ pub enum Consultation {
     },
     /// To the leader: the members that keep coming back to the sender, although it sends them on.
     Seekers(Vec<MemberId>),
+    /// Of overload, which the log may not have marked yet.
+    Signs(SignsReport),
 }
 
 impl Consensus {

@@ -119,6 +119,7 @@ impl Replica {
             Consultation::Seekers(members) => {
                 return self.seekers.hear(now.monotonic, from, members);
             }
+            Consultation::Signs(report) => return self.hear_signs(now, from, report),
             Consultation::Branches(shown) => {
                 return shown.into_iter().for_each(|epochs| self.note_epochs(epochs));
             }

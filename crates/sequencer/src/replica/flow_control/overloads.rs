@@ -5,22 +5,20 @@
 //!
 //! A sudden overload often deposes the leader, and the next one's first entry then ends the time of many
 //! trades before any member has found it. So that entry has a mark already, for every participant. It is
-//! made of the log's last mark, and of what members have told this replica while they looked for a leader.
+//! made of the log's last mark, and of the [signs](super::signs) that the replicas have had since.
 //! That holds however long the log has stood still, since the trades that ended meanwhile have yet to be told why.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use stream::{
-    LASTING_OVERLOAD, LONGEST_AFTER_A_SIGN, MarkedOverload, MemberId, OverloadMark, Submission,
-    Timestamp,
-};
+use stream::{LASTING_OVERLOAD, MarkedOverload, MemberId, OverloadMark, Submission, Timestamp};
 
+use super::signs::{Saturations, Signs};
 use crate::replica::history::History;
 
 /// An overload has ended once there has been no sign of it for this long.
-const LASTS_FOR: Duration = Duration::from_millis(750);
+pub(super) const LASTS_FOR: Duration = Duration::from_millis(750);
 /// A starved member's signs are far apart. So one that comes this soon after the last is of the same overload.
 const RESUMES_WITHIN: Duration = Duration::from_secs(2);
 /// A longer gap between two reviews means that the leader was held up, and saw no signs for that reason.
@@ -37,29 +35,6 @@ const AWAY_AFTER: Duration = Duration::from_secs(30);
 const OLDEST_INHERITED: Duration = Duration::from_secs(10);
 /// A new leader may mark what it has taken over for up to this long, with no sign of its own.
 pub const INHERITED_FOR: Duration = Duration::from_secs(1);
-/// A member that looks for a leader comes round to each replica within about this long.
-const ROUND_OF_REPLICAS: Duration = Duration::from_secs(4);
-
-/// When members have said that they are overloaded, which a replica keeps whether it leads or not.
-#[derive(Default)]
-pub struct Saturations {
-    latest: BTreeMap<MemberId, Range<Duration>>,
-    /// A starved member may fall silent for a while, and the log may not have moved since it last spoke.
-    earlier: BTreeMap<MemberId, Range<Duration>>,
-}
-
-impl Saturations {
-    pub fn note(&mut self, now: Duration, member: MemberId) {
-        let latest = self.latest.entry(member).or_insert(now..now);
-        if now >= latest.end + ROUND_OF_REPLICAS {
-            let Range { start, end } = std::mem::replace(latest, now..now);
-            let before =
-                self.earlier.get(&member).filter(|it| start < it.end + LONGEST_AFTER_A_SIGN);
-            self.earlier.insert(member, before.map_or(start, |it| it.start)..end);
-        }
-        latest.end = now;
-    }
-}
 
 struct Overload {
     since: Timestamp,
@@ -121,26 +96,25 @@ impl Overloads {
         let is_recent = is_open(history.overload_seen_at.plus(MARKS_APART.1));
         let mark = history.last_mark.as_ref().filter(|_| is_recent);
         let marked = mark.iter().flat_map(|(at, it)| it.members.iter().map(|it| (*it, *at)));
-        let time_of = |moment: Duration| time.minus(now - moment);
-        let said = saturations.earlier.iter().chain(&saturations.latest);
-        let said = said.filter(|(_, it)| is_open(time_of(it.end)));
-        // It may have told the other replicas first.
-        let signs = |said: &Range<Duration>| {
-            time_of(said.start).minus(LASTING_OVERLOAD).max(head)..time_of(said.end)
+        let said = saturations.all(now, head).filter(|it| is_open(time.minus(it.last_ago)));
+        let span = |it: Signs, sooner_by| {
+            time.minus(it.first_ago).minus(sooner_by).max(head)..time.minus(it.last_ago)
         };
+        // A replica that has failed since may have been told first.
+        let signs = |it| span(it, LASTING_OVERLOAD);
         let mut bygone = Self { readers: self.readers.clone(), ..Self::default() };
         for (it, _) in marked.clone().filter(|(it, _)| is_bygone(it.seen_at)) {
             bygone.note(now, it.since..it.seen_at, it.member);
         }
-        for (member, said) in said.clone().filter(|(_, it)| is_bygone(time_of(it.end))) {
-            bygone.note(now, signs(said), *member);
-            self.add_reader(now, *member);
+        for it in said.clone().filter(|it| is_bygone(time.minus(it.last_ago))) {
+            bygone.note(now, signs(it), it.member);
+            self.add_reader(now, it.member);
         }
         bygone.note_whole_ledger();
         self.bygone = bygone.named().collect();
         let marked = marked.filter(|(it, _)| !is_bygone(it.seen_at));
-        let said = said.filter(|(_, it)| !is_bygone(time_of(it.end)));
-        let members = marked.clone().map(|it| it.0.member).chain(said.clone().map(|it| *it.0));
+        let said = said.filter(|it| !is_bygone(time.minus(it.last_ago)));
+        let members = marked.clone().map(|it| it.0.member).chain(said.clone().map(|it| it.member));
         // Then no sign has been missed, and a hiccup must not be made into more than it was.
         let is_orderly = time.since(head) < LASTING_OVERLOAD
             && BTreeSet::from_iter(members).len() < WIDESPREAD.0;
@@ -149,14 +123,14 @@ impl Overloads {
             let age = if is_hiccup { time.since(at) } else { Duration::ZERO };
             self.note(now.saturating_sub(age), since..seen_at, member);
         }
-        for (member, said) in said {
+        for it in said {
             match is_orderly {
                 true => {
-                    self.note(said.end, time_of(said.start).max(head)..time_of(said.end), *member)
+                    self.note(now.saturating_sub(it.last_ago), span(it, Duration::ZERO), it.member)
                 }
-                false => self.note(now, signs(said), *member),
+                false => self.note(now, signs(it), it.member),
             }
-            self.add_reader(now, *member);
+            self.add_reader(now, it.member);
         }
         if is_orderly {
             self.review(now);
@@ -171,7 +145,8 @@ impl Overloads {
     }
 
     pub fn add_reader(&mut self, now: Duration, member: MemberId) {
-        if member >= MemberId::FIRST_PARTICIPANT && self.readers.insert(member, now).is_none() {
+        let is_participant = (MemberId::FIRST_PARTICIPANT..MemberId::SEQUENCER).contains(&member);
+        if is_participant && self.readers.insert(member, now).is_none() {
             // All of it is news to a member that has only now found this leader.
             self.members.values_mut().for_each(|it| it.marked_as_lasting = None);
         }
