@@ -15,6 +15,7 @@ use std::str::FromStr;
 pub use controls::{given_offset, parse_amendment, parse_controls};
 pub use holdings::ReadAt;
 use ledger::{Code, Problem};
+pub use offers::sub_account;
 pub use times::{DeadlineFields, start_fields};
 pub use trades::Update;
 

@@ -16,7 +16,7 @@ pub mod v1;
 pub use codec::MAX_REQUEST_VALUES;
 pub use convert::{
     DeadlineFields, ReadAt, convert_all, given_offset, optional, parse_amendment, parse_controls,
-    start_fields, try_convert_all,
+    start_fields, sub_account, try_convert_all,
 };
 pub use status::{
     PROBLEM_TRAILER, explain_refusal, explain_status, request_too_large, to_problem, to_status,

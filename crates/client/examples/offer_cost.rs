@@ -119,6 +119,7 @@ impl Member {
 
     fn buys(&self, quantity: u64, price: u64, seller: &Self) -> Result<OfferTerms, Problem> {
         Ok(OfferTerms {
+            particulars: Default::default(),
             party: self.party.clone(),
             direction: OfferDirection::Receive,
             counterparty: seller.party.clone(),

@@ -61,6 +61,6 @@ pub use follow::{AllUpdatesBatch, Subscription, UpdateBatch};
 pub use instructions::Show;
 pub use ledger;
 pub use profile::Profile;
-pub use reads::{Access, AsOf, BalancePages, ContractPage, Holdings, PageToken};
+pub use reads::{Access, Accounts, AsOf, BalancePages, ContractPage, Holdings, PageToken};
 pub use seal::{ConsortiumKeys, NameQuery, Receipt, Registry, SealingKey};
 pub use trades::{Order, TradeQuery, Wait};

@@ -6,8 +6,8 @@ use api::{ReadAt, try_convert_all, v1};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use ledger::{
-    Balance, Code, Comparison, Contract, Instrument, Offset, Party, Problem, ReconciliationReport,
-    TradeKey,
+    AccountName, Balance, Code, Comparison, Contract, Instrument, Offset, Party, Problem,
+    ReconciliationReport, TradeKey,
 };
 
 use crate::Client;
@@ -46,12 +46,41 @@ pub struct Holdings {
     pub instrument: Option<Instrument>,
     /// Everybody's holdings of what `party` issues, rather than its own.
     pub as_issuer: bool,
+    pub accounts: Accounts,
     pub at: ReadAt,
+}
+
+/// Which of its own accounts a party reads. An issuer is shown those of all holders.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Accounts {
+    #[default]
+    Main,
+    Only(AccountName),
+    All,
+}
+
+impl Accounts {
+    pub fn include(&self, name: &AccountName) -> bool {
+        match self {
+            Self::Main => name.sub_account.is_none(),
+            Self::Only(only) => only == name,
+            Self::All => true,
+        }
+    }
+
+    fn name(&self) -> String {
+        if let Self::Only(name) = self { name.to_string() } else { String::new() }
+    }
 }
 
 impl Holdings {
     pub fn of(party: &Party) -> Self {
-        Self { party: party.clone(), instrument: None, as_issuer: false, at: ReadAt::Latest }
+        let (party, accounts) = (party.clone(), Accounts::Main);
+        Self { party, instrument: None, as_issuer: false, accounts, at: ReadAt::Latest }
+    }
+
+    pub fn in_accounts(self, accounts: Accounts) -> Self {
+        Self { accounts, ..self }
     }
 
     pub fn issued_by(issuer: &Party) -> Self {
@@ -124,6 +153,8 @@ impl Client {
             party: holdings.party.to_string(),
             instrument: holdings.instrument_name(),
             as_issuer: holdings.as_issuer,
+            all_accounts: holdings.accounts == Accounts::All,
+            account: holdings.accounts.name(),
             at: self.never_backwards(holdings.at).into(),
             ..Default::default()
         }
@@ -200,6 +231,8 @@ impl Client {
             party: holdings.party.to_string(),
             instrument: holdings.instrument_name(),
             as_issuer: holdings.as_issuer,
+            all_accounts: holdings.accounts == Accounts::All,
+            account: holdings.accounts.name(),
             at: self.never_backwards(holdings.at).into(),
             page_size,
             page_token: token.map(|token| token.0).unwrap_or_default(),

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use client::UpdateBatch;
 use ledger::{
-    InstructionChange, InstructionState, Instrument, LegKind, Offset, Outcome, Party, Update,
+    AccountName, InstructionChange, InstructionState, Instrument, LegKind, Offset, Outcome,
+    Posting, Update,
 };
 use serde_json::{Value, json};
 
@@ -16,7 +17,7 @@ pub struct Rows {
     receipts: Vec<Value>,
     instruction_changes: Vec<Value>,
     offer_changes: Vec<Value>,
-    movements: BTreeMap<(Offset, Party, Instrument), Movement>,
+    movements: BTreeMap<(Offset, AccountName, Instrument), Movement>,
 }
 
 #[derive(Default)]
@@ -65,8 +66,8 @@ impl Rows {
                     LegKind::Issue { .. } => "issue",
                     LegKind::Redeem => "redeem",
                 },
-                "sender": leg.sender,
-                "receiver": leg.receiver,
+                "sender": leg.account_name(Posting::Debit),
+                "receiver": leg.account_name(Posting::Credit),
                 "instrument": leg.instrument,
                 "amount": leg.amount.get(),
                 "lot": leg.lot.as_ref().map(ToString::to_string),

@@ -229,21 +229,23 @@ pub mod page_tokens {
         for (asker, as_issuer) in
             [("a", false), ("mint", true), ("mint", false), ("registrar", true)]
         {
-            let holdings = Holdings { party: party(asker), instrument: None, as_issuer };
+            let holdings =
+                Holdings { party: party(asker), instrument: None, as_issuer, account: None };
             let page = stage.ask(&holdings.party, |it| {
                 it.contracts(&holdings, cursor.offset, Some(&cursor), 2)
             });
             for contract in page.into_iter().flat_map(|page| page.contracts) {
                 let issuer =
                     &stage.registry.directory.issuer(&contract.instrument).expect("listed");
-                assert_eq!(holdings.party, *if as_issuer { issuer } else { &contract.owner });
+                assert_eq!(holdings.party, *if as_issuer { issuer } else { &contract.owner.party });
             }
         }
         true
     }
 
     pub fn samples() -> Vec<Vec<u8>> {
-        let holdings = Holdings { party: party("a"), instrument: None, as_issuer: false };
+        let holdings =
+            Holdings { party: party("a"), instrument: None, as_issuer: false, account: None };
         let cursor_after = |count| {
             let page = stage()
                 .ask(&holdings.party, |it| it.contracts(&holdings, it.offset(), None, count));

@@ -43,7 +43,8 @@ pub mod store_rows {
     }
 
     fn ask(snapshot: LedgerSnapshot) -> Result<(), CallError> {
-        let holdings = Holdings { party: party("a"), instrument: None, as_issuer: false };
+        let holdings =
+            Holdings { party: party("a"), instrument: None, as_issuer: false, account: None };
         for at in [Offset::ZERO, snapshot.offset()] {
             snapshot.balances(&holdings, at)?;
             snapshot.contracts(&holdings, at, None, 100)?;

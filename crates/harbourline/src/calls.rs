@@ -13,8 +13,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use client::{Client, Holdings, Profile, ReadAt};
-use ledger::{Amount, Code, Instrument, Offset, Party, Problem};
+use client::{Accounts, Client, Holdings, Profile, ReadAt};
+use ledger::{AccountName, Amount, Code, Instrument, Offset, Party, Problem};
 
 use crate::cluster_dir::ClusterDir;
 use crate::failure::Failure;
@@ -130,12 +130,35 @@ pub struct Selection {
     /// Everybody's holdings of what the party issues, rather than its own
     #[arg(long)]
     as_issuer: bool,
+    #[command(flatten)]
+    accounts: AccountChoice,
     /// As of exactly this offset, past or future
     #[arg(long, value_name = "OFFSET", conflicts_with = "min_offset")]
     at: Option<u64>,
     /// Wait until the node has read at least this far
     #[arg(long, value_name = "OFFSET")]
     min_offset: Option<u64>,
+}
+
+/// Which of the party's own accounts to read.
+#[derive(clap::Args)]
+pub struct AccountChoice {
+    /// This sub-account, as PARTY/SUB, in place of the main account
+    #[arg(long, conflicts_with = "all_accounts")]
+    account: Option<String>,
+    /// The main account and every sub-account
+    #[arg(long)]
+    all_accounts: bool,
+}
+
+impl AccountChoice {
+    pub fn of(&self, party: &Party) -> Result<Accounts, Problem> {
+        Ok(match &self.account {
+            Some(name) => Accounts::Only(AccountName::parse_for(party, "--account", name)?),
+            None if self.all_accounts => Accounts::All,
+            None => Accounts::Main,
+        })
+    }
 }
 
 impl Selection {
@@ -153,8 +176,8 @@ impl Selection {
             (None, Some(offset)) => ReadAt::AtLeast(Offset(offset)),
             (None, None) => ReadAt::Latest,
         };
-        let Self { instrument, as_issuer, .. } = self;
-        Ok(Holdings { party: party.clone(), instrument, as_issuer, at })
+        let (accounts, Self { instrument, as_issuer, .. }) = (self.accounts.of(party)?, self);
+        Ok(Holdings { party: party.clone(), instrument, as_issuer, accounts, at })
     }
 }
 

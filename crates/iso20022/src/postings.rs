@@ -162,6 +162,7 @@ fn as_offer(instruction: &InstructionStatus, movement: &Movement) -> OfferStatus
             instrument: movement.leg.instrument.clone(),
             quantity: movement.leg.amount,
             cash: None,
+            particulars: Default::default(),
         },
         tolerance: 0,
         min_partial: None,

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
-use crate::{Account, Amount, Code, Instrument, LotLabel, Offset, Party, Problem};
+use crate::{Account, AccountName, Amount, Code, Instrument, LotLabel, Offset, Problem};
 
 /// Says which commit created a contract, so that owner and issuer arrive at the same id without
 /// talking, and ids sort by age.
@@ -66,7 +66,7 @@ impl fmt::Display for LotName {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contract {
     pub id: ContractId,
-    pub owner: Party,
+    pub owner: AccountName,
     pub instrument: Instrument,
     pub amount: Amount,
     pub lot: Option<LotName>,
@@ -76,7 +76,7 @@ pub struct Contract {
 /// So a bulk issue is one line, and so is a payment, however many contracts it sweeps up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ContractRun {
-    pub owner: Party,
+    pub owner: AccountName,
     pub instrument: Instrument,
     pub first: ContractId,
     pub last: ContractId,
@@ -86,10 +86,10 @@ pub struct ContractRun {
     pub lot: Option<LotName>,
 }
 
-/// What one party holds of one instrument.
+/// What one account holds of one instrument.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Balance {
-    pub owner: Party,
+    pub owner: AccountName,
     pub instrument: Instrument,
     /// What a leg can pay by amount: lots aside.
     pub amount: u64,
@@ -101,7 +101,7 @@ pub struct Balance {
 /// Whether the owner's node and the issuer's held the same contracts of one instrument.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Comparison {
-    pub owner: Party,
+    pub owner: AccountName,
     pub instrument: Instrument,
     /// The other of the two.
     pub peer: MemberId,
@@ -109,6 +109,12 @@ pub struct Comparison {
     /// As of which both were read.
     pub offset: Offset,
     pub agrees: bool,
+}
+
+impl Comparison {
+    pub fn account(&self) -> Account {
+        Account::named(self.owner.clone(), self.instrument.clone())
+    }
 }
 
 /// Every account in which a party owns or has issued something is in one of these lists.

@@ -14,13 +14,14 @@ mod names;
 mod offer;
 mod offer_note;
 mod outcome;
+mod particulars;
 mod problem;
 mod reference;
 mod timeline;
 mod trade;
 mod when;
 
-pub use account::{Account, Posting};
+pub use account::{Account, Posting, SubAccounts};
 pub use amount::Amount;
 pub use calendar::{BusinessDay, Calendar, Hours, MAX_BUSINESS_DAYS, Window};
 pub use contract::{
@@ -37,17 +38,20 @@ pub use mandate::{
     Rights,
 };
 pub use names::{
-    Instrument, InstrumentKind, ListedName, LotLabel, NameWidths, Packed, Party, TradeId,
+    AccountName, Instrument, InstrumentKind, ListedName, LotLabel, NameWidths, Packed, Party,
+    SubAccount, TradeId, one_width,
 };
 pub use offer::{NearMiss, Offer, OfferDirection, OfferFilter, OfferStatus, OfferTerms, Reference};
 pub use offer_note::OfferNote;
 pub use outcome::{Confirmer, InFlight, Outcome, TradeState, TradeStatus, Update};
+pub use particulars::{CommonId, Particulars};
 pub use problem::{Code, Problem};
 pub use reference::{Bic, Decimals, InstrumentDetails, Isin};
 /// To a client, a sequencer timestamp is an offset into the ledger.
 pub use stream::{Ticket, Timestamp as Offset};
 pub use timeline::Timeline;
 pub use trade::{
-    Leg, LegKind, MAX_CONTRACTS_ISSUED, MAX_LEGS, MAX_MEMO_BYTES, Memo, Trade, TradeKey,
+    EncodedKind, Leg, LegKind, MAX_CONTRACTS_ISSUED, MAX_LEGS, MAX_MEMO_BYTES, Memo, Trade,
+    TradeKey,
 };
 pub use when::{Date, SettleFrom, StoredTime, Until, parse_date};

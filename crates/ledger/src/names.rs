@@ -1,5 +1,6 @@
 //! The names that members choose. None can hold a space, a slash, an `@` or a zero byte.
 
+mod account;
 pub(crate) mod detached;
 mod text;
 
@@ -9,6 +10,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
+pub use self::account::{AccountName, SubAccount, one_width};
 use self::detached::{Detach, are_detached};
 pub use self::detached::{ListedName, Packed};
 use self::text::Text;

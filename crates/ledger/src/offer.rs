@@ -6,8 +6,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Amount, Code, Controls, InstructionState, Instrument, Leg, Obstacle, OfferNote,
-    Offset, Party, Posting, Priority, Problem, Term, TradeKey,
+    Account, AccountName, Amount, Code, CommonId, Controls, InstructionState, Instrument, Leg,
+    Obstacle, OfferNote, Offset, Particulars, Party, Posting, Priority, Problem, Term, TradeKey,
 };
 
 const MAX_REFERENCE_CHARS: usize = 64;
@@ -104,6 +104,7 @@ impl OfferDirection {
 
 /// Securities against at most one payment, as one of the two parties sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "EncodedTerms", into = "EncodedTerms")]
 pub struct OfferTerms {
     pub party: Party,
     pub direction: OfferDirection,
@@ -112,6 +113,55 @@ pub struct OfferTerms {
     pub quantity: Amount,
     /// The currency and the amount. Without them, the delivery is free of payment.
     pub cash: Option<(Instrument, Amount)>,
+    pub particulars: Particulars,
+}
+
+/// Without particulars, it has the bytes of the direction alone.
+#[derive(Serialize, Deserialize)]
+enum EncodedDirection {
+    Deliver,
+    Receive,
+    WithParticulars(OfferDirection, Particulars),
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedTerms(
+    Party,
+    EncodedDirection,
+    Party,
+    Instrument,
+    Amount,
+    Option<(Instrument, Amount)>,
+);
+
+impl From<OfferTerms> for EncodedTerms {
+    fn from(it: OfferTerms) -> Self {
+        let direction = match it.direction {
+            given if !it.particulars.is_empty() => {
+                EncodedDirection::WithParticulars(given, it.particulars)
+            }
+            OfferDirection::Deliver => EncodedDirection::Deliver,
+            OfferDirection::Receive => EncodedDirection::Receive,
+        };
+        Self(it.party, direction, it.counterparty, it.instrument, it.quantity, it.cash)
+    }
+}
+
+impl TryFrom<EncodedTerms> for OfferTerms {
+    type Error = &'static str;
+
+    fn try_from(encoded: EncodedTerms) -> Result<Self, Self::Error> {
+        let EncodedTerms(party, direction, counterparty, instrument, quantity, cash) = encoded;
+        let (direction, particulars) = match direction {
+            EncodedDirection::Deliver => (OfferDirection::Deliver, Particulars::NONE),
+            EncodedDirection::Receive => (OfferDirection::Receive, Particulars::NONE),
+            EncodedDirection::WithParticulars(_, it) if it.is_empty() => {
+                return Err("terms have only one encoding");
+            }
+            EncodedDirection::WithParticulars(direction, particulars) => (direction, particulars),
+        };
+        Ok(Self { party, direction, counterparty, instrument, quantity, cash, particulars })
+    }
 }
 
 impl OfferTerms {
@@ -124,6 +174,7 @@ impl OfferTerms {
             instrument: "WITHHELD".parse().expect("it is a name"),
             quantity: Amount::MAX,
             cash: None,
+            particulars: Particulars::NONE,
         }
     }
 
@@ -159,6 +210,7 @@ impl OfferTerms {
             party: self.counterparty.clone(),
             direction: self.direction.opposite(),
             counterparty: self.party.clone(),
+            particulars: self.particulars.mirrored(),
             ..self.clone()
         }
     }
@@ -184,8 +236,18 @@ impl OfferTerms {
     }
 
     fn delivery(&self, quantity: Amount) -> Leg {
-        let (from, to) = (self.deliverer().clone(), self.receiver().clone());
-        Leg::transfer(from, to, self.instrument.clone(), quantity)
+        let (own, theirs) = (self.account_name(), self.counterparty_account());
+        let (from, to) = if self.delivers() { (own, theirs) } else { (theirs, own) };
+        Leg::between(from, to, self.instrument.clone(), quantity)
+    }
+
+    /// The full name of the party's own account for the securities.
+    pub fn account_name(&self) -> AccountName {
+        AccountName::new(&self.party, &self.particulars.account)
+    }
+
+    pub fn counterparty_account(&self) -> AccountName {
+        AccountName::new(&self.counterparty, &self.particulars.counterparty_account)
     }
 
     /// The party's own account for the securities.
@@ -272,6 +334,12 @@ pub enum NearMiss {
     CashAmount(Amount),
     SettleFrom(Option<Offset>),
     SettleDate(crate::Date),
+    /// The account of this party's that the other has named.
+    Account(AccountName),
+    CounterpartyAccount(AccountName),
+    /// `None` if the other party gave none.
+    CommonId(Option<CommonId>),
+    TradeDate(Option<crate::Date>),
 }
 
 /// A party's own offer, or one that another party has alleged against it.
@@ -337,6 +405,7 @@ mod tests {
             instrument: "BOND".parse().unwrap(),
             quantity: Amount::new(quantity).unwrap(),
             cash: Some(("EUR".parse().unwrap(), Amount::new(cash).unwrap())),
+            particulars: Particulars::NONE,
         }
     }
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Code, Instrument, LotName, Party, Problem, TradeId};
+use crate::{AccountName, Amount, Code, Instrument, LotName, Party, Problem, SubAccounts, TradeId};
 
 pub const MAX_LEGS: usize = 64;
 pub const MAX_MEMO_BYTES: usize = 4096;
@@ -59,8 +59,77 @@ pub enum LegKind {
     Redeem,
 }
 
+/// A leg's kind and its sub-accounts, as they are encoded. Without any, it has the bytes of the kind alone.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum EncodedKind {
+    Transfer,
+    Issue { contracts: u32 },
+    Redeem,
+    WithSubAccounts(LegKind, SubAccounts),
+}
+
+impl EncodedKind {
+    #[inline]
+    pub fn of(leg: &Leg) -> Self {
+        match leg.kind {
+            kind if !leg.sub_accounts.is_empty() => {
+                Self::WithSubAccounts(kind, leg.sub_accounts.clone())
+            }
+            LegKind::Transfer => Self::Transfer,
+            LegKind::Issue { contracts } => Self::Issue { contracts },
+            LegKind::Redeem => Self::Redeem,
+        }
+    }
+
+    #[inline]
+    pub fn into_parts(self) -> (LegKind, SubAccounts) {
+        match self {
+            Self::Transfer => (LegKind::Transfer, SubAccounts::NONE),
+            Self::Issue { contracts } => (LegKind::Issue { contracts }, SubAccounts::NONE),
+            Self::Redeem => (LegKind::Redeem, SubAccounts::NONE),
+            Self::WithSubAccounts(kind, sub_accounts) => (kind, sub_accounts),
+        }
+    }
+}
+
+/// It is written from references, and read into values.
+#[derive(Serialize, Deserialize)]
+struct EncodedLeg<P = Party, I = Instrument, L = LotName, M = Memo> {
+    kind: EncodedKind,
+    sender: P,
+    receiver: P,
+    instrument: I,
+    amount: Amount,
+    lot: Option<L>,
+    memo: M,
+}
+
+impl Serialize for Leg {
+    #[inline]
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { sender, receiver, instrument, amount, lot, memo, .. } = self;
+        let (kind, amount, lot) = (EncodedKind::of(self), *amount, lot.as_ref());
+        EncodedLeg { kind, sender, receiver, instrument, amount, lot, memo }.serialize(serializer)
+    }
+}
+
+impl TryFrom<EncodedLeg> for Leg {
+    type Error = &'static str;
+
+    #[inline]
+    fn try_from(encoded: EncodedLeg) -> Result<Self, Self::Error> {
+        let EncodedLeg { kind, sender, receiver, instrument, amount, lot, memo } = encoded;
+        if matches!(&kind, EncodedKind::WithSubAccounts(_, named) if named.is_empty()) {
+            return Err("a leg has only one encoding");
+        }
+        let (kind, sub_accounts) = kind.into_parts();
+        Ok(Self { kind, sender, receiver, instrument, amount, lot, memo, sub_accounts })
+    }
+}
+
 /// One movement of one instrument. Its stakeholders are sender, receiver and issuer.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(try_from = "EncodedLeg")]
 pub struct Leg {
     pub kind: LegKind,
     pub sender: Party,
@@ -70,18 +139,31 @@ pub struct Leg {
     /// If set, the leg moves this one contract whole, and `amount` must be its size.
     pub lot: Option<LotName>,
     pub memo: Memo,
+    pub sub_accounts: SubAccounts,
 }
 
 impl Leg {
-    /// A payment by amount, without a memo.
+    /// A payment by amount, without a memo, between two main accounts.
     pub fn transfer(
         sender: Party,
         receiver: Party,
         instrument: Instrument,
         amount: Amount,
     ) -> Self {
+        Self::between(sender.into(), receiver.into(), instrument, amount)
+    }
+
+    /// The same between any two accounts.
+    pub fn between(
+        from: AccountName,
+        to: AccountName,
+        instrument: Instrument,
+        amount: Amount,
+    ) -> Self {
         let (kind, lot, memo) = (LegKind::Transfer, None, Memo::default());
-        Self { kind, sender, receiver, instrument, amount, lot, memo }
+        let sub_accounts = SubAccounts { sender: from.sub_account, receiver: to.sub_account };
+        let (sender, receiver) = (from.party, to.party);
+        Self { kind, sender, receiver, instrument, amount, lot, memo, sub_accounts }
     }
 
     pub fn is_issue(&self) -> bool {
@@ -104,8 +186,15 @@ impl Leg {
     /// The rules for a leg of an instrument that `issuer` issues.
     pub fn check(&self, issuer: &Party) -> Result<(), Problem> {
         let broken = match (self.kind, &self.lot) {
+            _ if !self.sub_accounts.is_empty() => "No sub-account can be opened yet",
             (LegKind::Issue { .. }, _) if self.sender != *issuer => "Only the issuer can issue",
             (LegKind::Redeem, _) if self.receiver != *issuer => "Only the issuer can redeem",
+            (LegKind::Issue { .. }, _) if self.sub_accounts.sender.is_some() => {
+                "An issue debits no account, so its sender is the issuer's name alone"
+            }
+            (LegKind::Redeem, _) if self.sub_accounts.receiver.is_some() => {
+                "A redemption credits no account, so its receiver is the issuer's name alone"
+            }
             (LegKind::Issue { contracts }, Some(lot)) if contracts != 1 || lot.transfers != 0 => {
                 "A lot is issued as one contract, under a plain label"
             }

@@ -47,7 +47,7 @@ impl Reconciliation {
     /// Of the accounts that `party` owns, or whose instrument it issues.
     pub fn comparisons(&self, party: &Party, context: &Context) -> Vec<Comparison> {
         let concerns =
-            |it: &&Comparison| it.owner == *party || context.is_issuer(party, &it.instrument);
+            |it: &&Comparison| it.owner.party == *party || context.is_issuer(party, &it.instrument);
         self.found.lock().values().flatten().filter(concerns).cloned().collect()
     }
 
@@ -133,7 +133,7 @@ impl Reconciliation {
         let mut found = self.found.lock();
         let known = found.entry(author).or_default();
         let before = differing(known);
-        known.retain(|it| !page.covers(&it.owner, &it.instrument));
+        known.retain(|it| !page.covers(&it.account()));
         known.extend(comparisons);
         known.sort_by(|a, b| (&a.owner, &a.instrument).cmp(&(&b.owner, &b.instrument)));
         let now = differing(known);

@@ -51,6 +51,16 @@ pub enum OfferNotice {
     Missed(Vec<(OfferName, Missed)>),
 }
 
+impl OfferNotice {
+    pub(crate) fn has_particulars(&self) -> bool {
+        match self {
+            Self::Made { offer: Offer { terms, .. }, .. }
+            | Self::Advice { advice: Advice { terms, .. }, .. } => !terms.particulars.is_empty(),
+            _ => false,
+        }
+    }
+}
+
 /// How an offer stands at one replica.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Restatement {

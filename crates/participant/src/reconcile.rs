@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use commit::Keyring;
 use commit::codec::{decode, encode};
-use ledger::{Account, Comparison, Instrument, NameWidths, Offset, Party};
+use ledger::{Account, Comparison, NameWidths, Offset, Party};
 use seal::Directory;
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
@@ -53,10 +53,9 @@ pub struct StatementPage {
 }
 
 impl StatementPage {
-    pub fn covers(&self, owner: &Party, instrument: &Instrument) -> bool {
-        let account = (owner, instrument);
-        self.after.as_ref().is_none_or(|it| (&it.owner, &it.instrument) < account)
-            && self.through.as_ref().is_none_or(|it| account <= (&it.owner, &it.instrument))
+    pub fn covers(&self, account: &Account) -> bool {
+        self.after.as_ref().is_none_or(|it| it < account)
+            && self.through.as_ref().is_none_or(|it| account <= it)
     }
 
     /// Of all the accounts that are left, if there are any.
@@ -272,7 +271,7 @@ impl Reconciler {
             return Ok(Some(Reconciled { send: submission.map(|it| (peer, it)), ..done }));
         };
         let compare = |account: &Account| {
-            let (Account { owner, instrument }, offset) = (account.clone(), at);
+            let ((owner, instrument), offset) = (account.clone().into(), at);
             let agrees = ours.get(account) == theirs.get(account);
             Comparison { owner, instrument, peer, peer_replica, offset, agrees }
         };
@@ -310,8 +309,7 @@ impl Job {
         };
         let (me, directory) = (context.me(), &context.directory);
         let is_shared = |account: &Account| {
-            page.covers(&account.owner, &account.instrument)
-                && peer_of(account, me, directory) == Some(peer)
+            page.covers(account) && peer_of(account, me, directory) == Some(peer)
         };
         let most = if statement.is_some() { usize::MAX } else { PAGE_ACCOUNTS };
         let mut unread = Vec::new();
@@ -370,7 +368,7 @@ impl Job {
 
 /// The other node that stores an account, if `me` is one of two that do.
 pub(crate) fn peer_of(
-    Account { owner, instrument }: &Account,
+    Account { owner, instrument, .. }: &Account,
     me: MemberId,
     directory: &Directory,
 ) -> Option<MemberId> {

@@ -13,6 +13,7 @@ use stream::MemberId;
 use tree::Hash;
 
 use crate::legacy::v4;
+use crate::view::require_known_forms;
 use crate::{Directory, Salted, compact};
 
 /// What must cover a sender's legs. A parcel says so by the purpose under which it is encrypted, which
@@ -137,6 +138,7 @@ impl Parcel {
             None => v4::decrypt_parcel(ciphertext, key, author, reader)?,
         };
         require(fundings.contains(&parcel.funding))?;
+        require_known_forms(parcel.legs.iter(), reader)?;
         require(directory.is_hosted_by(&parcel.sender, author))?;
         require(parcel.legs.iter().all(|leg| leg.value.sender == parcel.sender))?;
         Ok(parcel)

@@ -4,6 +4,7 @@
 //! Its key derives from its salt, which each view has.
 
 use base::FlatSet;
+use base::version::Feature;
 use bytes::Bytes;
 use commit::codec::{Malformed, require, with_encoded};
 use commit::{
@@ -110,6 +111,17 @@ impl Salted<Header> {
     }
 }
 
+/// The builds of earlier formats cannot decode a leg with a sub-account, and every build must decide alike.
+pub(crate) fn require_known_forms<'a>(
+    mut legs: impl Iterator<Item = &'a Salted<Leg>>,
+    reader: &Keyring,
+) -> Result<(), Malformed> {
+    require(
+        reader.protocol().allows(Feature::LiveRules)
+            || legs.all(|it| it.value.sub_accounts.is_empty()),
+    )
+}
+
 fn header_key(salt: &Salt) -> SymmetricKey {
     SymmetricKey::derive(HEADER_KEY, salt)
 }
@@ -200,6 +212,7 @@ impl View {
             (Authority::Mandates, Contents::Legs(legs) | Contents::NetLegs(legs))
                 if self.sides.is_none() =>
             {
+                require_known_forms(legs.iter().map(|(_, leg)| leg), reader)?;
                 let net = legs.iter().filter(|_| is_net).map(|(_, leg)| leg.value.sender.clone());
                 let validity = Validity { expires_at: header.expires_at, released_as_of: None };
                 Unpacked { net_senders: net.collect(), legs, validity }

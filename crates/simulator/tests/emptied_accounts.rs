@@ -21,7 +21,8 @@ fn an_account_that_had_only_lots_is_listed_as_emptied_once_their_history_is_prun
     let emptied = stage.now();
     stage.fund("a", "5 BOND as L2");
 
-    let holdings = Holdings { party: party("a"), instrument: None, as_issuer: false };
+    let holdings =
+        Holdings { party: party("a"), instrument: None, as_issuer: false, account: None };
     let lots_at = |at| {
         let page = stage.ask(&party("a"), |it| it.balance_page(&holdings, at, None, 9, true));
         Vec::from_iter(page.unwrap().0.iter().map(|it| it.lots))
@@ -44,7 +45,8 @@ fn an_account_that_had_only_lots_under_format_5_is_listed_as_emptied_or_the_read
     stage.restart("a", pruned);
     stage.fund("a", "5 BOND as L2");
 
-    let holdings = Holdings { party: party("a"), instrument: None, as_issuer: false };
+    let holdings =
+        Holdings { party: party("a"), instrument: None, as_issuer: false, account: None };
     let count_at = |stage: &Stage, at| {
         let page = stage.ask(&party("a"), |it| it.balance_page(&holdings, at, None, 9, true));
         page.map(|it| it.0.len()).map_err(|it| it.code)

@@ -175,7 +175,7 @@ fn a_call_that_sees_the_first_commit_in_an_instrument_sees_the_instrument() {
     twin.on_batch(&batch, &own_votes(&stage.log, me)).unwrap();
     let after = twin.state().view();
 
-    let issued = Holdings { party: mint.clone(), instrument: None, as_issuer: true };
+    let issued = Holdings { party: mint.clone(), instrument: None, as_issuer: true, account: None };
     let snapshot = LedgerSnapshot::new(&*after.0, &after.1).unwrap();
     let receipt = snapshot.receipt(&mint, &TradeKey { submitter: mint.clone(), id }).map(drop);
     let balances = snapshot.balances(&issued, snapshot.offset()).unwrap().len();

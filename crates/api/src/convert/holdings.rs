@@ -112,8 +112,8 @@ impl TryFrom<v1::Comparison> for Comparison {
 }
 
 impl From<Account> for v1::Account {
-    fn from(Account { owner, instrument }: Account) -> Self {
-        Self { owner: owner.into(), instrument: instrument.into() }
+    fn from(account: Account) -> Self {
+        Self { owner: account.name().into(), instrument: account.instrument.into() }
     }
 }
 
@@ -121,7 +121,7 @@ impl TryFrom<v1::Account> for Account {
     type Error = Problem;
 
     fn try_from(account: v1::Account) -> Result<Self, Problem> {
-        Ok(Self::new(account.owner.parse()?, account.instrument.parse()?))
+        Ok(Self::named(account.owner.parse()?, account.instrument.parse()?))
     }
 }
 

@@ -1,8 +1,8 @@
 //! Offers.
 
 use ledger::{
-    Amount, Controls, NearMiss, Offer, OfferDirection, OfferFilter, OfferStatus, OfferTerms,
-    Offset, Problem, Term, parse_date,
+    AccountName, Amount, Controls, NearMiss, Offer, OfferDirection, OfferFilter, OfferStatus,
+    OfferTerms, Offset, Particulars, Party, Problem, SubAccount, Term, parse_date,
 };
 
 use super::controls::{given_offset, parse_priority};
@@ -36,6 +36,14 @@ fn optional_amount(units: u64) -> Result<Option<Amount>, Problem> {
     (units > 0).then(|| Amount::new(units)).transpose()
 }
 
+/// An empty field names the party's main account.
+pub fn sub_account(field: &str, party: &Party, text: &str) -> Result<Option<SubAccount>, Problem> {
+    match text {
+        "" => Ok(None),
+        _ => Ok(AccountName::parse_for(party, field, text)?.sub_account),
+    }
+}
+
 /// A request and an answer have the same names for the terms.
 macro_rules! terms {
     ($message:ident) => {{
@@ -44,13 +52,22 @@ macro_rules! terms {
         if currency.is_some() != amount.is_some() {
             return Err(invalid("Give both `currency` and `cash_amount`, or neither"));
         }
+        let (party, counterparty) = ($message.party.parse()?, $message.counterparty.parse()?);
+        let theirs = &$message.counterparty_account;
+        let particulars = Particulars {
+            account: sub_account("account", &party, &$message.account)?,
+            counterparty_account: sub_account("counterparty_account", &counterparty, theirs)?,
+            common_id: optional(&$message.common_id)?,
+            trade_date: optional_date("`trade_date`", &$message.trade_date)?,
+        };
         OfferTerms {
-            party: $message.party.parse()?,
+            party,
             direction: direction($message.direction())?,
-            counterparty: $message.counterparty.parse()?,
+            counterparty,
             instrument: $message.instrument.parse()?,
             quantity: Amount::new($message.quantity)?,
             cash: currency.zip(amount),
+            particulars,
         }
     }};
 }
@@ -73,6 +90,16 @@ impl From<&Offer> for v1::MakeOfferRequest {
             settle_by_date,
             currency: or_empty(terms.currency()),
             cash_amount: terms.cash_amount(),
+            account: or_empty(terms.particulars.account.as_ref().map(|_| terms.account_name())),
+            counterparty_account: or_empty(
+                terms
+                    .particulars
+                    .counterparty_account
+                    .as_ref()
+                    .map(|_| terms.counterparty_account()),
+            ),
+            common_id: or_empty(terms.particulars.common_id.as_ref()),
+            trade_date: or_empty(terms.particulars.trade_date),
             tolerance: offer.tolerance,
             min_partial: offer.min_partial.map_or(0, Amount::get),
             settle_from,
@@ -89,16 +116,6 @@ impl v1::MakeOfferRequest {
     /// A span without its offset counts from `now`.
     pub fn parse(self, now: Offset) -> Result<Offer, Problem> {
         let request = self;
-        for (field, account, party) in [
-            ("account", &request.account, &request.party),
-            ("counterparty_account", &request.counterparty_account, &request.counterparty),
-        ] {
-            if !account.is_empty() && account != party {
-                let what =
-                    format!("There are no sub-accounts, so `{field}` must be its party's name");
-                return Err(invalid(&what));
-            }
-        }
         let (settle_from, settle_on) = parse_start(request.settle_from, &request.settle_date)?;
         let deadline = DeadlineFields {
             settle_by: request.settle_by,
@@ -151,8 +168,10 @@ impl From<OfferStatus> for v1::Offer {
             cash_amount: terms.cash_amount(),
             tolerance: status.tolerance,
             min_partial: status.min_partial.map_or(0, Amount::get),
-            account: terms.party.to_string(),
-            counterparty_account: or_empty(shown.map(|it| &it.counterparty)),
+            account: terms.account_name().into(),
+            counterparty_account: or_empty(shown.map(OfferTerms::counterparty_account)),
+            common_id: or_empty(terms.particulars.common_id.as_ref()),
+            trade_date: or_empty(terms.particulars.trade_date),
             settle_from: controls.settle_from.unwrap_or_default().0,
             settle_date: or_empty(controls.settle_on),
             settle_by_date: or_empty(controls.until.date()),
@@ -230,6 +249,10 @@ impl From<NearMiss> for v1::NearMiss {
             NearMiss::CashAmount(amount) => ("cash_amount", amount.to_string()),
             NearMiss::SettleFrom(time) => ("settle_from", time.unwrap_or_default().0.to_string()),
             NearMiss::SettleDate(date) => ("settle_date", date.to_string()),
+            NearMiss::Account(name) => ("account", name.into()),
+            NearMiss::CounterpartyAccount(name) => ("counterparty_account", name.into()),
+            NearMiss::CommonId(id) => ("common_id", or_empty(id)),
+            NearMiss::TradeDate(date) => ("trade_date", or_empty(date)),
         };
         Self { field: field.into(), theirs }
     }
@@ -251,6 +274,10 @@ impl TryFrom<v1::NearMiss> for NearMiss {
             "cash_amount" => Self::CashAmount(Amount::new(number()?)?),
             "settle_from" => Self::SettleFrom(given_offset(number()?)),
             "settle_date" => Self::SettleDate(parse_date("`theirs`", &theirs)?),
+            "account" => Self::Account(theirs.parse()?),
+            "counterparty_account" => Self::CounterpartyAccount(theirs.parse()?),
+            "common_id" => Self::CommonId(optional(&theirs)?),
+            "trade_date" => Self::TradeDate(optional_date("`theirs`", &theirs)?),
             _ => return Err(garbled("near miss")),
         })
     }

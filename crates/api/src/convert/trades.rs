@@ -5,8 +5,8 @@ mod update;
 use std::collections::BTreeSet;
 
 use ledger::{
-    Amount, Code, Confirmer, Coordination, InFlight, Instruction, Leg, LegKind, Offset, Problem,
-    Sides, Trade, TradeKey, TradeState, TradeStatus,
+    Amount, Code, Confirmer, Coordination, InFlight, Instruction, Leg, LegKind, Offset, Posting,
+    Problem, Sides, Trade, TradeKey, TradeState, TradeStatus,
 };
 use stream::MemberId;
 
@@ -39,8 +39,8 @@ impl From<Leg> for v1::Leg {
         let (kind, contracts) = kind_fields(leg.kind);
         Self {
             kind: kind.into(),
-            sender: leg.sender.into(),
-            receiver: leg.receiver.into(),
+            sender: leg.account_name(Posting::Debit).into(),
+            receiver: leg.account_name(Posting::Credit).into(),
             instrument: leg.instrument.into(),
             amount: leg.amount.get(),
             lot: or_empty(leg.lot),
@@ -54,15 +54,10 @@ impl TryFrom<v1::Leg> for Leg {
     type Error = Problem;
 
     fn try_from(leg: v1::Leg) -> Result<Self, Problem> {
-        Ok(Self {
-            kind: parse_kind(leg.kind, leg.contracts)?,
-            sender: leg.sender.parse()?,
-            receiver: leg.receiver.parse()?,
-            instrument: leg.instrument.parse()?,
-            amount: Amount::new(leg.amount)?,
-            lot: optional(&leg.lot)?,
-            memo: leg.memo.try_into()?,
-        })
+        let kind = parse_kind(leg.kind, leg.contracts)?;
+        let (from, to) = (leg.sender.parse()?, leg.receiver.parse()?);
+        let plain = Self::between(from, to, leg.instrument.parse()?, Amount::new(leg.amount)?);
+        Ok(Self { kind, lot: optional(&leg.lot)?, memo: leg.memo.try_into()?, ..plain })
     }
 }
 
@@ -204,7 +199,7 @@ mod tests {
     fn every_state_of_a_trade_survives_the_trip() {
         let leg = Leg::try_from(leg()).unwrap();
         let run = ContractRun {
-            owner: leg.sender.clone(),
+            owner: leg.account_name(Posting::Debit),
             instrument: leg.instrument.clone(),
             first: ContractId { offset: Offset(3), leg: 64, serial: 1 },
             last: ContractId { offset: Offset(4), leg: 2, serial: 0 },

@@ -16,7 +16,7 @@ const GRAMMAR: &str = "A leg reads 'AMOUNT INSTRUMENT from PARTY to PARTY [lot N
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 pub struct Legs {
-    /// Each in quotes: 'AMOUNT INSTRUMENT from PARTY to PARTY [lot NAME] [memo TEXT]'
+    /// Each in quotes: 'AMOUNT INSTRUMENT from PARTY to PARTY [lot NAME] [memo TEXT]'. PARTY/SUB names a sub-account
     #[arg(value_name = "LEG", value_parser = sentence)]
     legs: Vec<Leg>,
     /// Read the legs from a JSON list, or from standard input if FILE is -. Each has sender,
@@ -45,7 +45,7 @@ fn sentence(text: &str) -> Result<Leg, Problem> {
         return Err(Problem::new(Code::InvalidRequest, GRAMMAR));
     };
     let mut leg =
-        Leg::transfer(sender.parse()?, receiver.parse()?, instrument.parse()?, amount(units)?);
+        Leg::between(sender.parse()?, receiver.parse()?, instrument.parse()?, amount(units)?);
     let mut keyword = word();
     if keyword == "lot" {
         leg.lot = Some(word().parse()?);

@@ -2,7 +2,9 @@
 
 use api::v1;
 use client::Client;
-use ledger::{InstructionState, Instrument, NearMiss, OfferStatus, OfferTerms, Priority};
+use ledger::{
+    InstructionState, Instrument, NearMiss, OfferStatus, OfferTerms, Particulars, Priority,
+};
 use serde_json::Value;
 
 use super::instructions::{obstacles_text, state_text};
@@ -64,6 +66,9 @@ pub async fn status_text(status: &OfferStatus, client: &Client) -> String {
     if !status.note.as_str().is_empty() {
         lines.push(format!("Its note is {:?}.", status.note.as_str()));
     }
+    let Particulars { common_id, trade_date, .. } = &terms.particulars;
+    lines.extend(common_id.as_ref().map(|it| format!("Its common id is {:?}.", it.as_str())));
+    lines.extend(trade_date.map(|it| format!("Its trade date is {it}.")));
     if !status.waiting_for.is_empty() {
         lines.push(format!("It is waiting for {}.", obstacles_text(&status.waiting_for)));
     }
@@ -116,7 +121,7 @@ fn standing_text(status: &OfferStatus) -> String {
 }
 
 fn terms_text(
-    terms @ OfferTerms { quantity, instrument, counterparty, .. }: &OfferTerms,
+    terms @ OfferTerms { quantity, instrument, particulars, .. }: &OfferTerms,
     quantities: &Quantities,
 ) -> String {
     if terms.are_withheld() {
@@ -128,7 +133,12 @@ fn terms_text(
         format!("for {} {currency}", quantities.text(amount.get(), currency))
     });
     let cash = cash.as_deref().unwrap_or("free of payment");
-    format!("{} {quantity} {instrument} {way} {counterparty} {cash}", terms.direction.as_str())
+    let own = particulars.account.as_ref().map(|_| {
+        format!(" {} {}", if terms.delivers() { "from" } else { "into" }, terms.account_name())
+    });
+    let (verb, own, theirs) =
+        (terms.direction.as_str(), own.unwrap_or_default(), terms.counterparty_account());
+    format!("{verb} {quantity} {instrument}{own} {way} {theirs} {cash}")
 }
 
 fn near_miss_text(miss: &NearMiss, terms: &OfferTerms, quantities: &Quantities) -> String {
@@ -151,6 +161,12 @@ fn near_miss_text(miss: &NearMiss, terms: &OfferTerms, quantities: &Quantities) 
         }
         NearMiss::SettleDate(date) => format!("settles on {date}"),
         NearMiss::SettleFrom(None) => "has no settlement date".into(),
+        NearMiss::Account(name) => format!("names your account {name}"),
+        NearMiss::CounterpartyAccount(name) => format!("is for the account {name}"),
+        NearMiss::CommonId(Some(id)) => format!("has the common id {:?}", id.as_str()),
+        NearMiss::CommonId(None) => "has no common id".into(),
+        NearMiss::TradeDate(Some(date)) => format!("has the trade date {date}"),
+        NearMiss::TradeDate(None) => "has no trade date".into(),
     };
     format!("An alleged offer would match, but it {difference}.")
 }

@@ -4,8 +4,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use comfy_table::{CellAlignment, Table};
 use ledger::{
-    ContractRun, InFlight, Leg, LegKind, LotName, Offset, Outcome, Problem, TradeKey, TradeState,
-    TradeStatus, Update,
+    ContractRun, InFlight, Leg, LegKind, LotName, Offset, Outcome, Posting, Problem, TradeKey,
+    TradeState, TradeStatus, Update,
 };
 use serde_json::{Value, json};
 
@@ -126,8 +126,8 @@ pub fn legs_text(legs: &[Leg], quantities: &Quantities) -> String {
             kind_name(leg.kind).to_owned(),
             quantities.text(leg.amount.get(), &leg.instrument),
             leg.instrument.to_string(),
-            leg.sender.to_string(),
-            leg.receiver.to_string(),
+            leg.account_name(Posting::Debit).into(),
+            leg.account_name(Posting::Credit).into(),
             lot_text(&leg.lot).unwrap_or_default(),
             printable(leg.memo.as_str()),
         ]);
@@ -161,8 +161,8 @@ pub fn leg_json(leg: &Leg) -> Value {
     };
     json!({
         "kind": kind_name(leg.kind),
-        "sender": leg.sender,
-        "receiver": leg.receiver,
+        "sender": leg.account_name(Posting::Debit),
+        "receiver": leg.account_name(Posting::Credit),
         "instrument": leg.instrument,
         "amount": leg.amount,
         "lot": lot_text(&leg.lot),

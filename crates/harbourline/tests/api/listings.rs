@@ -109,7 +109,7 @@ async fn an_exact_read_lists_accounts_that_were_emptied_and_none_that_came_later
     issuer.catch_up().await.unwrap();
     let pages = issuer.accounts_ever_used(&Holdings::issued_by(&party("central-bank")).at(at));
     let listed = pages.map_ok(|it| it.value).try_concat().await.unwrap();
-    let listed = Vec::from_iter(listed.iter().map(|it| (it.owner.as_str(), it.amount)));
+    let listed = Vec::from_iter(listed.iter().map(|it| (it.owner.party.as_str(), it.amount)));
     assert_eq!(listed, [("bank-a", 0), ("bank-b", 10_000)]);
 }
 

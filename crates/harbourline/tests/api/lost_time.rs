@@ -17,6 +17,7 @@ async fn no_batch_ends_in_lost_time_however_much_expires_there() {
     let first_deadline = client.now().await.unwrap().plus(Duration::from_secs(50));
     let make = async |number: u64| {
         let terms = OfferTerms {
+            particulars: Default::default(),
             party: owner.clone(),
             direction: OfferDirection::Deliver,
             counterparty: party("bank-c"),

@@ -23,6 +23,7 @@ fn with(mut body: Value, more: Value) -> Value {
 async fn two_offers_settle_once_whichever_twin_is_called_and_every_change_is_pushed() {
     let test = market_with_a_twin().await;
     let terms = OfferTerms {
+        particulars: Default::default(),
         party: party("bank-b"),
         direction: OfferDirection::Deliver,
         counterparty: party("bank-a"),

@@ -30,6 +30,7 @@ async fn open_both(client: &Client, owner: &str) -> (Party, TradeKey, Reference)
         async || client.instruct(&side, Term::SettleBy(Offset::MAX), Wait::No).await.ok();
     eventually("the instruction is taken", instruct).await;
     let terms = OfferTerms {
+        particulars: Default::default(),
         party: party(owner),
         direction: OfferDirection::Deliver,
         counterparty: party("bank-c"),

@@ -329,6 +329,7 @@ impl Session {
         };
         let tolerance = cash.as_ref().map_or(0, |(currency, amount)| tolerance(currency, *amount));
         let terms = OfferTerms {
+            particulars: Default::default(),
             party: owner.party.clone(),
             direction: given.direction,
             counterparty: counterparty.party,

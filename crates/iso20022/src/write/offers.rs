@@ -129,6 +129,9 @@ impl Described {
                     NearMiss::Currency(_) => "FRAP",
                     NearMiss::CashAmount(_) => "DMON",
                     NearMiss::SettleFrom(_) | NearMiss::SettleDate(_) => "DDAT",
+                    NearMiss::Account(_) | NearMiss::CounterpartyAccount(_) => "SAFE",
+                    NearMiss::CommonId(_) => "IIND",
+                    NearMiss::TradeDate(_) => "DTRD",
                 });
                 let codes = ["CMIS"].into_iter().chain(near_misses);
                 x.reasons("MtchgSts/Umtchd", &Vec::from_iter(codes.map(|it| Reason::new(it, ""))));

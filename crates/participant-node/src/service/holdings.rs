@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, optional, v1};
-use ledger::Problem;
+use ledger::{AccountName, Code, Party, Problem};
 use participant::{Cursor, Holdings, LedgerSnapshot};
 
 use crate::service::Caller;
@@ -18,7 +18,8 @@ pub async fn get_balances(
     body: v1::GetBalancesRequest,
 ) -> Result<v1::GetBalancesResponse, Problem> {
     let (party, instrument) = (caller.reading(&body.party)?, optional(&body.instrument)?);
-    let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
+    let account = chosen_account(&party, &body.account, body.all_accounts, body.as_issuer)?;
+    let holdings = Holdings { party, instrument, as_issuer: body.as_issuer, account };
     let page_size =
         if body.page_size == 0 { usize::MAX } else { PAGE_SIZES.choose(body.page_size) };
     let listing = listing_of("balances", &holdings);
@@ -43,7 +44,8 @@ pub async fn list_contracts(
     body: v1::ListContractsRequest,
 ) -> Result<v1::ListContractsResponse, Problem> {
     let (party, instrument) = (caller.reading(&body.party)?, optional(&body.instrument)?);
-    let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
+    let account = chosen_account(&party, &body.account, body.all_accounts, body.as_issuer)?;
+    let holdings = Holdings { party, instrument, as_issuer: body.as_issuer, account };
     let page_size = PAGE_SIZES.choose(body.page_size);
     let listing = listing_of("contracts", &holdings);
     let (cursor, _) = listing.start::<Cursor>(&body.page_token)?;
@@ -73,8 +75,28 @@ pub async fn get_reconciliation(
     Ok(report.into())
 }
 
-fn listing_of(name: &str, Holdings { party, instrument, as_issuer }: &Holdings) -> Listing {
-    Listing::new(name, (party, instrument, as_issuer))
+/// `None` stands for all.
+fn chosen_account(
+    party: &Party,
+    name: &str,
+    wants_all: bool,
+    as_issuer: bool,
+) -> Result<Option<AccountName>, Problem> {
+    match (wants_all || as_issuer, name) {
+        (true, "") => Ok(None),
+        (true, _) => {
+            let rule = "`account` goes with neither `all_accounts` nor `as_issuer`";
+            Err(Problem::new(Code::InvalidRequest, rule))
+        }
+        (false, _) => Ok(Some(AccountName::new(party, &api::sub_account("account", party, name)?))),
+    }
+}
+
+fn listing_of(
+    name: &str,
+    Holdings { party, instrument, as_issuer, account }: &Holdings,
+) -> Listing {
+    Listing::new(name, (party, instrument, as_issuer, account))
 }
 
 fn checked(shared: &Shared, at: ReadAt) -> Result<ReadAt, Problem> {

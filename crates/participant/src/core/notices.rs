@@ -70,6 +70,14 @@ fn dated_case(notice: &Notice) -> Option<InstructionKey> {
 fn feature_of(notice: &Notice) -> Option<Feature> {
     Some(match notice {
         Notice::ToSides { word: CoordinatorSignal::TimeLimit(_), .. } => Feature::SharedTimeLimits,
+        Notice::Allegement { to, .. }
+        | Notice::RevisedAllegement { to, .. }
+        | Notice::CutAllegement { to, .. }
+            if to.values().flat_map(|it| &it.legs).any(|leg| !leg.sub_accounts.is_empty()) =>
+        {
+            Feature::LiveRules
+        }
+        Notice::Offer(notice) if notice.has_particulars() => Feature::LiveRules,
         Notice::CutAllegement { .. }
         | Notice::DatedExpiry { .. }
         | Notice::CancelledEarlier { .. } => Feature::BusinessDates,

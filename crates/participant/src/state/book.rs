@@ -9,8 +9,8 @@
 
 use std::cmp::Ordering;
 
-use commit::codec::encode;
-use ledger::{OfferTerms, SettleFrom};
+use commit::codec::{append, encode};
+use ledger::{OfferTerms, Particulars, SettleFrom};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError, Transaction};
 
@@ -35,10 +35,14 @@ pub enum MatchingField {
     Currency,
     Cash,
     SettleFrom,
+    Account,
+    CounterpartyAccount,
+    CommonId,
+    TradeDate,
 }
 
 impl MatchingField {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 11] = [
         Self::Cash,
         Self::Quantity,
         Self::SettleFrom,
@@ -46,7 +50,31 @@ impl MatchingField {
         Self::Currency,
         Self::Direction,
         Self::Counterparty,
+        Self::Account,
+        Self::CounterpartyAccount,
+        Self::CommonId,
+        Self::TradeDate,
     ];
+
+    /// Those for which an alleged offer has a book. A particular that it leaves out costs it none.
+    pub fn given_in(terms: &OfferTerms) -> impl Iterator<Item = Self> {
+        Self::ALL
+            .into_iter()
+            .filter(|it| it.removed_from(&terms.particulars).as_ref() != Some(&terms.particulars))
+    }
+
+    /// The others, if this is one of the particulars.
+    pub fn removed_from(self, particulars: &Particulars) -> Option<Particulars> {
+        let mut rest = particulars.clone();
+        match self {
+            Self::Account => rest.account = None,
+            Self::CounterpartyAccount => rest.counterparty_account = None,
+            Self::CommonId => rest.common_id = None,
+            Self::TradeDate => rest.trade_date = None,
+            _ => return None,
+        }
+        Some(rest)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,7 +155,7 @@ impl Book {
 
     fn of(terms: &OfferTerms, settle_from: SettleFrom, but_for: Option<MatchingField>) -> Self {
         let counts = |field| but_for != Some(field);
-        let hash = blake3::hash(&encode(&(
+        let mut common = encode(&(
             (&terms.party, but_for.is_some()),
             counts(MatchingField::Counterparty).then_some(&terms.counterparty),
             counts(MatchingField::Direction).then_some(terms.direction),
@@ -135,7 +163,13 @@ impl Book {
             counts(MatchingField::Quantity).then_some(terms.quantity),
             counts(MatchingField::Currency).then_some(terms.currency()),
             counts(MatchingField::SettleFrom).then_some(settle_from.as_given()),
-        )));
+        ));
+        match but_for.and_then(|it| Some((it.removed_from(&terms.particulars)?, it as u8))) {
+            Some(rest) => append(&mut common, &rest),
+            None if terms.particulars.is_empty() => {}
+            None => append(&mut common, &terms.particulars),
+        }
+        let hash = blake3::hash(&common);
         Self(u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
     }
 

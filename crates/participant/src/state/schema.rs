@@ -25,8 +25,9 @@ use base::version::Protocol;
 use bytes::Bytes;
 use commit::Roster;
 use ledger::{
-    Account, Bic, Deadline, Instruction, InstructionChange, Instrument, InstrumentDetails, Isin,
-    Leg, LotLabel, LotName, MandateTerms, OfferStatus, Offset, Party, Reference, Term, TradeKey,
+    Account, AccountName, Bic, Deadline, Instruction, InstructionChange, Instrument,
+    InstrumentDetails, Isin, Leg, LotLabel, LotName, MandateTerms, OfferStatus, Offset, Party,
+    Reference, Term, TradeKey,
 };
 use seal::legacy::v4::Directory;
 use seal::{Contribution, DirectoryKey, Era, Listing, Summary};
@@ -146,7 +147,7 @@ pub const PERIODS: Table<(), Periods> = Table::new(b'%');
 
 pub const HOLDINGS: Table<Account, Holding> = Table::new(b'h');
 /// The keys of [`HOLDINGS`] the other way round, for issuers.
-pub const HOLDERS: Table<(Instrument, Party), ()> = Table::new(b'H');
+pub const HOLDERS: Table<(Instrument, AccountName), ()> = Table::new(b'H');
 /// Contracts that pay for legs by amount, by their place in the account's queue, oldest first.
 /// A row is under the place of its first. Those from [`Holding::front`] on are live.
 pub const CONTRACTS: Table<(Account, u64), Span> = Table::new(b'c');

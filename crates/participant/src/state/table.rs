@@ -5,7 +5,10 @@ use std::marker::PhantomData;
 use std::ops::Range;
 
 use commit::codec::{decode, encode, with_encoded};
-use ledger::{Account, Instrument, LotLabel, LotName, Offset, Party, TradeId, TradeKey};
+use ledger::{
+    Account, AccountName, Instrument, LotLabel, LotName, Offset, Party, SubAccount, TradeId,
+    TradeKey,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use store::{Change, Measure, Read, StoreError, Transaction};
@@ -95,6 +98,11 @@ impl<K: Key, V: Row> Table<K, V> {
     /// The same, but only up to the first that begins with `end`.
     pub fn keys_before(&self, first: &impl Key, end: &impl Key) -> Range<Vec<u8>> {
         self.encode(first)..self.encode(end)
+    }
+
+    /// The keys that begin with this very account, and not with another of its party's.
+    pub fn keys_of_account(&self, name: &AccountName) -> Range<Vec<u8>> {
+        self.keys_before(name, &(name.clone(), SUB_ACCOUNT_MARK))
     }
 
     /// The rows whose keys begin with `prefix`, from `first` on if it is given.
@@ -225,7 +233,16 @@ macro_rules! name_keys {
         }
     )*};
 }
-name_keys!(Party, Instrument, TradeId, LotLabel, ledger::Reference, ledger::Bic, ledger::Isin);
+name_keys!(
+    Party,
+    Instrument,
+    TradeId,
+    LotLabel,
+    SubAccount,
+    ledger::Reference,
+    ledger::Bic,
+    ledger::Isin
+);
 
 /// Field after field, in the order given.
 macro_rules! struct_keys {
@@ -244,9 +261,30 @@ macro_rules! struct_keys {
 struct_keys! {
     Offset { 0 }
     MemberId { 0 }
-    Account { owner, instrument }
+    Account { owner, sub_account, instrument }
+    AccountName { party, sub_account }
     TradeKey { submitter, id }
     LotName { label, transfers }
+}
+
+/// It comes between a party and its sub-account. No name begins with it, so the rows of all of a party's
+/// sub-accounts follow those of its main account, and a scan by the party finds both.
+const SUB_ACCOUNT_MARK: u8 = u8::MAX;
+
+/// What follows it in a key must be a name, or nothing.
+impl Key for Option<SubAccount> {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        if let Some(sub_account) = self {
+            bytes.push(SUB_ACCOUNT_MARK);
+            sub_account.write(bytes);
+        }
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        let [SUB_ACCOUNT_MARK, rest @ ..] = bytes else { return Some(None) };
+        *bytes = rest;
+        SubAccount::read(bytes).map(Some)
+    }
 }
 
 impl Key for DedupKey {

@@ -554,6 +554,7 @@ impl Clients {
             for obstacle in &status.waiting_for {
                 let Obstacle::Funds(instrument) = obstacle else { continue };
                 let holdings = Holdings {
+                    account: None,
                     party: status.party.clone(),
                     instrument: Some(instrument.clone()),
                     as_issuer: false,

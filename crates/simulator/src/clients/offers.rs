@@ -157,6 +157,7 @@ impl Desks {
                 (true, OfferDirection::Receive) => (SCRIP, CURRENCY),
             };
             let terms = OfferTerms {
+                particulars: Default::default(),
                 party: desk.party(),
                 direction,
                 counterparty: if is_hostile { HostileNode::party() } else { other.party() },
@@ -205,6 +206,7 @@ impl Desks {
         let now = env.witness.log.head().offset.max(crate::nodes::EPOCH);
         for (&seller, &buyer) in ring.iter().zip(ring.iter().cycle().skip(1)) {
             let terms = OfferTerms {
+                particulars: Default::default(),
                 party: seller.party(),
                 direction: OfferDirection::Deliver,
                 counterparty: buyer.party(),

@@ -285,8 +285,12 @@ fn check_receipt(
 fn read(env: &Environment, node: &ParticipantNode, query: Query) -> Checked<Option<Read>> {
     let Query { party, as_issuer, at, page_size } = query;
     let ids = Ids(&env.consortium.world);
-    let holdings =
-        Holdings { party: env.consortium.names.party(party), instrument: None, as_issuer };
+    let holdings = Holdings {
+        party: env.consortium.names.party(party),
+        instrument: None,
+        as_issuer,
+        account: None,
+    };
     let find = |snapshot: &LedgerSnapshot| -> Result<_, CallError> {
         let at = at.unwrap_or(snapshot.offset());
         let Some(page_size) = page_size else {

@@ -567,9 +567,10 @@ fn add_claims(
     node: &ParticipantNode,
     status: &InstructionStatus,
 ) -> Checked {
-    let holdings = Holdings { party: status.party.clone(), instrument: None, as_issuer: false };
+    let holdings =
+        Holdings { party: status.party.clone(), instrument: None, as_issuer: false, account: None };
     let held = answer(node, |snapshot| snapshot.balances(&holdings, snapshot.offset()))?;
-    book.balances.extend(held.into_iter().map(|it| ((it.owner, it.instrument), it.amount)));
+    book.balances.extend(held.into_iter().map(|it| ((it.owner.party, it.instrument), it.amount)));
     let mut amounts = BTreeMap::new();
     for leg in status.legs.iter().filter(|leg| leg.sender == status.party && !leg.is_issue()) {
         match leg.lot {

@@ -320,7 +320,7 @@ impl Stage {
     /// Lots included, as `witness` has it: the owner or the issuer.
     pub fn balance(&self, owner: &str, instrument: &str, witness: &str) -> u64 {
         let (instrument, as_issuer) = (Some(parse(instrument)), witness != owner);
-        let holdings = Holdings { party: party(witness), instrument, as_issuer };
+        let holdings = Holdings { party: party(witness), instrument, as_issuer, account: None };
         let balances =
             self.ask(&holdings.party, |snapshot| snapshot.balances(&holdings, snapshot.offset()));
         let balances = balances.expect("the node answers").into_iter();

@@ -24,6 +24,7 @@ pub fn offer(reference: &str, text: &str) -> Offer {
         _ => panic!("`{text}` is not an offer"),
     };
     let terms = OfferTerms {
+        particulars: Default::default(),
         party: parse(words[0]),
         direction: if direction == "delivers" {
             OfferDirection::Deliver

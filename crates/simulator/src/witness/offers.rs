@@ -336,14 +336,16 @@ pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<O
             first: None,
             page_size: 1000,
         };
-        let holdings = Holdings { party: desk.party(), instrument: None, as_issuer: false };
+        let holdings =
+            Holdings { party: desk.party(), instrument: None, as_issuer: false, account: None };
         let read = |it: &LedgerSnapshot| {
             Ok((it.offers(&query, &|_| false)?.0, it.balances(&holdings, it.offset())?))
         };
         let (offers, balances) =
             replicas(env, nodes, desk)[0].ask(read)?.map_err(|it| Breach(it.to_string()))?;
         open.extend(offers);
-        book.balances.extend(balances.into_iter().map(|it| ((it.owner, it.instrument), it.amount)));
+        book.balances
+            .extend(balances.into_iter().map(|it| ((it.owner.party, it.instrument), it.amount)));
     }
     // What a desk has not given again holds up the offers that were planned with it.
     let is_left_frozen = |it: &&OfferStatus| {

@@ -68,7 +68,12 @@ impl Shown {
                 first: None,
                 page_size: usize::MAX,
             };
-            let holdings = Holdings { party: party.clone(), instrument: None, as_issuer: false };
+            let holdings = Holdings {
+                party: party.clone(),
+                instrument: None,
+                as_issuer: false,
+                account: None,
+            };
             let balances = snapshot.balances(&holdings, offset)?.into_iter();
             Ok(Self {
                 instructions: snapshot.instructions(&query, &|_| false)?.0,

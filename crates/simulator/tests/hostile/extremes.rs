@@ -71,7 +71,7 @@ fn an_issuer_survives_a_holder_that_accepts_more_than_any_balance() {
     scene.began = scene.stage.now();
     scene.attack(Attack::AsItIs, "mallory/t1", &to_itself);
     assert_eq!(scene.shown(), ["mint: mallory/t1 committed"]);
-    let all = Holdings { party: party("mint"), instrument: None, as_issuer: true };
+    let all = Holdings { party: party("mint"), instrument: None, as_issuer: true, account: None };
     let balances =
         scene.stage.ask(&all.party, |snapshot| snapshot.balances(&all, snapshot.offset()));
     assert_eq!(balances.unwrap_err().code, Code::BalanceOverflow);

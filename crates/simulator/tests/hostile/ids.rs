@@ -306,7 +306,12 @@ fn pruned_history_is_never_said_to_begin_at_an_offset_that_was_given_up() {
 
     let (db, context) = core.state().view();
     let snapshot = participant::LedgerSnapshot::new(&*db, &context).unwrap();
-    let own = participant::Holdings { party: party("a"), instrument: None, as_issuer: false };
+    let own = participant::Holdings {
+        party: party("a"),
+        instrument: None,
+        as_issuer: false,
+        account: None,
+    };
     let Err(participant::CallError::Problem(pruned)) = snapshot.balances(&own, after) else {
         panic!("the history is still there");
     };

@@ -49,6 +49,7 @@ impl Names {
             amount: Amount::new(leg.amount).expect(VALID),
             lot: leg.lot.as_ref().map(|lot| lot.as_str().parse().expect(VALID)),
             memo: String::from(&*leg.memo).try_into().expect(VALID),
+            sub_accounts: ledger::SubAccounts::NONE,
         }
     }
 }
@@ -62,6 +63,14 @@ impl Ids<'_> {
         self.0.party_id(name.as_str()).ok_or_else(|| format!("the party {name}"))
     }
 
+    /// No trace names a sub-account.
+    fn owner(self, name: &ledger::AccountName) -> Result<PartyId, Stranger> {
+        match name.sub_account {
+            None => self.party(&name.party),
+            Some(_) => Err(format!("the account {name}")),
+        }
+    }
+
     pub fn instrument(self, name: &ledger::Instrument) -> Result<InstrumentId, Stranger> {
         self.0.instrument_id(name.as_str()).ok_or_else(|| format!("the instrument {name}"))
     }
@@ -73,8 +82,8 @@ impl Ids<'_> {
                 ledger::LegKind::Issue { .. } => LegKind::Issue,
                 ledger::LegKind::Redeem => LegKind::Redeem,
             },
-            from: self.party(&leg.sender)?,
-            to: self.party(&leg.receiver)?,
+            from: self.owner(&leg.account_name(ledger::Posting::Debit))?,
+            to: self.owner(&leg.account_name(ledger::Posting::Credit))?,
             instrument: self.instrument(&leg.instrument)?,
             amount: leg.amount.get(),
             lot: leg.lot.map(lot),
@@ -84,7 +93,7 @@ impl Ids<'_> {
 
     pub fn run(self, run: ledger::ContractRun) -> Result<check::Run, Stranger> {
         Ok(check::Run {
-            owner: self.party(&run.owner)?,
+            owner: self.owner(&run.owner)?,
             instrument: self.instrument(&run.instrument)?,
             first: contract_id(run.first),
             last: contract_id(run.last),
@@ -97,7 +106,7 @@ impl Ids<'_> {
     pub fn contract(self, contract: ledger::Contract) -> Result<check::Contract, Stranger> {
         Ok(check::Contract {
             id: contract_id(contract.id),
-            owner: self.party(&contract.owner)?,
+            owner: self.owner(&contract.owner)?,
             instrument: self.instrument(&contract.instrument)?,
             amount: contract.amount.get(),
             lot: contract.lot.map(lot),
@@ -107,7 +116,7 @@ impl Ids<'_> {
     pub fn balance(self, balance: ledger::Balance) -> Result<check::Balance, Stranger> {
         let ledger::Balance { owner, instrument, amount, contracts, amount_in_lots, lots } =
             balance;
-        let (owner, instrument) = (self.party(&owner)?, self.instrument(&instrument)?);
+        let (owner, instrument) = (self.owner(&owner)?, self.instrument(&instrument)?);
         Ok(check::Balance { owner, instrument, amount, contracts, amount_in_lots, lots })
     }
 }

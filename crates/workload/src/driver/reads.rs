@@ -163,7 +163,7 @@ impl Query {
     fn holdings(self, context: &Context) -> Holdings {
         let Self { party, as_issuer, instrument, at } = self;
         let instrument = instrument.map(|instrument| context.names.instrument(instrument));
-        Holdings { party: context.names.party(party), instrument, as_issuer, at }
+        Holdings { instrument, as_issuer, at, ..Holdings::of(&context.names.party(party)) }
     }
 
     fn read(

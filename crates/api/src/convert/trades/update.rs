@@ -5,7 +5,10 @@
 
 use std::fmt;
 
-use ledger::{Amount, Code, ContractId, ContractRun, Leg, Offset, Outcome, Problem};
+use ledger::{
+    AccountName, Amount, Code, ContractId, ContractRun, Leg, Offset, Outcome, Party, Problem,
+    SubAccount,
+};
 use prost::bytes::{Buf, BufMut, Bytes};
 use prost::encoding::{DecodeContext, WireType, decode_varint, skip_field};
 use prost::{DecodeError, Message};
@@ -96,8 +99,8 @@ impl From<ledger::Update> for Update {
 fn write_leg(leg: &Leg, out: &mut Writer) {
     let (kind, contracts) = kind_fields(leg.kind);
     out.number(1, kind as u64);
-    out.text(2, leg.sender.as_str());
-    out.text(3, leg.receiver.as_str());
+    write_account(2, &leg.sender, &leg.sub_accounts.sender, out);
+    write_account(3, &leg.receiver, &leg.sub_accounts.receiver, out);
     out.text(4, leg.instrument.as_str());
     out.number(5, leg.amount.get());
     out.text(6, &or_empty(leg.lot.as_ref()));
@@ -106,13 +109,20 @@ fn write_leg(leg: &Leg, out: &mut Writer) {
 }
 
 fn write_run(run: &ContractRun, out: &mut Writer) {
-    out.text(1, run.owner.as_str());
+    write_account(1, &run.owner.party, &run.owner.sub_account, out);
     out.text(2, run.instrument.as_str());
     out.message(3, |out| write_id(run.first, out));
     out.number(4, run.count);
     out.number(5, run.amount);
     out.text(6, &or_empty(run.lot.as_ref()));
     out.message(7, |out| write_id(run.last, out));
+}
+
+fn write_account(tag: u32, party: &Party, sub_account: &Option<SubAccount>, out: &mut Writer) {
+    match sub_account {
+        None => out.text(tag, party.as_str()),
+        Some(_) => out.text(tag, &AccountName::new(party, sub_account).to_string()),
+    }
 }
 
 fn write_id(id: ContractId, out: &mut Writer) {
@@ -187,14 +197,12 @@ fn read_leg(message: &[u8]) -> Option<Leg> {
         }
         Some(())
     })?;
+    let (from, to) = (sender.parse().ok()?, receiver.parse().ok()?);
     Some(Leg {
         kind: parse_kind(kind, contracts).ok()?,
-        sender: sender.parse().ok()?,
-        receiver: receiver.parse().ok()?,
-        instrument: instrument.parse().ok()?,
-        amount: Amount::new(amount).ok()?,
         lot: optional(lot).ok()?,
         memo: memo.to_owned().try_into().ok()?,
+        ..Leg::between(from, to, instrument.parse().ok()?, Amount::new(amount).ok()?)
     })
 }
 
@@ -250,7 +258,7 @@ mod tests {
         let leg = Leg { kind, lot, memo, ..leg };
         let id = |serial| ContractId { offset: Offset(4), leg: 5, serial };
         let run = |amount| ContractRun {
-            owner: leg.receiver.clone(),
+            owner: leg.receiver.clone().into(),
             instrument: leg.instrument.clone(),
             first: id(6),
             last: id(7),

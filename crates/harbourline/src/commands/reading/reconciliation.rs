@@ -63,11 +63,11 @@ fn print(
     };
     let compared = |it: &Comparison, result: &str| {
         let (replica, offset) = (it.peer_replica.to_string(), it.offset.to_string());
-        [it.instrument.as_str(), it.owner.as_str(), &peer(it), &replica, &offset, result]
+        [it.instrument.as_str(), &it.owner.to_string(), &peer(it), &replica, &offset, result]
             .map(String::from)
     };
-    let left_out = |Account { owner, instrument }: &Account, why: &str| {
-        [instrument.as_str(), owner.as_str(), "", "", "", why].map(String::from)
+    let left_out = |it: &Account, why: &str| {
+        [it.instrument.as_str(), &it.name().to_string(), "", "", "", why].map(String::from)
     };
     // The worst comes last, where the eye ends up.
     let (agreeing, differing): (Vec<_>, Vec<_>) = comparisons.iter().partition(|it| it.agrees);
@@ -100,7 +100,7 @@ fn print(
     });
     let accounts = |all: &[Account]| {
         Value::from_iter(
-            all.iter().map(|it| json!({ "owner": it.owner, "instrument": it.instrument })),
+            all.iter().map(|it| json!({ "owner": it.name(), "instrument": it.instrument })),
         )
     };
     let json = json!({

@@ -84,7 +84,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         };
         let mut positions = Positions::read(&file, rows, mark, client, output).await?;
         let in_file = positions.rows.len();
-        positions.rows.retain(|it| ours.contains(if consent { &it.owner } else { &it.issuer }));
+        positions.rows.retain(|it| ours.contains(if consent { &it.owner.party } else { &it.issuer }));
         let (count, role) = (positions.rows.len(), if consent { "owner" } else { "issuer" });
         if count == 0 {
             let why = format!("the caller is the {role} of none of its positions");

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use ledger::{Amount, Instrument, Leg, LegKind, LotLabel, LotName, Memo, Party};
+use ledger::{AccountName, Amount, Instrument, Leg, LegKind, LotLabel, LotName, Memo};
 
 use crate::calls::order::WholeTrade;
 use crate::calls::{self, Caller};
@@ -24,9 +24,9 @@ pub struct Arguments {
     amount: Amount,
     /// One that the caller issues
     instrument: Instrument,
-    /// Who receives it [default: the issuer]
-    #[arg(long, value_name = "PARTY")]
-    to: Option<Party>,
+    /// Who receives it: a party, or PARTY/SUB [default: the issuer]
+    #[arg(long, value_name = "ACCOUNT")]
+    to: Option<AccountName>,
     /// Split the amount into this many contracts of near-equal size
     #[arg(long, default_value_t = 1, value_name = "COUNT", conflicts_with = "lot")]
     contracts: u32,
@@ -47,11 +47,11 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         arguments;
     caller.call(async |connection| {
         let issuer = connection.party()?;
-        let receiver = to.unwrap_or_else(|| issuer.clone());
+        let receiver = to.unwrap_or_else(|| issuer.clone().into());
         let leg = Leg {
             kind: LegKind::Issue { contracts },
             memo: memo.unwrap_or_default(),
-            ..Leg::transfer(issuer.clone(), receiver, instrument, amount)
+            ..Leg::between(issuer.clone().into(), receiver, instrument, amount)
         };
         let lot = |label| Leg { lot: Some(LotName { label, transfers: 0 }), ..leg.clone() };
         let legs =

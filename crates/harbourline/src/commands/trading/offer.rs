@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use client::Wait;
 use ledger::{
-    Amount, Code, Controls, InstructionState, Instrument, Offer, OfferDirection, OfferTerms, Party,
-    Problem, Reference,
+    AccountName, Amount, Code, CommonId, Controls, Date, InstructionState, Instrument, Offer,
+    OfferDirection, OfferTerms, Particulars, Problem, Reference,
 };
 
 use crate::calls::dates::{ControlArgs, When};
@@ -17,8 +17,8 @@ use crate::output::Output;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-Two offers match if they name each other and agree on the instrument, the quantity, the currency and
---settle-from, and on the cash within the receiver's --tolerance. The nodes then settle the trade.
+Two offers match if they name each other and agree on the instrument, the quantity, the currency, both accounts,
+--settle-from, --common-id and --trade-date, and on the cash within the receiver's --tolerance. The nodes then settle the trade.
 The same command is safe to repeat. `harbourline offers` shows, amends and cancels an offer.
 
 Examples:
@@ -34,17 +34,17 @@ pub struct Arguments {
 enum Direction {
     /// Deliver securities, and receive any cash
     Deliver {
-        /// The party that receives them
-        #[arg(long, value_name = "PARTY")]
-        to: Party,
+        /// The party that receives them, or PARTY/SUB for one of its sub-accounts
+        #[arg(long, value_name = "ACCOUNT")]
+        to: AccountName,
         #[command(flatten)]
         details: Details,
     },
     /// Receive securities, and pay any cash
     Receive {
-        /// The party that delivers them
-        #[arg(long, value_name = "PARTY")]
-        from: Party,
+        /// The party that delivers them, or PARTY/SUB for one of its sub-accounts
+        #[arg(long, value_name = "ACCOUNT")]
+        from: AccountName,
         #[command(flatten)]
         details: Details,
     },
@@ -63,6 +63,15 @@ struct Details {
     /// Your own name for the offer, which no other member learns. Each can be used once
     #[arg(long)]
     reference: Reference,
+    /// Your account for the securities, as PARTY/SUB. The cash moves in your main account [default: that too]
+    #[arg(long)]
+    account: Option<String>,
+    /// What both parties call the deal. It matches only an offer that gives the same
+    #[arg(long, value_name = "TEXT")]
+    common_id: Option<CommonId>,
+    /// When the deal was struck. It matches only an offer that gives the same
+    #[arg(long, value_parser = trade_date, value_name = "DATE")]
+    trade_date: Option<Date>,
     /// Up to 256 bytes for your own later use, which no other member learns
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     note: ledger::OfferNote,
@@ -94,8 +103,12 @@ fn cash(text: &str) -> Result<(Instrument, Amount), Problem> {
     Ok((currency.parse()?, amount(units)?))
 }
 
+fn trade_date(text: &str) -> Result<Date, Problem> {
+    ledger::parse_date("It", text)
+}
+
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let (direction, counterparty, details) = match arguments.direction {
+    let (direction, theirs, details) = match arguments.direction {
         Direction::Deliver { to, details } => (OfferDirection::Deliver, to, details),
         Direction::Receive { from, details } => (OfferDirection::Receive, from, details),
     };
@@ -104,7 +117,15 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let wait = if details.wait { Wait::ForOutcome } else { Wait::No };
     details.caller.call(async |connection| {
         let (client, party) = (&connection.client, connection.party()?.clone());
-        let terms = OfferTerms { party, direction, counterparty, instrument, quantity, cash };
+        let particulars = Particulars {
+            account: api::sub_account("--account", &party, &details.account.unwrap_or_default())?,
+            counterparty_account: theirs.sub_account,
+            common_id: details.common_id,
+            trade_date: details.trade_date,
+        };
+        let counterparty = theirs.party;
+        let terms =
+            OfferTerms { party, direction, counterparty, instrument, quantity, cash, particulars };
         let (settle_by, until) = details.settle_by.map(When::deadline).unwrap_or_default();
         let controls = Controls { until, ..details.controls.controls() };
         let offer = Offer { reference, terms, tolerance, min_partial, settle_by, controls, note };

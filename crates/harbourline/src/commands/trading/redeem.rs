@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use ledger::{Amount, Instrument, Leg, LegKind, LotName, Memo, Party};
+use ledger::{AccountName, Amount, Instrument, Leg, LegKind, LotName, Memo};
 
 use crate::calls::order::WholeTrade;
 use crate::calls::{self, Caller};
@@ -24,9 +24,9 @@ pub struct Arguments {
     amount: Amount,
     /// What to redeem
     instrument: Instrument,
-    /// Who holds it [default: the caller]
-    #[arg(long, value_name = "PARTY")]
-    from: Option<Party>,
+    /// Who holds it: a party, or PARTY/SUB [default: the caller]
+    #[arg(long, value_name = "ACCOUNT")]
+    from: Option<AccountName>,
     /// Redeem this one lot
     #[arg(long, value_name = "NAME")]
     lot: Option<LotName>,
@@ -42,10 +42,11 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let Arguments { amount, instrument, from, lot, memo, trade, caller } = arguments;
     caller.call(async |connection| {
-        let sender = from.unwrap_or(connection.party()?.clone());
+        let sender = from.unwrap_or(connection.party()?.clone().into());
         let receiver = connection.client.issuer_of(&instrument).await?;
         let (kind, memo) = (LegKind::Redeem, memo.unwrap_or_default());
-        let leg = Leg { kind, sender, receiver, instrument, amount, lot, memo };
+        let leg =
+            Leg { kind, lot, memo, ..Leg::between(sender, receiver.into(), instrument, amount) };
         trade.send(vec![leg], false, &connection, output).await
     })
 }

@@ -282,7 +282,7 @@ impl Step<'_> {
         let terms = advice.terms.mirrored();
         let key = self.next_offer_key(&terms.party)?;
         let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
-        for field in MatchingField::ALL {
+        for field in MatchingField::given_in(&terms) {
             let book = Book::of_alleged_offers(&terms, advice.settle_from, field);
             book.insert(&mut self.db, entry, u64::MAX)?;
         }
@@ -320,7 +320,7 @@ impl Step<'_> {
         let advice = self.alleged_offer(key)?.advice;
         let terms = advice.terms.mirrored();
         let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
-        for field in MatchingField::ALL {
+        for field in MatchingField::given_in(&terms) {
             Book::of_alleged_offers(&terms, advice.settle_from, field)
                 .remove(&mut self.db, entry)?;
         }

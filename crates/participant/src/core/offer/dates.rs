@@ -62,7 +62,8 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let (terms, before) = (alleged.advice.terms.mirrored(), alleged.advice.settle_from);
         let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
-        for field in MatchingField::ALL.into_iter().filter(|_| before.as_given() != from.as_given())
+        for field in
+            MatchingField::given_in(&terms).filter(|_| before.as_given() != from.as_given())
         {
             Book::of_alleged_offers(&terms, before, field).remove(&mut self.db, entry)?;
             Book::of_alleged_offers(&terms, from, field).insert(&mut self.db, entry, u64::MAX)?;

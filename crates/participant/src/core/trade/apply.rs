@@ -158,11 +158,7 @@ impl Step<'_> {
         let mut may_take_grants = cover == Cover::Unreserved;
         for (account, movement) in movements(trades, self.context) {
             let before = self.funds.cache.holdings.get(&self.db, &account)?.unwrap_or_else(|| {
-                HOLDERS.put(
-                    &mut self.db,
-                    &(account.instrument.clone(), account.owner.clone()),
-                    &(),
-                );
+                HOLDERS.put(&mut self.db, &(account.instrument.clone(), account.name()), &());
                 Holding::default()
             });
             let mut holding = Holding { changed_at: at, ..before };

@@ -97,7 +97,7 @@ impl Step<'_> {
     fn may_give(
         &mut self,
         giver: &Party,
-        Account { owner, instrument }: &Account,
+        Account { owner, instrument, .. }: &Account,
         sum: u128,
         at: Offset,
     ) -> Result<bool, StoreError> {

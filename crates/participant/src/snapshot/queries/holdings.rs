@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{
-    Account, Balance, Code, Comparison, Contract, Instrument, LotName, Offset, Party, Problem,
-    ReconciliationReport,
+    Account, AccountName, Balance, Code, Comparison, Contract, Instrument, LotName, Offset, Party,
+    Problem, ReconciliationReport,
 };
 use serde::{Deserialize, Serialize};
 use store::StoreError;
@@ -25,6 +25,8 @@ pub struct Holdings {
     pub instrument: Option<Instrument>,
     /// Everybody's holdings of what the party issues, rather than the party's own.
     pub as_issuer: bool,
+    /// One of the party's own accounts, or else all of them. An issuer is shown all.
+    pub account: Option<AccountName>,
 }
 
 /// Where a page ended. It only narrows a read, so a forged one shows nothing more.
@@ -78,7 +80,7 @@ impl LedgerSnapshot<'_> {
                 let (amount, amount_in_lots) =
                     (narrow(totals.pooled.amount)?, narrow(totals.lots.amount)?);
                 balances.push(Balance {
-                    owner: account.owner,
+                    owner: account.name(),
                     instrument: account.instrument,
                     amount,
                     contracts: totals.pooled.contracts,
@@ -151,15 +153,15 @@ impl LedgerSnapshot<'_> {
         party: &Party,
         comparisons: Vec<Comparison>,
     ) -> Answer<ReconciliationReport> {
-        let compared =
-            BTreeSet::from_iter(comparisons.iter().map(|it| (&it.owner, &it.instrument)));
+        let compared = BTreeSet::from_iter(comparisons.iter().map(Comparison::account));
         let (mut uncompared, mut unshared) = (Vec::new(), Vec::new());
         for as_issuer in [false, true] {
-            let holdings = Holdings { party: party.clone(), instrument: None, as_issuer };
+            let holdings =
+                Holdings { party: party.clone(), instrument: None, as_issuer, account: None };
             for row in self.accounts(&holdings, None, self.offset)? {
                 let (account, holding) = row?;
-                let is_listed = compared.contains(&(&account.owner, &account.instrument))
-                    || (as_issuer && account.owner == *party);
+                let is_listed =
+                    compared.contains(&account) || (as_issuer && account.owner == *party);
                 if is_listed || holding.pooled.contracts + holding.lots.contracts == 0 {
                     continue;
                 }
@@ -182,7 +184,7 @@ impl LedgerSnapshot<'_> {
         if at > self.offset {
             return Err(Problem::new(Code::NotReady, "The node has not read that far").into());
         }
-        let Holdings { party, instrument, as_issuer } = holdings;
+        let Holdings { party, instrument, as_issuer, account: name } = holdings;
         self.check_hosts(party)?;
         let earliest = self.horizon()?;
         if at < earliest {
@@ -195,23 +197,33 @@ impl LedgerSnapshot<'_> {
                 return Err(Problem::new(Code::NotIssuer, what).into());
             }
         }
-        let is_in_scope = |Account { owner, instrument: held }: &Account| {
-            instrument.as_ref().is_none_or(|only| only == held)
-                && if *as_issuer { self.context.is_issuer(party, held) } else { owner == party }
+        let is_in_scope = move |it: &Account| {
+            instrument.as_ref().is_none_or(|only| *only == it.instrument)
+                && match as_issuer {
+                    true => self.context.is_issuer(party, &it.instrument),
+                    false => {
+                        it.owner == *party && name.as_ref().is_none_or(|name| *name == it.name())
+                    }
+                }
         };
         if !first.is_none_or(is_in_scope) {
             return Err(Problem::foreign_page_token().into());
         }
         if !as_issuer {
-            return Ok(match instrument {
-                Some(only) => {
-                    let account = Account::new(party.clone(), only.clone());
-                    Box::new(HOLDINGS.with_prefix(self.db, &account))
-                }
-                None => Box::new(HOLDINGS.resume(self.db, party, first)),
-            });
+            let mut keys = HOLDINGS.keys_from(party, first);
+            if let Some(name) = name {
+                let only = instrument.clone().map(|it| Account::named(name.clone(), it));
+                let own = only
+                    .map_or_else(|| HOLDINGS.keys_of_account(name), |it| HOLDINGS.keys(&it, &it));
+                keys.start = keys.start.max(own.start);
+                keys.end = keys.end.min(own.end).max(keys.start.clone());
+            }
+            let rows = HOLDINGS.scan(self.db, keys);
+            return Ok(Box::new(
+                rows.filter(move |row| row.as_ref().map_or(true, |it| is_in_scope(&it.0))),
+            ));
         }
-        let first = first.map(|it| (it.instrument.clone(), it.owner.clone()));
+        let first = first.map(|it| (it.instrument.clone(), it.name()));
         let mut rows = HOLDERS.scan(
             self.db,
             match instrument {
@@ -233,7 +245,7 @@ impl LedgerSnapshot<'_> {
         });
         Ok(Box::new(holders.map(|row| {
             let ((instrument, owner), ()) = row?;
-            let account = Account::new(owner, instrument);
+            let account = Account::named(owner, instrument);
             let holding = HOLDINGS.get(self.db, &account)?.unwrap_or_default();
             Ok((account, holding))
         })))
@@ -292,7 +304,8 @@ impl LedgerSnapshot<'_> {
     }
 }
 
-fn too_large(Account { owner, instrument }: &Account) -> Problem {
+fn too_large(account: &Account) -> Problem {
+    let (owner, instrument) = (account.name(), &account.instrument);
     let message = format!(
         "The balance of {owner} in {instrument} is too large to show. List its contracts instead."
     );

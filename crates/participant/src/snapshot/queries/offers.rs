@@ -3,8 +3,8 @@
 use std::mem::discriminant;
 
 use ledger::{
-    Code, InstructionState, NearMiss, Offer, OfferFilter, OfferStatus, Offset, Party, Problem,
-    Reference,
+    Code, InstructionState, NearMiss, Offer, OfferFilter, OfferStatus, OfferTerms, Offset, Party,
+    Problem, Reference, SettleFrom,
 };
 use store::ScanLimits;
 
@@ -124,10 +124,20 @@ impl LedgerSnapshot<'_> {
     }
 
     fn near_miss(&self, offer: &Offer, field: MatchingField) -> Answer<Option<NearMiss>> {
-        match self.closest_miss(offer, field, offer.terms.cash_amount())? {
+        let (own, cash) = (&offer.terms, offer.terms.cash_amount());
+        let book = |from| Book::of_alleged_offers(own, from, field);
+        let found = self.closest_miss(offer, field, book, cash)?;
+        match field.removed_from(&own.particulars).filter(|rest| *rest != own.particulars) {
+            _ if found.is_some() => Ok(found),
+            // One that leaves this particular out is among those that agree on all the rest.
+            Some(particulars) => {
+                let rest = &OfferTerms { particulars, ..own.clone() };
+                let book = |from| Book::of_alleged_offers(rest, from, MatchingField::Cash);
+                self.closest_miss(offer, field, book, cash)
+            }
             // One that is free of payment is in the book with the amount 0.
-            None if field == MatchingField::Currency => self.closest_miss(offer, field, 0),
-            found => Ok(found),
+            None if field == MatchingField::Currency => self.closest_miss(offer, field, book, 0),
+            None => Ok(None),
         }
     }
 
@@ -135,10 +145,10 @@ impl LedgerSnapshot<'_> {
         &self,
         offer: &Offer,
         field: MatchingField,
+        book: impl Fn(SettleFrom) -> Book,
         cash: u64,
     ) -> Answer<Option<NearMiss>> {
         let Offer { terms: own, tolerance, controls, .. } = offer;
-        let book = |from| Book::of_alleged_offers(own, from, field);
         let wanted = (controls.start(), cash);
         let Some(found) = Book::closest_for_date(self.db, self.context, wanted, book)? else {
             return Ok(None);
@@ -148,6 +158,7 @@ impl LedgerSnapshot<'_> {
         };
         let Advice { terms, settle_from, .. } = alleged.advice;
         let gap = found.cash.abs_diff(own.cash_amount());
+        let (ours, theirs) = (&own.particulars, terms.particulars.mirrored());
         Ok(match field {
             MatchingField::Cash => {
                 terms.cash.filter(|_| gap > 0).map(|(_, amount)| NearMiss::CashAmount(amount))
@@ -173,6 +184,16 @@ impl LedgerSnapshot<'_> {
                     .map_or(NearMiss::SettleFrom(settle_from.at), NearMiss::SettleDate);
                 (!same.contains(&settle_from.as_given())).then_some(miss)
             }
+            MatchingField::Account => (theirs.account != ours.account)
+                .then(|| NearMiss::Account(terms.counterparty_account())),
+            MatchingField::CounterpartyAccount => (theirs.counterparty_account
+                != ours.counterparty_account)
+                .then(|| NearMiss::CounterpartyAccount(terms.account_name())),
+            MatchingField::CommonId => {
+                (theirs.common_id != ours.common_id).then_some(NearMiss::CommonId(theirs.common_id))
+            }
+            MatchingField::TradeDate => (theirs.trade_date != ours.trade_date)
+                .then_some(NearMiss::TradeDate(theirs.trade_date)),
         })
     }
 

@@ -45,7 +45,7 @@ impl Pooled {
     }
 
     pub fn contract(&self, account: &Account) -> Contract {
-        let Account { owner, instrument } = account.clone();
+        let (owner, instrument) = account.clone().into();
         Contract { id: self.id, owner, instrument, amount: self.amount, lot: None }
     }
 }
@@ -78,7 +78,7 @@ pub struct Lot {
 
 impl Lot {
     pub fn contract(&self, account: &Account, name: &LotName) -> Contract {
-        let Account { owner, instrument } = account.clone();
+        let (owner, instrument) = account.clone().into();
         Contract { id: self.id, owner, instrument, amount: self.amount, lot: Some(name.clone()) }
     }
 }

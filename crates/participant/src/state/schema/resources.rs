@@ -93,7 +93,7 @@ impl Resource {
     /// the issuer's node can tell a gift from a probe that its sender could never pay for.
     pub fn is_confidential(&self, trade: &LocalTrade, context: &Context) -> bool {
         let (Self::FreeName(account, _) | Self::Room(account)) = self else { return false };
-        let Account { owner, instrument } = account;
+        let Account { owner, instrument, .. } = account;
         let (submitter, issuer) = (&trade.key.submitter, context.directory.issuer(instrument));
         trade.authority == Authority::Mandates
             && submitter != owner

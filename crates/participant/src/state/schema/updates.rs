@@ -4,8 +4,8 @@
 
 use commit::MAX_BATCH_TRADES;
 use ledger::{
-    Account, Amount, ContractId, ContractRun, Leg, LegKind, LotName, Memo, Offset, Outcome, Party,
-    Posting, TradeId, TradeKey, Update,
+    Account, Amount, ContractId, ContractRun, EncodedKind, Leg, LegKind, LotName, Memo, Offset,
+    Outcome, Party, Posting, TradeId, TradeKey, Update,
 };
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
@@ -116,8 +116,8 @@ pub struct StoredUpdate {
 struct Line {
     /// The leg's place in its request.
     place: u8,
-    /// `None` for a transfer by amount.
-    kind: Option<(LegKind, Option<LotName>)>,
+    /// `None` for a transfer by amount between main accounts.
+    kind: Option<(EncodedKind, Option<LotName>)>,
     sender: Number,
     receiver: Number,
     instrument: Number,
@@ -193,11 +193,12 @@ impl StoredUpdate {
         let Names { parties, instruments } = &*context.names;
         let legs = trade.legs.iter().filter_map(|(place, leg)| {
             let is_issuer = context.is_issuer(party, &leg.instrument);
-            let is_plain = leg.kind == LegKind::Transfer && leg.lot.is_none();
+            let is_plain =
+                leg.kind == LegKind::Transfer && leg.lot.is_none() && leg.sub_accounts.is_empty();
             let moves = moves.iter().filter(|(of, _)| of == place).map(|(_, it)| *it);
             (is_issuer || leg.has_side(party)).then(|| Line {
                 place: *place,
-                kind: (!is_plain).then(|| (leg.kind, leg.lot.clone())),
+                kind: (!is_plain).then(|| (EncodedKind::of(leg), leg.lot.clone())),
                 sender: parties.number(&leg.sender),
                 receiver: parties.number(&leg.receiver),
                 instrument: instruments.number(&leg.instrument),
@@ -246,11 +247,12 @@ impl StoredUpdate {
             is_pruned: false,
         };
         for line in &self.legs {
-            let (kind, lot) = line.kind.clone().unwrap_or((LegKind::Transfer, None));
+            let (kind, lot) = line.kind.clone().unwrap_or((EncodedKind::Transfer, None));
+            let (kind, sub_accounts) = kind.into_parts();
             let (sender, receiver) = (party(line.sender)?, party(line.receiver)?);
             let instrument = names.instruments.name(line.instrument)?;
             let (amount, memo) = (line.amount, line.memo.clone());
-            let leg = Leg { kind, sender, receiver, instrument, amount, lot, memo };
+            let leg = Leg { kind, sender, receiver, instrument, amount, lot, memo, sub_accounts };
             for moved in &line.moves {
                 let damaged =
                     || StoreError::Damaged("an update moves what its leg does not".into());
@@ -267,7 +269,7 @@ fn spell_out(moved: Move, account: Account, place: u8, leg: &Leg, update: &mut U
     let offset = update.offset;
     let new = |serial| ContractId { offset, leg: place, serial };
     let run = |first, last, count, amount, lot| {
-        let Account { owner, instrument } = account;
+        let (owner, instrument) = account.into();
         ContractRun { owner, instrument, first, last, count, amount, lot }
     };
     match moved {

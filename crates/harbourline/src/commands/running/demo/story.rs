@@ -118,6 +118,7 @@ pub async fn issue(
 ) -> Result<(), Problem> {
     let legs = BANKS.iter().map(|bank| {
         Ok(Leg {
+            sub_accounts: Default::default(),
             kind: LegKind::Issue { contracts: 1 },
             ..leg(amount, instrument, issuer, bank, "")?
         })

@@ -6,7 +6,8 @@ use std::time::Duration;
 use client::{AsOf, Client};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{
-    Code, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, Offset, Party, Problem, Right,
+    AccountName, Amount, Code, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, Offset,
+    Party, Problem, Right,
 };
 
 use super::positions::{Position, Positions};
@@ -15,59 +16,96 @@ use crate::failure::Failure;
 
 const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 
+/// What one mandate must cover: all that a party is to get of one instrument, in any of its accounts.
+struct Need<'a> {
+    /// Of those positions, it has the earliest line.
+    first: &'a Position,
+    positions: usize,
+    amount: Amount,
+}
+
+impl Need<'_> {
+    fn owner(&self) -> &Party {
+        &self.first.owner.party
+    }
+
+    fn issuer(&self) -> &Party {
+        &self.first.issuer
+    }
+}
+
+/// In the order of issuer, party and instrument.
+fn needs<'a>(rows: impl IntoIterator<Item = &'a Position>) -> Vec<Need<'a>> {
+    let mut needs = BTreeMap::<_, Need>::new();
+    for row in rows {
+        let add = |it: &mut Need<'a>| {
+            it.first = std::cmp::min_by_key(it.first, row, |it| it.line);
+            it.amount = Amount::new(it.amount.get() + row.amount.get()).unwrap_or(Amount::MAX);
+            it.positions += 1;
+        };
+        let need = needs.entry((&row.issuer, &row.owner.party, &row.instrument)).and_modify(add);
+        need.or_insert(Need { first: row, positions: 1, amount: row.amount });
+    }
+    needs.into_values().collect()
+}
+
+fn count(uncovered: &[Uncovered]) -> usize {
+    uncovered.iter().map(|it| it.need.positions).sum()
+}
+
 /// Returns how many positions needed a mandate. It never replaces one, since that may allow more than this would.
 pub async fn give(
     positions: &Positions,
     client: &Client,
     only_checks: bool,
 ) -> Result<usize, Failure> {
-    let all = Vec::from_iter(&positions.rows);
-    let list = async |it: &Position| client.mandates(&it.owner, Some(&it.issuer)).await;
+    let all = needs(&positions.rows);
+    let list = async |it: &Need| client.mandates(it.owner(), Some(it.issuer())).await;
     let mut due = uncovered(&all, list).await?;
     if let Some(it) =
-        due.iter().filter(|it| it.has_mandate).map(|it| it.position).min_by_key(|it| it.line)
+        due.iter().filter(|it| it.has_mandate).map(|it| it.need.first).min_by_key(|it| it.line)
     {
-        let Position { owner, issuer, instrument, .. } = it;
+        let Position { owner: AccountName { party: owner, .. }, issuer, instrument, .. } = it;
         let why = format!(
             "{owner} has given {issuer} a mandate for {instrument} that does not cover this. Widen or revoke it"
         );
         return Err(positions.error(it, why));
     }
     if only_checks {
-        return Ok(due.len());
+        return Ok(count(&due));
     }
     let (expires_at, bar) = (
         once_there_is_room(async || client.now().await).await?.plus(LIFETIME),
-        progress("consenting", due.len()),
+        progress("consenting", count(&due)),
     );
     let grant = async |rows: &[Uncovered]| {
         let mandates =
-            Vec::from_iter(rows.iter().map(|Uncovered { position: it, .. }| {
+            Vec::from_iter(rows.iter().map(|Uncovered { need: it, .. }| {
                 Mandate {
-                    grantee: it.issuer.clone(),
-                    instruments: vec![it.instrument.clone()],
+                    grantee: it.issuer().clone(),
+                    instruments: vec![it.first.instrument.clone()],
                     terms: MandateTerms::new(Right::Receive, it.amount, expires_at)
                         .with_total_limit(it.amount),
                 }
             }));
-        let owner = &rows[0].position.owner;
+        let owner = rows[0].need.owner();
         let as_of = rows.iter().map(|it| it.as_of).min();
         let granted = once_there_is_room(async || {
             client.set_mandates_as_of(as_of, owner, &mandates, &[]).await
         })
         .await
         .map(drop);
-        bar.inc(rows.len() as u64);
+        bar.inc(count(rows) as u64);
         granted.map_err(|it| not_given(it, owner))
     };
     // Each change of a grantor's mandates names the one before, so its calls take turns.
     let grant_all = async |rows: &[Uncovered]| {
         stream::iter(rows.chunks(MAX_MANDATE_CHANGES / 10)).map(Ok).try_for_each(&grant).await
     };
-    due.sort_by_key(|it| &it.position.owner);
-    let owners = stream::iter(due.chunk_by(|a, b| a.position.owner == b.position.owner));
+    due.sort_by_key(|it| it.need.owner());
+    let owners = stream::iter(due.chunk_by(|a, b| a.need.owner() == b.need.owner()));
     owners.map(Ok).try_for_each_concurrent(4 * CALLS_AT_ONCE, &grant_all).await?;
-    Ok(due.len())
+    Ok(count(&due))
 }
 
 /// A conflict's own message speaks of one call, and the command may have made many.
@@ -87,64 +125,62 @@ pub async fn check(
     due: &[&Position],
     client: &Client,
 ) -> Result<(), Failure> {
-    let list = async |it: &Position| client.mandates_to_issuer(&it.owner, &it.issuer).await;
-    let uncovered = uncovered(due, list).await?;
-    let Some(first) = uncovered.iter().map(|it| it.position).min_by_key(|it| it.line) else {
+    let list = async |it: &Need| client.mandates_to_issuer(it.owner(), it.issuer()).await;
+    let needs = needs(due.iter().copied());
+    let uncovered = uncovered(&needs, list).await?;
+    let Some(first) = uncovered.iter().map(|it| it.need.first).min_by_key(|it| it.line) else {
         return Ok(());
     };
     let why = format!(
         "{} has not consented to this position. Positions without consent: {}. Have their holders run `harbourline import --consent`",
         first.owner,
-        uncovered.len()
+        count(&uncovered)
     );
     Err(positions.error(first, why).with_code(Code::NoMandate.as_str()))
 }
 
-/// The runs of positions that have one issuer and one owner.
-fn by_relation<'a, 'b>(rows: &'a [&'b Position]) -> impl Iterator<Item = &'a [&'b Position]> {
-    rows.chunk_by(|a, b| (&a.issuer, &a.owner) == (&b.issuer, &b.owner))
-}
-
-/// A position that no mandate covers.
+/// A need that no mandate covers.
 struct Uncovered<'a> {
-    position: &'a Position,
+    need: &'a Need<'a>,
     has_mandate: bool,
     /// The offset of the listing that showed it.
     as_of: Offset,
 }
 
 async fn uncovered<'a>(
-    rows: &[&'a Position],
-    list: impl AsyncFn(&Position) -> Result<AsOf<Vec<MandateStatus>>, Problem>,
+    rows: &'a [Need<'a>],
+    list: impl AsyncFn(&Need) -> Result<AsOf<Vec<MandateStatus>>, Problem>,
 ) -> Result<Vec<Uncovered<'a>>, Problem> {
-    let bar = progress("checking consent", rows.len());
-    let of_relation = async |rows: &[&'a Position]| {
+    let bar = progress("checking consent", rows.iter().map(|it| it.positions).sum());
+    let of_relation = async |rows: &'a [Need<'a>]| {
         let AsOf { offset: as_of, value: listed } =
-            once_there_is_room(async || list(rows[0]).await).await?;
+            once_there_is_room(async || list(&rows[0]).await).await?;
         let each =
             listed.iter().flat_map(|it| it.mandate.instruments.iter().map(move |name| (name, it)));
         let mandates = BTreeMap::from_iter(each);
-        bar.inc(rows.len() as u64);
-        let found = rows.iter().map(|it| (*it, mandates.get(&it.instrument)));
+        bar.inc(rows.iter().map(|it| it.positions as u64).sum());
+        let found = rows.iter().map(|it| (it, mandates.get(&it.first.instrument)));
         let lacking =
             found.filter(|(it, mandate)| !mandate.is_some_and(|mandate| covers(mandate, it)));
-        Ok(Vec::from_iter(lacking.map(|(position, mandate)| Uncovered {
-            position,
+        Ok(Vec::from_iter(lacking.map(|(need, mandate)| Uncovered {
+            need,
             has_mandate: mandate.is_some(),
             as_of,
         })))
     };
-    let relations = by_relation(rows).filter(|it| it[0].owner != it[0].issuer);
+    let relations = rows.chunk_by(|a, b| (a.issuer(), a.owner()) == (b.issuer(), b.owner()));
+    let relations = relations.filter(|it| it[0].owner() != it[0].issuer());
     stream::iter(relations).map(&of_relation).buffered(CALLS_AT_ONCE).try_concat().await
 }
 
-/// A mandate under which the position has already been issued needs no room for it again.
-fn covers(MandateStatus { mandate, used, is_frozen }: &MandateStatus, position: &Position) -> bool {
+/// A mandate under which positions have already been issued needs no room for them again.
+fn covers(MandateStatus { mandate, used, is_frozen }: &MandateStatus, need: &Need) -> bool {
     let MandateTerms { rights, limit, total_limit, .. } = mandate.terms;
-    let (amount, received) = (position.amount.into(), used.map_or(0, |it| u128::from(it.received)));
-    let total = if received == amount { amount } else { amount + received };
+    let (amount, received) = (need.amount.into(), used.map_or(0, |it| u128::from(it.received)));
+    let is_issued = received == amount || need.positions > 1 && received < amount;
+    let total = if is_issued { amount } else { amount + received };
     !is_frozen
         && rights.include(Right::Receive)
-        && position.amount <= limit
+        && need.amount <= limit
         && total_limit.is_none_or(|it| total <= it.into())
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use client::{Client, Holdings};
 use futures::{StreamExt, TryStreamExt, stream};
-use ledger::{Leg, LegKind, MAX_LEGS, Party, Problem};
+use ledger::{Leg, LegKind, MAX_LEGS, Party, Posting, Problem};
 
 use super::positions::{Position, Positions};
 use super::series::Series;
@@ -98,7 +98,7 @@ async fn recognise_earlier_runs(
         stream::iter(in_doubt).map(|it| it.0.issued(client)).buffer_unordered(CALLS_AT_ONCE / 8);
     while let Some(legs) = issued.try_next().await? {
         for leg in legs {
-            let key = (&leg.sender, &leg.receiver, &leg.instrument);
+            let key = (&leg.sender, &leg.account_name(Posting::Credit), &leg.instrument);
             if let Ok(place) = rows.binary_search_by(|it| it.key().cmp(&key))
                 && leg == leg_of(&rows[place])
             {
@@ -114,7 +114,7 @@ fn issuers(rows: &[Position]) -> impl Iterator<Item = &Party> {
 }
 
 fn leg_of(Position { issuer, owner, instrument, amount, .. }: &Position) -> Leg {
-    let transfer = Leg::transfer(issuer.clone(), owner.clone(), instrument.clone(), *amount);
+    let transfer = Leg::between(issuer.clone().into(), owner.clone(), instrument.clone(), *amount);
     Leg { kind: LegKind::Issue { contracts: 1 }, ..transfer }
 }
 

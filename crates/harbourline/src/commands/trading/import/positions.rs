@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use client::Client;
 use input::csv::{Column, CsvError, CsvFile, Shape};
 use input::number::{self, BadNumber, DecimalMark};
-use ledger::{Amount, Instrument, Isin, Party};
+use ledger::{AccountName, Amount, Instrument, Isin, Party};
 use seal::Directory;
 
 use crate::failure::Failure;
@@ -31,14 +31,14 @@ fn shape(rows: Option<u64>) -> Shape {
 
 pub struct Position {
     pub issuer: Party,
-    pub owner: Party,
+    pub owner: AccountName,
     pub instrument: Instrument,
     pub amount: Amount,
     pub line: u64,
 }
 
 impl Position {
-    pub fn key(&self) -> (&Party, &Party, &Instrument) {
+    pub fn key(&self) -> (&Party, &AccountName, &Instrument) {
         (&self.issuer, &self.owner, &self.instrument)
     }
 }
@@ -51,7 +51,7 @@ pub struct Positions {
 
 /// A row as the file has it.
 struct Row {
-    owner: Party,
+    owner: AccountName,
     instrument: Option<Instrument>,
     isin: Option<Isin>,
     amount: String,
@@ -118,7 +118,7 @@ impl Names<'_> {
     fn position(&self, row: Row) -> Result<Option<Position>, String> {
         let Row { owner, instrument, isin, amount, line } = row;
         let instrument = self.instrument(instrument, isin)?;
-        self.directory.host(&owner).map_err(|it| it.message)?;
+        self.directory.host(&owner.party).map_err(|it| it.message)?;
         let issuer = self.directory.issuer(&instrument).map_err(|it| it.message)?;
         let decimals = self.directory.details.decimals(&instrument).get();
         let read = if self.is_in_units { number::count } else { number::units };
