@@ -1,5 +1,6 @@
 //! Between the API's messages and the ledger's types, in both directions.
 
+mod accounts;
 mod controls;
 mod holdings;
 mod instructions;

@@ -68,6 +68,7 @@ fn grpc_code(code: Code) -> tonic::Code {
         Code::UnknownParty
         | Code::UnknownInstrument
         | Code::UnknownInstruction
+        | Code::UnknownAccount
         | Code::UnknownOffer => Grpc::NotFound,
         Code::Unauthenticated => Grpc::Unauthenticated,
         Code::PermissionDenied | Code::NotIssuer => Grpc::PermissionDenied,

@@ -31,6 +31,7 @@
 //! aborts is no failure of the call, but an outcome. Once any try of a call may have taken effect, the
 //! call fails with `UNAVAILABLE`, whatever its last try met, and the message has the id and the expiry.
 
+mod accounts;
 mod amend;
 mod cached;
 mod client;
@@ -54,6 +55,7 @@ mod selection;
 mod trades;
 
 pub use crate::amend::new_change_id;
+pub use accounts::AccountPages;
 pub use api::ReadAt;
 pub use client::Client;
 pub use clock::DEFAULT_LIFETIME;

@@ -245,13 +245,19 @@ pub enum Obstacle {
     SideCancelled,
     /// The log has been resumed since the party last gave it.
     Frozen,
+    /// One of the party's own accounts is closed, or is frozen in this instrument. It is never said of another party.
+    Account(crate::Account),
 }
 
 impl Obstacle {
+    /// A freeze of an account is a private one.
     pub fn is_suspension(&self) -> bool {
         matches!(
             self,
-            Self::InstrumentSuspended(_) | Self::PartySuspended(_) | Self::NodeSuspended(_)
+            Self::InstrumentSuspended(_)
+                | Self::PartySuspended(_)
+                | Self::NodeSuspended(_)
+                | Self::Account(_)
         )
     }
 
@@ -271,6 +277,14 @@ impl fmt::Display for Obstacle {
             Self::SideCancelled => write!(f, "another side, which has cancelled"),
             Self::Frozen => {
                 write!(f, "its party to give it again, as the resumed log has frozen it")
+            }
+            Self::Account(it) => {
+                write!(
+                    f,
+                    "its account {}, which is frozen or closed for {}",
+                    it.name(),
+                    it.instrument
+                )
             }
             Self::Funds(instrument) => write!(f, "its own {instrument}"),
             Self::Node(Some(party)) => write!(f, "the node of {party}"),

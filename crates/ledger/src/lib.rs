@@ -4,6 +4,7 @@
 //! sequencer nor the mediator depends on this crate, so neither can so much as name a contract.
 
 mod account;
+mod account_state;
 mod amount;
 mod calendar;
 mod contract;
@@ -22,6 +23,7 @@ mod trade;
 mod when;
 
 pub use account::{Account, Posting, SubAccounts};
+pub use account_state::{AccountChange, AccountScope, AccountSetting, AccountState, AccountStatus};
 pub use amount::Amount;
 pub use calendar::{BusinessDay, Calendar, Hours, MAX_BUSINESS_DAYS, Window};
 pub use contract::{

@@ -58,6 +58,8 @@ codes! {
     InvalidReceipt "INVALID_RECEIPT" false "Do not rely on it. If it is newer than your public keys, fetch those again.",
     UnknownInstruction "UNKNOWN_INSTRUCTION" false "Check the coordinator and the id. An instruction is known once `Instruct` has answered.",
     UnknownOffer "UNKNOWN_OFFER" false "Check the party and the reference. An offer is known once `MakeOffer` has answered.",
+    UnknownAccount "UNKNOWN_ACCOUNT" false "Check the name against the party's accounts. A sub-account is known once `SetAccount` has opened it.",
+    AccountNotEmpty "ACCOUNT_NOT_EMPTY" false "Move or redeem all that it holds, and then close it.",
     TooLate "TOO_LATE" false "Read the instruction's status to see how it ends.",
     Cancelled "CANCELLED" false "Instruct under a new id.",
     InvalidProfile "INVALID_PROFILE" false "Correct the client's profile, or ask the node's operator for a new one.",

@@ -186,7 +186,6 @@ impl Leg {
     /// The rules for a leg of an instrument that `issuer` issues.
     pub fn check(&self, issuer: &Party) -> Result<(), Problem> {
         let broken = match (self.kind, &self.lot) {
-            _ if !self.sub_accounts.is_empty() => "No sub-account can be opened yet",
             (LegKind::Issue { .. }, _) if self.sender != *issuer => "Only the issuer can issue",
             (LegKind::Redeem, _) if self.receiver != *issuer => "Only the issuer can redeem",
             (LegKind::Issue { .. }, _) if self.sub_accounts.sender.is_some() => {

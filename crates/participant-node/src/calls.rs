@@ -140,8 +140,10 @@ impl Shared {
             Code::LogResumed => self.ask(|it| Ok(it.context().ticket() == ticket)).unwrap_or(true),
             _ => self.directory_size() != directory_size,
         };
-        let may_lag = matches!(problem.code, Code::UnknownParty | Code::UnknownInstrument)
-            || problem.code == Code::LogResumed && ticket.is_some();
+        let may_lag = matches!(
+            problem.code,
+            Code::UnknownParty | Code::UnknownInstrument | Code::UnknownAccount
+        ) || problem.code == Code::LogResumed && ticket.is_some();
         if !may_lag {
             return problem;
         }

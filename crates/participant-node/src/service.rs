@@ -3,6 +3,7 @@
 //! Each is answered by the function of the same name in one of the modules here, which checks what
 //! the token allows, parses the request, and takes it to the ledger snapshot.
 
+mod accounts;
 mod announcements;
 mod changes;
 mod consortium;
@@ -437,6 +438,31 @@ impl Ledger for Service {
         request: Request<v1::ListMandatesRequest>,
     ) -> Reply<v1::ListMandatesResponse> {
         self.answer(request, mandates::list_mandates).await
+    }
+
+    async fn set_account(
+        &self,
+        request: Request<v1::SetAccountRequest>,
+    ) -> Reply<v1::SetAccountResponse> {
+        let request = with_purpose(request, |it| match it.state() {
+            v1::account_status::State::Frozen => Purpose::Retraction,
+            _ => Purpose::Change,
+        });
+        self.change(request, accounts::set_account).await
+    }
+
+    async fn list_accounts(
+        &self,
+        request: Request<v1::ListAccountsRequest>,
+    ) -> Reply<v1::ListAccountsResponse> {
+        self.answer(request, accounts::list_accounts).await
+    }
+
+    async fn list_account_changes(
+        &self,
+        request: Request<v1::ListAccountChangesRequest>,
+    ) -> Reply<v1::ListAccountChangesResponse> {
+        self.answer(request, accounts::list_account_changes).await
     }
 
     async fn get_balances(

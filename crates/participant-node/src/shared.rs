@@ -312,7 +312,8 @@ impl Shared {
 
     /// A directory only grows, so this tells whether it has changed. Zero unless the node is serving.
     pub fn directory_size(&self) -> usize {
-        self.serving.read().as_ref().map_or(0, |serving| serving.state.context().directory.size())
+        let context = self.serving.read().as_ref().map(|serving| serving.state.context());
+        context.map_or(0, |it| it.directory.size() + it.accounts_opened)
     }
 
     /// For the times that a client gives.

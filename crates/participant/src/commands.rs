@@ -9,6 +9,7 @@
 //! The shell and the simulator both drive these. Each polls a command at first, whenever its topic
 //! is touched, and when the time that the last poll gave has passed.
 
+mod accounts;
 mod amendment;
 mod announce;
 mod barrier;
@@ -25,6 +26,7 @@ use ledger::{Code, Offset, Problem};
 use rand::CryptoRng;
 use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Work};
 
+pub use self::accounts::SetAccount;
 pub use self::amendment::Amend;
 pub use self::announce::Announce;
 pub use self::barrier::ReadBarrier;

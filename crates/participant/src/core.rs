@@ -19,6 +19,7 @@
 //! **Why a trade is final everywhere or nowhere:** all of its recipients read the same verdict at
 //! the same timestamp, or all read past the same deadline without one.
 
+mod accounts;
 pub(crate) mod calendar;
 mod consequence;
 pub(crate) mod instruction;
@@ -166,6 +167,7 @@ impl Participant {
         let StoredDirectory { directory, names } = StoredDirectory::open(&*db, &backing)?;
         let funds = Funds::load(&*db, position.offset)?;
         let may_have_high_needs = HIGH_NEEDS.with_prefix(&*db, &()).next().transpose()?.is_some();
+        let has_account_states = crate::accounts::has_states(&*db)?;
         let last_theft = LAST_THEFT.get(&*db, &())?;
         let instructions = Instructions::load(&*db, position.offset)?;
         let findings = Findings::load(&*db, position.offset)?;
@@ -183,6 +185,8 @@ impl Participant {
                 replica: 0,
                 earmarks: instructions.scheduler.waitlists.earmarks.clone(),
                 may_have_high_needs,
+                has_account_states,
+                accounts_opened: 0,
             },
             position,
             new_epochs: None,

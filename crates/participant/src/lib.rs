@@ -12,6 +12,8 @@
 //!
 //! A client's call never touches the state. It goes out to the log, and counts when it comes back.
 
+mod account_notice;
+mod accounts;
 pub mod clock;
 mod commands;
 mod core;
@@ -32,9 +34,10 @@ mod sweep;
 mod topic;
 pub mod warm_up;
 
+pub use account_notice::{AccountNotice, SentScope, SettingIds};
 pub use commands::{
     Amend, Announce, Cancellation, ChangeMandates, ChangeOffer, Command, MAX_STANDSTILL, MakeOffer,
-    Node, PendingCommand, Poll, ReadBarrier, Step, SubmitCommand,
+    Node, PendingCommand, Poll, ReadBarrier, SetAccount, Step, SubmitCommand,
 };
 pub use inspect::Inspection;
 pub use legacy::missed::{Consent, Retraction};

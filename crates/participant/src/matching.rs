@@ -271,7 +271,8 @@ impl MatchState {
     ) -> Result<Assessment, StoreError> {
         let mut obstacles = self.disagreements();
         let named = self.named();
-        let suspensions = self.suspensions(&named, context);
+        let mut suspensions = self.suspensions(&named, context);
+        suspensions.extend(crate::accounts::obstacles(db, context, &self.case.0, self.legs())?);
         let mut restraints = self.restraints(context, now);
         if crate::freeze::has_instruction(db, context, &self.case, &self.life)? {
             restraints.obstacles.insert(0, Obstacle::Frozen);

@@ -284,6 +284,8 @@ pub enum Notice {
         term: Term,
         controls: Controls,
     },
+    /// Each kind says who sends it to whom.
+    Accounts(Box<crate::AccountNotice>),
 }
 
 /// What a party gives again after a resumption. A mandate is simply granted again.

@@ -12,6 +12,8 @@ pub enum Topic {
     Offer(Party, Reference),
     /// Of this grantor.
     Mandates(Party),
+    /// The settings of accounts that this party has made.
+    Accounts(Party),
     /// A read barrier that is about no trade.
     Barrier,
     /// It is time for every stream to say how far the node has read. The shell raises it.

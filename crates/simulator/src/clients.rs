@@ -285,7 +285,7 @@ impl Clients {
                     self.advance_calls(env, nodes, |call| call.waits_for(process, deal))?;
                 }
                 Topic::Mandates(_) => self.mandates.advance(env, nodes)?,
-                Topic::Offer(..) => {}
+                Topic::Offer(..) | Topic::Accounts(_) => {}
                 Topic::Updates(_) | Topic::Instructions(_) | Topic::Barrier | Topic::Heartbeat => {}
             }
         }

@@ -10,6 +10,7 @@
 //! | `registrar` | `BOND` |
 //! | `mallory`, whose keys a [`Hostile`] has | `JUNK` |
 
+mod accounts;
 mod business;
 mod doors;
 mod offers;
@@ -39,6 +40,7 @@ use stream::{
     Timestamp, Work,
 };
 
+pub use self::accounts::{account, setting};
 pub use self::business::{key, legs, party, trade};
 use self::doors::{Door, Doors};
 pub use self::offers::offer;

@@ -181,11 +181,13 @@ impl From<Obstacle> for v1::Obstacle {
     fn from(obstacle: Obstacle) -> Self {
         let text = obstacle.to_string();
         let until = if let Obstacle::Date(from) = obstacle { from.0 } else { 0 };
+        let account = if let Obstacle::Account(it) = &obstacle { Some(it.name()) } else { None };
         let (kind, party, instrument) = match obstacle {
             Obstacle::NotInstructed(party) => (Kind::NotInstructed, Some(party), None),
             Obstacle::InstructedOtherwise(party) => (Kind::InstructedOtherwise, Some(party), None),
             Obstacle::CancelledBy(party) => (Kind::Cancelled, Some(party), None),
             Obstacle::Frozen => (Kind::Frozen, None, None),
+            Obstacle::Account(it) => (Kind::Frozen, None, Some(it.instrument)),
             Obstacle::SideCancelled => (Kind::SideCancelled, None, None),
             Obstacle::Funds(instrument) => (Kind::Funds, None, Some(instrument)),
             Obstacle::Node(party) => (Kind::Node, party, None),
@@ -204,6 +206,7 @@ impl From<Obstacle> for v1::Obstacle {
             kind: kind.into(),
             party: or_empty(party),
             instrument: or_empty(instrument),
+            account: or_empty(account),
             text,
             until,
         }
@@ -218,7 +221,12 @@ impl TryFrom<v1::Obstacle> for Obstacle {
             Kind::NotInstructed => Self::NotInstructed(obstacle.party.parse()?),
             Kind::InstructedOtherwise => Self::InstructedOtherwise(obstacle.party.parse()?),
             Kind::Cancelled => Self::CancelledBy(obstacle.party.parse()?),
-            Kind::Frozen => Self::Frozen,
+            Kind::Frozen => match optional(&obstacle.account)? {
+                Some(name) => {
+                    Self::Account(ledger::Account::named(name, obstacle.instrument.parse()?))
+                }
+                None => Self::Frozen,
+            },
             Kind::SideCancelled => Self::SideCancelled,
             Kind::Funds => Self::Funds(obstacle.instrument.parse()?),
             Kind::Node => Self::Node(optional(&obstacle.party)?),

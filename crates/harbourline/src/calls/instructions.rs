@@ -206,6 +206,7 @@ fn obstacle_json(obstacle: &Obstacle) -> Value {
         Obstacle::NotInstructed(party) => ("not_instructed", Some(party), None),
         Obstacle::InstructedOtherwise(party) => ("instructed_otherwise", Some(party), None),
         Obstacle::Frozen => ("frozen", None, None),
+        Obstacle::Account(it) => ("frozen", None, Some(&it.instrument)),
         Obstacle::SideCancelled => ("side_cancelled", None, None),
         Obstacle::CancelledBy(party) => ("cancelled", Some(party), None),
         Obstacle::Funds(instrument) => ("funds", None, Some(instrument)),
@@ -221,7 +222,11 @@ fn obstacle_json(obstacle: &Obstacle) -> Value {
         Obstacle::Hold(party) => ("hold", Some(party), None),
         Obstacle::CancelRequested(party) => ("cancel_requested", Some(party), None),
     };
-    json!({ "kind": kind, "party": party, "instrument": instrument, "text": obstacle.to_string() })
+    let mut json = json!({ "kind": kind, "party": party, "instrument": instrument, "text": obstacle.to_string() });
+    if let Obstacle::Account(it) = obstacle {
+        json["account"] = json!(it.name());
+    }
+    json
 }
 
 fn attempt_json(Attempt { requested_at, outcome }: &Attempt, trade_id: &TradeId) -> Value {

@@ -1,5 +1,6 @@
 //! Handing orders to a party's own node.
 
+mod accounts;
 mod coordinate;
 mod import;
 mod instruct;
@@ -41,6 +42,8 @@ pub enum Command {
     Instructions(instructions::Arguments),
     /// Grant, revoke or list another party's right to submit your trades
     Mandate(mandate::Arguments),
+    /// Open, freeze, close or list accounts
+    Accounts(accounts::Arguments),
 }
 
 impl Command {
@@ -56,6 +59,7 @@ impl Command {
             Self::Instruct(arguments) => instruct::run(arguments, output),
             Self::Coordinate(arguments) => coordinate::run(arguments, output),
             Self::Instructions(arguments) => instructions::run(arguments, output),
+            Self::Accounts(arguments) => accounts::run(arguments, output),
             Self::Mandate(arguments) => mandate::run(arguments, output),
         }
     }

@@ -148,6 +148,7 @@ impl Described {
         let code = |obstacle: &Obstacle| match obstacle {
             Obstacle::Funds(it) if *it == offer.terms.instrument => Some("LACK"),
             Obstacle::Funds(_) => Some("MONY"),
+            Obstacle::Account(_) => Some("BLOC"),
             Obstacle::Hold(party) if *party != self.own.party => Some("PRCY"),
             Obstacle::Date(_) | Obstacle::Closed => Some(if is_failing { "CYCL" } else { "FUTU" }),
             _ => obstacle.is_suspension().then_some("PRSY"),

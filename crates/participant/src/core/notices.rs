@@ -94,6 +94,7 @@ fn feature_of(notice: &Notice) -> Option<Feature> {
         Notice::BriefCoordination { .. }
         | Notice::CoordinationUntil { .. }
         | Notice::Side(_)
+        | Notice::Accounts(_)
         | Notice::Recheck { .. } => Feature::LiveRules,
         _ => return None,
     })
@@ -266,6 +267,9 @@ impl Step<'_> {
                 }
                 Notice::Netting(notice) => {
                     self.instructions.scheduler.netting.on_notice(notice, delivery, self.context)
+                }
+                Notice::Accounts(notice) if notices.len() == 1 => {
+                    self.on_account_notice(notice, delivery)?
                 }
                 Notice::Offer(notice) => self.on_offer_notice(notice, delivery)?,
                 other => self.questions.extend(Question::of(other, delivery, self.context)),

@@ -7,6 +7,7 @@
 //! | a notice that is copied to its sender | `mandates.rs` |
 //! | any other notice | `notices.rs`, and from there `instruction/life_cycle.rs`, `contributions.rs`, `allegements.rs` and `reminders.rs` |
 //! | a notice about an offer | `offer/life_cycle.rs`, and from there `advices.rs` and `parts.rs` |
+//! | a notice about an account's state | `accounts.rs` |
 //! | the end of an instruction's time | `expiries.rs`, and `shared_expiry.rs` for the others that need it |
 //! | the leader's mark of an overload | `overload.rs`, beside the core |
 //! | the record of a resumption | `registry.rs`, and then `resumption.rs` |

@@ -252,6 +252,7 @@ pub fn may_release_at_once(
     Ok(!term.retries()
         || !controls.is_held
             && context.calendar().allows(window, now)
+            && crate::accounts::obstacles(db, context, &side.party, side.legs.iter())?.is_empty()
             && uncovered(db, context, needs(), (&newest, None), now)?.is_empty()
             && context.earmarks.clash(db, needs())?.is_none()
             && context.earmarks.saved_from(controls.priority, needs()).is_none())

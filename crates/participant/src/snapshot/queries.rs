@@ -1,5 +1,6 @@
 //! The calls that only read: holdings, history, instructions and receipts.
 
+mod accounts;
 pub(crate) mod dates;
 pub(crate) mod history;
 pub(crate) mod holdings;

@@ -1,5 +1,6 @@
 //! The calls that send something to the log, and the submissions that are made for them.
 
+mod accounts;
 pub mod admission;
 pub(crate) mod amend;
 pub(crate) mod cancel;

@@ -32,6 +32,10 @@ pub struct Context {
     pub(crate) earmarks: Arc<Earmarks>,
     /// If this is false, no instruction here has a high priority, and the others need not look for one.
     pub(crate) may_have_high_needs: bool,
+    /// If this is false, no account here has had its state set, and a leg between main accounts need not look for one.
+    pub(crate) has_account_states: bool,
+    /// How many sub-accounts the core has opened since it was loaded. No vote depends on it.
+    pub accounts_opened: usize,
 }
 
 impl Context {
@@ -61,6 +65,7 @@ impl Context {
         Arc::ptr_eq(&self.keyring, &other.keyring)
             && Arc::ptr_eq(&self.directory, &other.directory)
             && self.may_have_high_needs == other.may_have_high_needs
+            && self.has_account_states == other.has_account_states
     }
 
     pub(crate) fn replica_count(&self) -> usize {

@@ -3,6 +3,7 @@
 //! Each constant is the typed accessor of one [table](Table), and no other code knows how its rows are kept.
 //! A new table takes a constant with a free tag here, and the type of its rows goes in a module below.
 
+mod account_states;
 mod accounts;
 mod controls;
 mod directory;
@@ -25,7 +26,7 @@ use base::version::Protocol;
 use bytes::Bytes;
 use commit::Roster;
 use ledger::{
-    Account, AccountName, Bic, Deadline, Instruction, InstructionChange, Instrument,
+    Account, AccountChange, AccountName, Bic, Deadline, Instruction, InstructionChange, Instrument,
     InstrumentDetails, Isin, Leg, LotLabel, LotName, MandateTerms, OfferStatus, Offset, Party,
     Reference, Term, TradeKey,
 };
@@ -35,6 +36,7 @@ use store::progress::{OWN_ROWS, Periods};
 use store::{Read, StoreError, Transaction};
 use stream::{DedupKey, EpochHistory, MemberId, Position};
 
+pub use self::account_states::{AccountReview, SettingRecord, StateRecord};
 pub use self::accounts::{Holding, Lot, Pooled, Span, Total, Undo};
 pub use self::controls::{
     Chance, Contention, ControlRecord, HighNeeds, Lane, Rank, Retiming, RetimingPlace, Seniority,
@@ -160,6 +162,20 @@ pub const UNDO: Table<(Account, Offset), Undo> = Table::new(b'b');
 pub const FIRST_USES: Table<Account, Offset> = Table::new(0xde);
 /// Every label ever issued, at the issuer's node.
 pub const LOT_LABELS: Table<(Instrument, LotLabel), ()> = Table::new(b'l');
+
+/// What the parties here have set their accounts to. Without a row, a main account is open, and any other unopened.
+pub const ACCOUNT_STATES: Table<AccountName, StateRecord> = Table::new(0x88);
+/// What issuers have set holdings to, at the issuer's node and the owner's.
+pub const HOLDING_STATES: Table<Account, StateRecord> = Table::new(0x89);
+/// When its issuer first set any holding of an instrument, or last opened all of them. Only the issuer's node has it.
+pub const SUPERVISED_SINCE: Table<Instrument, Offset> = Table::new(0x8a);
+/// The holdings whose states their owners' nodes have yet to be told.
+pub const UNTOLD_STATES: Table<(MemberId, Account), ()> = Table::new(0x8b);
+/// The settings that have been taken, by a hash of party and id. None is ever pruned, since a copy may come at any time.
+pub const SETTINGS: Table<DedupKey, SettingRecord> = Table::new(0x8c);
+/// Each party's history of those states. None is ever pruned.
+pub const ACCOUNT_CHANGES: Table<(Party, Offset), AccountChange> = Table::new(0x8d);
+pub const ACCOUNT_REVIEW: Table<(), AccountReview> = Table::new(0x8e);
 
 /// By grantor, grantee and instrument, at the grantor's node and the issuer's.
 pub const MANDATES: Table<MandateKey, MandateTerms> = Table::new(b'm');

@@ -33,7 +33,7 @@ pub fn key(text: &str) -> TradeKey {
     TradeKey { submitter: parse(submitter), id: parse(id) }
 }
 
-/// As in `a pays b 10 EUR, b pays a 5 BOND as L1, mint issues c 3 EUR, c surrenders mint 3 EUR`.
+/// As in `a pays b/c7 10 EUR, b pays a 5 BOND as L1, mint issues c 3 EUR, c surrenders mint 3 EUR`.
 pub fn legs(text: &str) -> Vec<Leg> {
     let leg = |text: &str| {
         let (text, lot) = text.split_once(" as ").map_or((text, None), |(a, b)| (a, Some(b)));
@@ -48,7 +48,7 @@ pub fn legs(text: &str) -> Vec<Leg> {
             _ => panic!("`{verb}` is not a kind of leg"),
         };
         let amount = Amount::new(parse(amount)).expect("a valid amount");
-        let leg = Leg::transfer(parse(sender), parse(receiver), parse(instrument), amount);
+        let leg = Leg::between(parse(sender), parse(receiver), parse(instrument), amount);
         Leg { kind, lot: lot.map(parse), ..leg }
     };
     text.split(", ").map(leg).collect()
@@ -276,11 +276,16 @@ impl Stage {
     pub fn fund(&mut self, owner: &str, what: &str) {
         let instrument = parse(what.split(' ').nth(1).expect("an amount and an instrument"));
         let issuer = self.registry.directory.issuer(&instrument).expect("it is listed").clone();
-        self.trust(owner, issuer.as_str(), Amount::MAX);
+        let holder = super::account(owner).party;
+        self.trust(holder.as_str(), issuer.as_str(), Amount::MAX);
         let name = format!("{issuer}/issue-{}", self.log.len());
         self.submit(&trade(&name, &format!("{issuer} issues {owner} {what}")))
             .expect("it is taken");
-        assert_eq!(self.outcome(owner, &name), Some(Outcome::Committed), "{owner} is not funded");
+        assert_eq!(
+            self.outcome(holder.as_str(), &name),
+            Some(Outcome::Committed),
+            "{owner} is not funded"
+        );
     }
 
     pub fn state(&self, asker: &str, name: &str) -> Result<TradeState, Problem> {
@@ -319,12 +324,13 @@ impl Stage {
 
     /// Lots included, as `witness` has it: the owner or the issuer.
     pub fn balance(&self, owner: &str, instrument: &str, witness: &str) -> u64 {
-        let (instrument, as_issuer) = (Some(parse(instrument)), witness != owner);
+        let owner = super::account(owner);
+        let (instrument, as_issuer) = (Some(parse(instrument)), owner.party != party(witness));
         let holdings = Holdings { party: party(witness), instrument, as_issuer, account: None };
         let balances =
             self.ask(&holdings.party, |snapshot| snapshot.balances(&holdings, snapshot.offset()));
         let balances = balances.expect("the node answers").into_iter();
-        let owned = balances.filter(|balance| balance.owner == party(owner));
+        let owned = balances.filter(|balance| balance.owner == owner);
         owned.map(|balance| balance.amount + balance.amount_in_lots).sum()
     }
 }

@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use ledger::{
-    Amendment, Amount, Offer, OfferDirection, OfferFilter, OfferStatus, OfferTerms, Offset, Problem,
+    Amendment, Amount, Offer, OfferDirection, OfferFilter, OfferStatus, OfferTerms, Offset,
+    Particulars, Problem,
 };
 use participant::{
     ChangeOffer, Command, MakeOffer, OfferQuery, PendingCommand, Poll, Subscription,
 };
 
-use super::Stage;
 use super::business::{parse, party};
+use super::{Stage, account};
 
-/// As in `a delivers b 10 BOND for 95 EUR` or `b receives a 10 BOND`. It stands for the stage's first hour.
+/// As in `a delivers b 10 BOND for 95 EUR` or `b/c7 receives a 10 BOND`. It stands for the stage's first hour.
 pub fn offer(reference: &str, text: &str) -> Offer {
     let amount = |units| Amount::new(parse(units)).expect("a valid amount");
     let words = Vec::from_iter(text.split(' '));
@@ -23,15 +24,17 @@ pub fn offer(reference: &str, text: &str) -> Offer {
         [_, verb, _, _, _] => (None, verb),
         _ => panic!("`{text}` is not an offer"),
     };
+    let (own, theirs) = (account(words[0]), account(words[2]));
+    let (account, counterparty_account) = (own.sub_account, theirs.sub_account);
     let terms = OfferTerms {
-        particulars: Default::default(),
-        party: parse(words[0]),
+        particulars: Particulars { account, counterparty_account, ..Particulars::NONE },
+        party: own.party,
         direction: if direction == "delivers" {
             OfferDirection::Deliver
         } else {
             OfferDirection::Receive
         },
-        counterparty: parse(words[2]),
+        counterparty: theirs.party,
         quantity: amount(words[3]),
         instrument: parse(words[4]),
         cash,

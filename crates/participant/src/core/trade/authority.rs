@@ -10,11 +10,11 @@ use ledger::Sides;
 use seal::{Authority, SideTags};
 use store::Read;
 
-use crate::Context;
 use crate::core::Step;
 use crate::core::instruction::life_cycle::Claims;
 use crate::core::trade::confirm::{CheckError, Conditions};
 use crate::state::schema::{INSTRUCTIONS, LocalTrade, WITHDRAWALS};
+use crate::{Context, accounts};
 
 impl Step<'_> {
     /// It checks all but the mandates, which are [counted](Self::check_mandates) in the log's order.
@@ -43,6 +43,11 @@ impl Step<'_> {
                 if claims.is_postponed { Err(Reason::Postponed.into()) } else { Ok(()) }
             }
         }
+    }
+
+    /// It comes after every check of consent, so that a stranger learns nothing of an account.
+    pub(crate) fn check_accounts(&self, trade: &LocalTrade) -> Result<(), CheckError> {
+        accounts::objection(&self.db, self.context, trade)?.map_or(Ok(()), |it| Err(it.into()))
     }
 }
 

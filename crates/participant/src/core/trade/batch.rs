@@ -88,6 +88,7 @@ impl Step<'_> {
             }
             let claims = self.judge_in_batch(trade, &conditions.parties, &mut sides, now)?;
             self.check_authority(trade, &claims, &conditions)?;
+            self.check_accounts(trade)?;
         }
         if self.must_postpone_batch(&batch.trades, &sides, &opened.needs, now)? {
             return Err(Reason::Postponed.into());

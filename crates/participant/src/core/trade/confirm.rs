@@ -204,6 +204,7 @@ impl Step<'_> {
             Authority::Mandates => self.check_mandates(trade, request.timestamp)?,
             Authority::Instructions => Vec::new(),
         };
+        self.check_accounts(trade)?;
         let local_verdict = self.reserve(request.timestamp, Some(trade), &opened.needs)?;
         self.draw(&draws)?;
         pending.draws = draws;

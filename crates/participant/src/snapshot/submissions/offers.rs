@@ -11,11 +11,14 @@ use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
 use crate::state::schema::{OFFERS, OfferId, OfferKey, OfferRecord, Timing};
 
 impl LedgerSnapshot<'_> {
-    pub(crate) fn check_offer(&self, offer: &Offer) -> Result<(), Problem> {
+    pub(crate) fn check_offer(&self, offer: &Offer) -> Answer<()> {
         self.check_hosts(&offer.terms.party)?;
         offer.check()?;
         let legs = offer.terms.legs(0, offer.terms.quantity.get());
-        legs.iter().flatten().try_for_each(|leg| self.context.directory.confirmers(leg).map(drop))
+        legs.iter()
+            .flatten()
+            .try_for_each(|leg| self.context.directory.confirmers(leg).map(drop))?;
+        self.check_accounts(&offer.terms.party, legs.iter().flatten())
     }
 
     /// One submission carries a deliverer's offer, its advice and, if it is due and funded, its release.

@@ -10,7 +10,7 @@ use stream::{MemberId, Submission};
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
     EARLY_DEADLINES, INSTRUCTION_RECORDS, InstructionKey, LATE_DEADLINES, UNTOLD_CANCELLATIONS,
-    UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS,
+    UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS, UNTOLD_STATES,
 };
 use crate::state::table::{Key, Row, Table};
 use crate::{Notice, OfferNotice, SideRecord, SideState};
@@ -18,6 +18,7 @@ use crate::{Notice, OfferNotice, SideRecord, SideState};
 /// For each member, in one round.
 const MAX_CANCELLATIONS: Bound = Bound::window(16, 1);
 const MAX_EXPIRIES: Bound = Bound::window(256, 1);
+const MAX_STATES: Bound = Bound::window(16, 1);
 const MAX_REVOCATIONS: Bound = Bound::window(256, 1);
 
 /// A member, and the first of its rows.
@@ -66,6 +67,12 @@ impl LedgerSnapshot<'_> {
                 let other = (member != me && self.offset < until).then_some(member);
                 let notices = other.into_iter().chain([me]).map(|it| (it, notice.clone()));
                 reminders.push(self.notices(notices, &("expiry", row, since), Offset::MAX)?);
+            }
+        }
+        reminders.extend(self.next_page_of_review()?);
+        for (member, rows) in self.first_rows(&UNTOLD_STATES, MAX_STATES.get())? {
+            for (holding, ()) in rows {
+                reminders.extend(self.tell_state(member, holding)?);
             }
         }
         for notice in for_twins {

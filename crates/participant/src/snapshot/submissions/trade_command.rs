@@ -219,11 +219,12 @@ impl LedgerSnapshot<'_> {
         let is_current = sealed.is_current(self.context.keyring.roster(), &self.context.directory);
         let may_be_renumbered = sealed.resumptions.is_some_and(|it| it != self.context.numbering());
         let vouched = self.vouch(sealed).map_err(|it| if is_current { it } else { stale() });
-        let (request, Opened { header, terms, .. }) = vouched?;
+        let (request, Opened { header, terms, legs, .. }) = vouched?;
         if header.key.submitter != *submitter {
             let what = "The sealed trade names another submitter";
             return Err(Problem::new(Code::PermissionDenied, what).into());
         }
+        self.check_accounts(submitter, legs.iter().map(|(_, leg)| leg))?;
         let terms =
             terms.filter(|_| header.authority == Authority::Mandates).ok_or_else(unsound)?;
         Ok(TradeCommand::new(
@@ -257,6 +258,7 @@ impl LedgerSnapshot<'_> {
         for leg in &instruction.legs {
             self.context.directory.confirmers(leg)?;
         }
+        self.check_accounts(&instruction.party, &instruction.legs)?;
         for side in instruction.sides.iter().flat_map(|sides| &sides.parties) {
             self.context.directory.host(side)?;
         }

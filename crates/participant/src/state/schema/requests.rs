@@ -186,6 +186,12 @@ impl PendingRequest {
         }
     }
 
+    /// It has none if this node has rejected it.
+    pub(crate) fn legs_that_may_commit(&self) -> impl Iterator<Item = &Leg> {
+        let is_rejected = matches!(self.local_verdict, LocalVerdict::Rejected(_));
+        self.shown().0.iter().filter(move |_| !is_rejected).flat_map(LocalTrade::legs)
+    }
+
     /// Returns the trades whose ids it holds as a batch.
     pub(crate) fn held(&self) -> &[LocalTrade] {
         self.batch.as_ref().filter(|it| it.holds_ids).map_or(&[], |it| &it.trades)

@@ -1,0 +1,253 @@
+//! What the states of accounts allow. Votes, assessments and calls all ask here, and read only rows that the log changes.
+//!
+//! **Invariant: a node approves no debit of an account that it knows to be frozen, and no leg that names one of its own
+//! that is not open or frozen.** No trade commits without the owner's node and the issuer's, and each knows its own party's
+//! freezes from the offset at which they are sequenced. So a freeze needs no other node to take effect.
+//!
+//! **Invariant: no debit rests on an opening from before the last resumption.** The lost history may have had a freeze.
+//! So an account that its owner has ever set is frozen until the owner opens it again, and so is every holding of
+//! an instrument of which its issuer has ever set one. `models::accounts` checks the rule.
+
+use commit::Reason;
+use ledger::{
+    Account, AccountName, AccountScope, AccountSetting, AccountState, Code, Instrument, Leg,
+    Obstacle, Offset, Party, Posting, Problem,
+};
+use seal::Authority;
+use store::{Read, StoreError};
+
+use crate::state::change_rule::{self, Asked, Past, Verdict};
+use crate::state::schema::{
+    ACCOUNT_STATES, HOLDING_STATES, HOLDINGS, LocalTrade, SUPERVISED_SINCE, StateRecord,
+};
+use crate::{CallError, Context};
+
+/// Why this node must reject a trade, if its accounts rule it out. Ask only once its parties are known to have agreed.
+///
+/// An account that is not open looks like missing consent, and a freeze like a shortage.
+pub fn objection(
+    db: &dyn Read,
+    context: &Context,
+    trade: &LocalTrade,
+) -> Result<Option<Reason>, StoreError> {
+    let (is_under_mandates, mut is_frozen) = (trade.authority == Authority::Mandates, false);
+    for leg in trade.legs().filter(|leg| may_be_barred(context, leg)) {
+        // No mandate debits a sub-account.
+        if is_under_mandates
+            && leg.sub_accounts.sender.is_some()
+            && leg.sender != trade.key.submitter
+            && context.stores(&leg.sender, &leg.instrument)
+        {
+            return Ok(Some(Reason::NoMandate));
+        }
+        for posting in Posting::BOTH {
+            match bar(db, context, leg, posting)? {
+                None => {}
+                Some(AccountState::Frozen) => is_frozen = true,
+                Some(_) if is_under_mandates => return Ok(Some(Reason::NoMandate)),
+                Some(_) if trade.waits() => return Ok(Some(Reason::Postponed)),
+                Some(_) => return Ok(Some(Reason::InstructionMismatch)),
+            }
+        }
+    }
+    Ok(is_frozen.then_some(Reason::InsufficientFunds))
+}
+
+/// The party's own accounts for which its node would now reject these legs.
+pub fn obstacles<'a>(
+    db: &dyn Read,
+    context: &Context,
+    party: &Party,
+    legs: impl Iterator<Item = &'a Leg>,
+) -> Result<Vec<Obstacle>, StoreError> {
+    let mut found = Vec::new();
+    for leg in legs.filter(|leg| may_be_barred(context, leg)) {
+        for posting in Posting::BOTH.into_iter().filter(|it| leg.side(*it) == party) {
+            if bar(db, context, leg, posting)?.is_some() {
+                let obstacle = leg.account(posting).map(Obstacle::Account);
+                found.extend(obstacle.filter(|it| !found.contains(it)));
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// At a node that has never had an account's state set, a leg between main accounts costs only this test.
+#[inline]
+fn may_be_barred(context: &Context, leg: &Leg) -> bool {
+    context.has_account_states || !leg.sub_accounts.is_empty()
+}
+
+/// The state that rules out one end of a leg, as far as this node answers for it. Unopened counts as closed.
+fn bar(
+    db: &dyn Read,
+    context: &Context,
+    leg: &Leg,
+    posting: Posting,
+) -> Result<Option<AccountState>, StoreError> {
+    let Some(account) = leg.account(posting) else { return Ok(None) };
+    let state = match context.hosts(&account.owner) {
+        true => account_state(db, context, &account.name())?.unwrap_or(AccountState::Closed),
+        false => AccountState::Open,
+    };
+    let state = match (state, posting) {
+        (AccountState::Frozen, Posting::Credit) => AccountState::Open,
+        (AccountState::Open, Posting::Debit) => holding_state(db, context, &account)?,
+        _ => state,
+    };
+    Ok(Some(state).filter(|it| *it != AccountState::Open))
+}
+
+/// For an account of a party here. It is `None` if that has never been opened.
+pub fn account_state(
+    db: &dyn Read,
+    context: &Context,
+    name: &AccountName,
+) -> Result<Option<AccountState>, StoreError> {
+    let unset = name.sub_account.is_none().then_some(AccountState::Open);
+    Ok(ACCOUNT_STATES.get(db, name)?.map(|it| it.in_force(context)).or(unset))
+}
+
+impl StateRecord {
+    /// For a row of an owner's.
+    pub(crate) fn in_force(self, context: &Context) -> AccountState {
+        match self.state {
+            AccountState::Open if context.was_resumed_after(self.set_at) => AccountState::Frozen,
+            state => state,
+        }
+    }
+}
+
+/// As its issuer has set it. Only the issuer's node knows which instruments a resumption has frozen.
+pub fn holding_state(
+    db: &dyn Read,
+    context: &Context,
+    holding: &Account,
+) -> Result<AccountState, StoreError> {
+    Ok(match HOLDING_STATES.get(db, holding)? {
+        Some(it) if it.state == AccountState::Frozen || !context.was_resumed_after(it.set_at) => {
+            it.state
+        }
+        _ if awaits_issuer(db, context, &holding.instrument)? => AccountState::Frozen,
+        _ => AccountState::Open,
+    })
+}
+
+/// Whether a resumption has frozen the instrument's holdings, and its issuer has yet to open all of them.
+pub fn awaits_issuer(
+    db: &dyn Read,
+    context: &Context,
+    instrument: &Instrument,
+) -> Result<bool, StoreError> {
+    Ok(context.ticket().is_some()
+        && SUPERVISED_SINCE.get(db, instrument)?.is_some_and(|it| context.was_resumed_after(it)))
+}
+
+/// Returns the state to write, or `None` if the setting succeeds and alters nothing. It follows
+/// [the rule for changes](change_rule): only an opening must have seen what came before it.
+pub fn judge(
+    db: &dyn Read,
+    context: &Context,
+    setting: &AccountSetting,
+    as_of: Option<Offset>,
+) -> Result<Option<AccountState>, CallError> {
+    check(context, setting)?;
+    let (present, changed_at) = match &setting.scope {
+        AccountScope::Account(name) => {
+            (account_state(db, context, name)?, ACCOUNT_STATES.get(db, name)?.map(|it| it.set_at))
+        }
+        AccountScope::Holding(it) => {
+            (Some(holding_state(db, context, it)?), HOLDING_STATES.get(db, it)?.map(|it| it.set_at))
+        }
+        AccountScope::Instrument(it) => {
+            let is_open = !awaits_issuer(db, context, it)?;
+            (is_open.then_some(AccountState::Open), SUPERVISED_SINCE.get(db, it)?)
+        }
+    };
+    match (setting.state, present, &setting.scope) {
+        (AccountState::Open, ..) => {}
+        (_, None, _) => return Err(unknown(&setting.party).into()),
+        // A freeze lets no credit in that a closure keeps out.
+        (_, Some(AccountState::Closed), _) => return Ok(present),
+        (AccountState::Closed, _, AccountScope::Account(name)) if !is_empty(db, name)? => {
+            return Err(Problem::new(Code::AccountNotEmpty, "The account was not closed").into());
+        }
+        (state, ..) => return Ok(Some(state)),
+    }
+    let resumed_at = context.keyring.roster().last_resumption.map(|it| it.at);
+    // What only a resumption has frozen has no row, and has been changed all the same.
+    let changed_at = changed_at.or(resumed_at.filter(|_| present == Some(AccountState::Frozen)));
+    let is_met = present == Some(AccountState::Open);
+    let asked = Asked { as_of, if_revision: None, stops: false, insists: false, is_met };
+    match change_rule::judge(asked, Past { changed_at, revision: 0, resumed_at }) {
+        Verdict::Take => Ok(Some(AccountState::Open)),
+        Verdict::Met => Ok(None),
+        Verdict::Conflict => Err(unseen(as_of).into()),
+    }
+}
+
+/// All that needs no row.
+pub fn check(context: &Context, setting: &AccountSetting) -> Result<(), Problem> {
+    setting.check()?;
+    setting.scope.account().map(|it| context.directory.host(&it.party)).transpose()?;
+    let Some(instrument) = setting.scope.instrument() else { return Ok(()) };
+    let issuer = context.directory.issuer(instrument)?;
+    if issuer == setting.party {
+        return Ok(());
+    }
+    let message = format!(
+        "{instrument} is issued by {issuer}, which alone freezes and opens holdings of it. To set a whole \
+         account of your own, give no `instrument`."
+    );
+    Err(Problem { message, ..Code::NotIssuer.into() })
+}
+
+fn is_empty(db: &dyn Read, name: &AccountName) -> Result<bool, StoreError> {
+    for row in HOLDINGS.scan(db, HOLDINGS.keys_of_account(name)) {
+        let (_, holding) = row?;
+        if holding.pooled.contracts + holding.lots.contracts > 0 {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Whether a leg moves what the setting is about in a way that it rules out.
+pub fn rules_out(AccountSetting { scope, state, .. }: &AccountSetting, leg: &Leg) -> bool {
+    let postings: &[_] = match state {
+        AccountState::Open => &[],
+        AccountState::Frozen => &[Posting::Debit],
+        AccountState::Closed => &Posting::BOTH,
+    };
+    postings.iter().filter_map(|it| leg.account(*it)).any(|account| {
+        scope.account() == Some(account.name())
+            && scope.instrument().is_none_or(|it| *it == account.instrument)
+    })
+}
+
+/// The name is not echoed, since an error may be logged.
+pub fn unknown(party: &Party) -> Problem {
+    Problem::new(
+        Code::UnknownAccount,
+        format!("{party} has never opened a sub-account of that name"),
+    )
+}
+
+fn unseen(as_of: Option<Offset>) -> Problem {
+    let message = match as_of {
+        Some(_) => {
+            "The account has been frozen or closed after `as_of`, so it was not opened. List the accounts again before you decide."
+        }
+        None => {
+            "The account has been frozen or closed, so it was not opened. List the accounts, and give that listing's `offset` as `as_of`."
+        }
+    };
+    Problem { message: message.into(), ..Code::IdConflict.into() }
+}
+
+/// Whether the store has any row that could bar a leg between main accounts.
+pub fn has_states(db: &dyn Read) -> Result<bool, StoreError> {
+    Ok(ACCOUNT_STATES.with_prefix(db, &()).next().transpose()?.is_some()
+        || HOLDING_STATES.with_prefix(db, &()).next().transpose()?.is_some()
+        || SUPERVISED_SINCE.with_prefix(db, &()).next().transpose()?.is_some())
+}

@@ -1,0 +1,233 @@
+//! Opening, freezing and closing accounts, by [their rules](crate::accounts).
+//!
+//! **Invariant: a setting takes effect at most once, and the log alone decides whether it does.** So a late copy,
+//! at either twin, lifts no later freeze.
+//!
+//! **Invariant: the owner's node comes to know the state that an issuer last gave a holding.** The issuer's node keeps a row
+//! until the log shows that it has told that state, and the owner's takes only one that is later than its own.
+//!
+//! Votes go by the rows from the change's own offset. The waitlists, the books and the parties' streams are stored, so the
+//! open instructions are also looked at, a page at a time. One round serves all the changes that came before it.
+
+use base::Bound;
+use ledger::{
+    Account, AccountChange, AccountScope, AccountSetting, AccountState, Obstacle, Offset, Party,
+};
+use store::StoreError;
+use stream::{Delivery, MemberId};
+
+use crate::account_notice::{AccountNotice, SettingIds};
+use crate::core::Step;
+use crate::matching::MatchState;
+use crate::state::schema::{
+    ACCOUNT_CHANGES, ACCOUNT_REVIEW, ACCOUNT_STATES, AccountReview, EXPIRIES, HOLDING_STATES,
+    INSTRUCTION_RECORDS, InstructionKey, SETTINGS, SUPERVISED_SINCE, SettingRecord, StateRecord,
+    Timer, UNTOLD_STATES,
+};
+use crate::{CallError, Topic, accounts};
+
+/// Of the timers, of which each open instruction has one. The offsets in the streams depend on it.
+const PAGE: Bound = Bound::allowance(1024, 2);
+
+impl Step<'_> {
+    pub(super) fn on_account_notice(
+        &mut self,
+        notice: &AccountNotice,
+        Delivery { sender, timestamp: now, .. }: &Delivery,
+    ) -> Result<(), StoreError> {
+        let is_own = *sender == self.context.me();
+        match notice {
+            AccountNotice::Set { party, scope, state, as_of, ids, nonce }
+                if is_own && self.context.hosts(party) =>
+            {
+                let Some(scope) = scope.read() else { return Ok(()) };
+                let setting = AccountSetting { party: party.clone(), scope, state: *state };
+                self.effects.touched.push(Topic::Accounts(party.clone()));
+                match self.take_setting(&setting, *as_of, *ids, *now) {
+                    Ok(true) => Ok(()),
+                    Ok(false) | Err(CallError::Problem(_)) => self.pass_barrier(*nonce),
+                    Err(CallError::Store(error)) => Err(error),
+                }
+            }
+            AccountNotice::Told { holding, is_frozen, set_at } => {
+                let Some(AccountScope::Holding(holding)) = holding.read() else { return Ok(()) };
+                let state = if *is_frozen { AccountState::Frozen } else { AccountState::Open };
+                self.on_told_state(&holding, StateRecord { state, set_at: *set_at }, *sender, *now)
+            }
+            AccountNotice::Review if is_own => self.review_accounts(*now),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether its id is now used up.
+    fn take_setting(
+        &mut self,
+        setting: &AccountSetting,
+        as_of: Option<Offset>,
+        SettingIds { id, terms }: SettingIds,
+        now: Offset,
+    ) -> Result<bool, CallError> {
+        if SETTINGS.get(&self.db, &id)?.is_some() {
+            return Ok(true);
+        }
+        let state = accounts::judge(&self.db, self.context, setting, as_of)?;
+        let mut undecided =
+            self.funds.pending_requests.iter().flat_map(|it| it.legs_that_may_commit());
+        if setting.state == AccountState::Closed
+            && undecided.any(|leg| accounts::rules_out(setting, leg))
+        {
+            return Ok(false);
+        }
+        drop(undecided);
+        SETTINGS.insert(&mut self.db, &id, &SettingRecord { terms, at: now });
+        if let Some(state) = state {
+            self.set_state(setting, StateRecord { state, set_at: now })?;
+        }
+        Ok(true)
+    }
+
+    fn set_state(
+        &mut self,
+        AccountSetting { party, scope, .. }: &AccountSetting,
+        record @ StateRecord { state, set_at: now }: StateRecord,
+    ) -> Result<(), StoreError> {
+        self.context.has_account_states = true;
+        match scope {
+            AccountScope::Account(name) => {
+                let before = accounts::account_state(&self.db, self.context, name)?;
+                let stored = ACCOUNT_STATES.get(&self.db, name)?.map(|it| it.state);
+                ACCOUNT_STATES.put(&mut self.db, name, &record);
+                if before != Some(state) || stored.is_some_and(|it| it != state) {
+                    let change = AccountChange {
+                        offset: now,
+                        account: name.clone(),
+                        instrument: None,
+                        state,
+                    };
+                    ACCOUNT_CHANGES.put(&mut self.db, &(party.clone(), now), &change);
+                }
+                match before {
+                    Some(before) if before != state => self.begin_account_review(now),
+                    Some(_) => Ok(()),
+                    // No call can have named it yet.
+                    None => {
+                        self.context.accounts_opened += 1;
+                        Ok(())
+                    }
+                }
+            }
+            AccountScope::Holding(holding) => {
+                if SUPERVISED_SINCE.get(&self.db, &holding.instrument)?.is_none() {
+                    SUPERVISED_SINCE.insert(&mut self.db, &holding.instrument, &now);
+                }
+                if let Ok(host) = self.context.directory.host(&holding.owner)
+                    && host != self.context.me()
+                {
+                    UNTOLD_STATES.put(&mut self.db, &(host, holding.clone()), &());
+                    self.instructions.reminders.wake();
+                }
+                self.set_holding_state(holding, party, record, now)
+            }
+            AccountScope::Instrument(instrument) => {
+                SUPERVISED_SINCE.put(&mut self.db, instrument, &now);
+                self.begin_account_review(now)
+            }
+        }
+    }
+
+    fn on_told_state(
+        &mut self,
+        holding: &Account,
+        told: StateRecord,
+        sender: MemberId,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let directory = &self.context.directory;
+        let issuer = directory.issuer(&holding.instrument).ok();
+        let issuer = issuer.filter(|it| directory.is_hosted_by(it, sender));
+        let Some((issuer, host)) = issuer.zip(directory.host(&holding.owner).ok()) else {
+            return Ok(());
+        };
+        let known = HOLDING_STATES.get(&self.db, holding)?.map(|it| it.set_at);
+        if sender == self.context.me() {
+            if known == Some(told.set_at) {
+                UNTOLD_STATES.delete(&mut self.db, &(host, holding.clone()));
+                self.effects.touched.push(Topic::Accounts(issuer));
+            }
+            self.instructions.reminders.wake();
+        } else if host == self.context.me() && known < Some(told.set_at) {
+            self.context.has_account_states = true;
+            self.set_holding_state(holding, &issuer, told, now)?;
+        }
+        Ok(())
+    }
+
+    fn set_holding_state(
+        &mut self,
+        holding: &Account,
+        issuer: &Party,
+        record: StateRecord,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let before = accounts::holding_state(&self.db, self.context, holding)?;
+        let stored =
+            HOLDING_STATES.get(&self.db, holding)?.map_or(AccountState::Open, |it| it.state);
+        HOLDING_STATES.put(&mut self.db, holding, &record);
+        if [before, stored] == [record.state; 2] {
+            return Ok(());
+        }
+        let (account, instrument) = (holding.name(), Some(holding.instrument.clone()));
+        let change = AccountChange { offset: now, account, instrument, state: record.state };
+        for party in [&holding.owner, issuer].into_iter().filter(|it| self.context.hosts(it)) {
+            ACCOUNT_CHANGES.put(&mut self.db, &(party.clone(), now), &change);
+        }
+        if self.context.hosts(&holding.owner) { self.begin_account_review(now) } else { Ok(()) }
+    }
+
+    fn begin_account_review(&mut self, now: Offset) -> Result<(), StoreError> {
+        let Some(review) = ACCOUNT_REVIEW.get(&self.db, &())? else {
+            return self.review_page(self.first_page(now), now);
+        };
+        ACCOUNT_REVIEW.put(
+            &mut self.db,
+            &(),
+            &AccountReview { needs_another_round: true, ..review },
+        );
+        Ok(())
+    }
+
+    fn first_page(&self, now: Offset) -> AccountReview {
+        AccountReview { from: EXPIRIES.encode(&now), paged_at: now, needs_another_round: false }
+    }
+
+    fn review_accounts(&mut self, now: Offset) -> Result<(), StoreError> {
+        let Some(review) = ACCOUNT_REVIEW.get(&self.db, &())? else { return Ok(()) };
+        ACCOUNT_REVIEW.delete(&mut self.db, &());
+        self.review_page(review, now)
+    }
+
+    fn review_page(&mut self, review: AccountReview, now: Offset) -> Result<(), StoreError> {
+        let (timers, next) = EXPIRIES.page(&self.db, review.from, PAGE.get())?;
+        let needs_another_round = review.needs_another_round;
+        let rest = next.map(|from| AccountReview { from, paged_at: now, needs_another_round });
+        if let Some(rest) = rest.or_else(|| needs_another_round.then(|| self.first_page(now))) {
+            ACCOUNT_REVIEW.put(&mut self.db, &(), &rest);
+            self.instructions.reminders.wake();
+        }
+        for (_, case, timer) in timers {
+            if timer == Timer::InstructionRecord && self.has_other_bars(&case, now)? {
+                self.reconsider(&case, now)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a waiting instruction is barred by other accounts than its record says.
+    fn has_other_bars(&self, case: &InstructionKey, now: Offset) -> Result<bool, StoreError> {
+        let life = INSTRUCTION_RECORDS.get(&self.db, case)?.filter(|it| it.is_waiting(now));
+        let Some(life) = life else { return Ok(false) };
+        let own = MatchState::own_part(&self.db, case, life)?;
+        let shown = own.life.waiting_for.iter().filter(|it| matches!(it, Obstacle::Account(_)));
+        Ok(shown.ne(&accounts::obstacles(&self.db, self.context, &case.0, own.legs())?))
+    }
+}
