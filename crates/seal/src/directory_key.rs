@@ -170,7 +170,7 @@ impl DirectoryKey {
 
     /// Opens the changes that are under this key or an earlier one. Both lists have the oldest first.
     pub fn open_changes(&self, changes: &[Bytes]) -> Vec<Delta> {
-        self.open_whole(changes).into_iter().map(|it| it.delta).collect()
+        self.open_each(changes).into_iter().flatten().collect()
     }
 
     /// The same, with each change in its place, and `None` for one that is passed over.
@@ -178,11 +178,7 @@ impl DirectoryKey {
         self.open_chain(changes).into_iter().map(|it| Some(it?.delta)).collect()
     }
 
-    pub(crate) fn open_whole(&self, changes: &[Bytes]) -> Vec<OpenChange> {
-        self.open_chain(changes).into_iter().flatten().collect()
-    }
-
-    fn open_chain(&self, changes: &[Bytes]) -> Vec<Option<OpenChange>> {
+    pub(crate) fn open_chain(&self, changes: &[Bytes]) -> Vec<Option<OpenChange>> {
         let (mut key, mut opened) = (self.clone(), Vec::new());
         for change in changes.iter().rev() {
             let change = key.decrypt(change).ok();

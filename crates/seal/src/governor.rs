@@ -11,7 +11,7 @@ use bytes::Bytes;
 use commit::codec::{decode, encode};
 use commit::{Amended, Roster};
 use envelope::SecretKeys;
-use ledger::Problem;
+use ledger::{Calendar, Problem};
 use stream::{Amendment, Approval, Batch, Council, MemberId, Start, Submission, Timestamp};
 
 use crate::directory_key::{DirectorySecret, KeyInUse, OpenChange};
@@ -42,9 +42,12 @@ pub struct Governor {
     secret: Option<DirectorySecret>,
     key_in_use: KeyInUse,
     /// Changes to the directory that wait for that secret, or for a later one.
-    sealed: Vec<Bytes>,
+    sealed: Vec<(Timestamp, Bytes)>,
+    /// With the days that have closed, which the last list no longer has.
+    calendar: Calendar,
     /// The next secret, if the proposer of the next change has made it.
     offered: Option<DirectorySecret>,
+    founded_at: Option<Timestamp>,
     changed_at: Timestamp,
     offset: Timestamp,
     head: Option<Timestamp>,
@@ -72,7 +75,9 @@ impl Governor {
             secret: None,
             key_in_use: KeyInUse::default(),
             sealed,
+            calendar: Calendar::default(),
             offered: None,
+            founded_at: None,
             changed_at,
             offset,
             head: None,
@@ -96,6 +101,11 @@ impl Governor {
     /// The registry with as much of the directory as `change` concerns.
     pub fn registry_for(&self, change: &Change) -> Registry {
         Registry { roster: self.roster.clone(), directory: self.directory.excerpt_for(change) }
+    }
+
+    /// The calendar as the nodes have it, and the offset of the founding, from which they have statements.
+    pub fn calendar(&self) -> (&Calendar, Timestamp) {
+        (&self.calendar, self.founded_at.unwrap_or_default())
     }
 
     /// Call it once it has caught up.
@@ -145,11 +155,12 @@ impl Governor {
         let mut retired = roster.retired.iter().skip(self.roster.retired.len());
         let has_retired = retired.any(|it| it.member >= MemberId::FIRST_PARTICIPANT);
         if let Some(sealed) = directory {
-            self.read_directory(sealed, part);
+            self.read_directory(sealed, part, at);
             self.directory.set_subject(roster.charter.last_subject());
         }
         self.key_in_use.is_spent |= has_retired;
         self.roster = roster;
+        self.founded_at.get_or_insert(at);
         (self.changed_at, self.sent_until) = (at, Timestamp::ZERO);
         self.offered.take_if(|_| {
             !self.key_in_use.needs_new_secret(&self.roster.charter) || change.council.is_some()
@@ -158,21 +169,25 @@ impl Governor {
     }
 
     /// A reader cannot check its `part` against the signatures, so a secret in it counts only if it opens the change.
-    fn read_directory(&mut self, change: Bytes, part: &[u8]) {
-        self.sealed.push(change.clone());
+    fn read_directory(&mut self, change: Bytes, part: &[u8], at: Timestamp) {
+        self.sealed.push((at, change.clone()));
         let secrets =
             self.secret.clone().into_iter().chain(DirectorySecret::open(part, &self.keys));
         let mut opening = secrets.filter_map(|secret| Some((secret.key_of(&change)?, secret)));
         let Some(((key, plaintext), secret)) = opening.next() else { return };
         let in_use = &mut self.key_in_use;
         (self.secret, in_use.name, in_use.is_spent) = (Some(secret), key.name, false);
-        let changes = std::mem::take(&mut self.sealed);
+        let (times, changes): (Vec<_>, Vec<_>) = self.sealed.drain(..).unzip();
         if changes.len() == 1
             && let Some(skimmed) = SkimmedChange::of(plaintext)
         {
             return self.directory.push_skimmed(skimmed);
         }
-        for OpenChange { delta, holders, .. } in key.open_whole(&changes) {
+        for (at, opened) in times.into_iter().zip(key.open_chain(&changes)) {
+            let Some(OpenChange { delta, holders, .. }) = opened else { continue };
+            if let Some(listed) = &delta.calendar {
+                self.calendar = self.calendar.joined_with(listed, at);
+            }
             self.directory.push(delta);
             if let Some(holders) = holders {
                 in_use.holders = holders;

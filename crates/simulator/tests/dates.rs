@@ -217,7 +217,6 @@ fn a_date_that_crosses_a_calendar_on_its_way_is_filed_by_the_new_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 6650")]
 fn a_date_that_crosses_a_calendar_and_both_openings_shows_the_new_one() {
     let mut market = Market::new();
     market.list(&[(10, 0, 1), (11, 3, 30)]);
@@ -232,7 +231,29 @@ fn a_date_that_crosses_a_calendar_and_both_openings_shows_the_new_one() {
     market.stage.let_through("a");
     market.pass_to(5);
     let shown = market.stage.instruction("a", "c/t").unwrap().controls.settle_from;
-    assert_eq!(shown, Some(market.at(2)), "known issue 6650");
+    assert_eq!(shown, Some(market.at(2)));
+}
+
+#[test]
+fn both_sides_show_an_opening_that_is_moved_after_it_has_passed() {
+    for opening in [1, 3, 8] {
+        let mut market = Market::new();
+        market.list(&[(10, 0, 1), (11, 2, 30)]);
+        market.instruct("a", On(11), 99).unwrap();
+        market.offer(SALE, On(11), 99).unwrap();
+        market.pass_to(4);
+        market.list(&[(10, 0, 1), (11, opening, 30)]);
+        market.pass_to(9);
+        let alleged = market.stage.instruction("b", "c/t").unwrap().allegements[0].settle_from;
+        // What has ended shows its row as it is.
+        market.stage.cancel("a", "c/t").unwrap();
+        let shown = [
+            market.stage.instruction("a", "c/t").unwrap().controls.settle_from,
+            market.stage.offer("a", "s").controls.settle_from,
+            alleged,
+        ];
+        assert_eq!(shown, [Some(market.at(opening)); 3]);
+    }
 }
 
 #[test]

@@ -3,11 +3,13 @@
 use std::fs;
 use std::time::Duration;
 
+use ledger::Offset;
 use serde_json::{Value, json};
 
 use crate::command_line::command;
 use crate::curl::Curl;
 use crate::helpers::*;
+use crate::support::calendar::{close_soon, list_days};
 use crate::support::{failure, success};
 
 const HOUR: u64 = 3_600_000_000;
@@ -183,7 +185,7 @@ async fn market_after_the_close() -> (TestCluster, impl Fn(u64) -> Value) {
     let now = test.client("bank-a").await.offset().await.unwrap().0 + 1;
     let later = move |days: u64| {
         let opens = now + days * 24 * HOUR;
-        let date = ledger::Calendar::default().date_at(ledger::Offset(opens));
+        let date = ledger::Calendar::default().date_at(Offset(opens));
         day(&date.to_string(), [opens - HOUR, opens + HOUR, opens + HOUR])
     };
     let mut today = later(0);
@@ -210,6 +212,23 @@ async fn a_closed_day_stays_booked_and_closed_whatever_is_listed_after_it() {
         let shown = success(&mut command(&test, "calendar --as bank-a", &[]));
         assert_eq!(shown == listed, days == json!([]));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closed_day_is_taken_again_only_with_its_own_hours_however_many_lists_have_followed() {
+    let test = market().await;
+    let opens = Offset(test.client("bank-a").await.now().await.unwrap().0 - HOUR);
+    let first = close_soon(&test, |it| vec![("2090-01-02", opens, it)]).await;
+    let second = close_soon(&test, |it| vec![("2090-01-03", first, it)]).await;
+    let third = ("2090-01-04", second, Offset(second.0 + HOUR));
+    list_days(&test, &[third]).await.unwrap();
+    let closed = [("2090-01-02", opens, first), ("2090-01-03", first, second)];
+    for (date, opens, close) in closed {
+        let shortened = [(date, opens, Offset(close.0 - 1)), third];
+        let refusal = list_days(&test, &shortened).await.unwrap_err();
+        assert!(refusal.message.contains(&format!("{date} has closed")), "{refusal:?}");
+    }
+    list_days(&test, &[closed[0], closed[1], third]).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -259,7 +278,7 @@ async fn an_offer_that_falls_due_at_night_is_listed_under_the_next_date() {
 async fn only_a_ledger_for_tests_closes_a_future_date_and_none_closes_a_day_in_the_past() {
     let test = TestCluster::start_with(&crate::support::consortium(4)).await;
     let now = test.client("bank-a").await.now().await.unwrap();
-    let date = ledger::Calendar::default().date_at(ledger::Offset(now.0 + 2 * HOUR)).to_string();
+    let date = ledger::Calendar::default().date_at(Offset(now.0 + 2 * HOUR)).to_string();
     let closing = |date, close| json!({ "days": [day(date, [now.0 - HOUR, close, close])] });
     let (_, why) = failure(&mut set_calendar(&test, closing("2090-01-01", now.0 + HOUR)));
     assert!(why.contains("for_tests"), "{why}");

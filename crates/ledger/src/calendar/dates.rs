@@ -56,7 +56,7 @@ impl Calendar {
     }
 
     /// The last close, and the date that begins then. From there on, dates end at midnight in UTC.
-    fn end(&self) -> Option<(Offset, Date)> {
+    pub(super) fn end(&self) -> Option<(Offset, Date)> {
         let last = self.booked().last()?;
         let next = last.date.parse::<Date>().ok()?.tomorrow().ok()?;
         Some((last.closes_at, next.max(date_in_utc(last.closes_at))))

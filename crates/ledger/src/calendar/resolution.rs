@@ -8,6 +8,9 @@ use crate::{Calendar, Controls, Date, Offset, Problem, SettleFrom, Until};
 impl Calendar {
     /// From the opening of a date to its close. One that is not listed is the day in UTC, as far as that lies between
     /// the listed days around it. So nothing settles on an earlier date than it was given for, or on a later one than its deadline.
+    ///
+    /// A date after the last listed day opens as it closes, like the holiday as which the next list books it. So no list
+    /// moves an opening into or out of a date that is over, and whatever gave a date can always follow it.
     pub fn resolve(&self, date: Date) -> Range<Offset> {
         let (name, days) = (date.to_string(), self.booked());
         let (before, after) = days.split_at(days.partition_point(|day| day.date < name));
@@ -16,7 +19,9 @@ impl Calendar {
             (last, next) => (last.map(|it| it.closes_at), next.map(|it| it.opens_at)),
         };
         let within = |at: Offset| at.max(earliest.unwrap_or(at)).min(latest.unwrap_or(Offset::MAX));
-        within(midnight(date))..within(midnight(date).plus(DAY))
+        let end = within(midnight(date).plus(DAY));
+        let is_closed = latest.is_none() && !self.days().is_empty();
+        (if is_closed { end } else { within(midnight(date)) })..end
     }
 
     /// The offset of a deadline that was given so, and has stood `at` this one until now.
@@ -57,14 +62,17 @@ impl Calendar {
 
     /// The first offset at which it matters whether a date is resolved by this calendar or by `next`, which replaces it `now`.
     pub fn first_difference(&self, next: &Self, now: Offset) -> Option<Offset> {
-        let open = |calendar: &Self| calendar.booked()[calendar.closed_by(now).len()..].to_vec();
-        let dates =
-            [open(self), open(next)].into_iter().flatten().filter_map(|it| it.date.parse().ok());
-        let edges = dates.flat_map(|date| {
+        let booked =
+            self.booked().iter().chain(next.booked()).filter_map(|it| it.date.parse().ok());
+        let unlisted = [self, next].into_iter().filter_map(|it| Some(it.end()?.1));
+        let edges = booked.chain(unlisted).flat_map(|date| {
             let (old, new) = (self.resolve(date), next.resolve(date));
-            [(old.start, new.start), (old.end, new.end)]
+            // Nothing settles before a day's new opening, although its old one has passed.
+            let opening = if now < old.start { old.start.min(new.start) } else { new.start };
+            let close_moves = old.end != new.end && now < old.end;
+            [(old.start != new.start).then_some(opening), close_moves.then(|| old.end.min(new.end))]
         });
-        edges.filter(|(old, new)| old != new && now < *old).map(|(old, new)| old.min(new)).min()
+        edges.flatten().min()
     }
 }
 
@@ -100,18 +108,20 @@ mod tests {
             let Range { start, end } = listed.resolve(date(day));
             (start.0 / HOUR, end.0 / HOUR)
         });
-        assert_eq!(hours, [(0, 24), (30, 50), (50, 72), (72, 90), (90, 110), (120, 144)]);
+        assert_eq!(hours, [(0, 24), (30, 50), (50, 72), (72, 90), (90, 110), (144, 144)]);
     }
 
     #[test]
-    fn two_calendars_differ_from_the_first_edge_that_moves_and_has_not_passed() {
+    fn two_calendars_differ_from_the_first_edge_that_moves() {
         let listed = calendar(&[(2, 30, 40), (3, 54, 64)]);
         let difference = |days: &[_]| {
             listed.first_difference(&calendar(days), Offset(35 * HOUR)).map(|it| it.0 / HOUR)
         };
-        assert_eq!(difference(&[(2, 31, 40), (3, 54, 64)]), None);
+        assert_eq!(difference(&[(2, 30, 40), (3, 54, 64)]), None);
+        assert_eq!(difference(&[(2, 31, 40), (3, 54, 64)]), Some(31));
+        assert_eq!(difference(&[(2, 38, 40), (3, 54, 64)]), Some(38));
         assert_eq!(difference(&[(2, 30, 42), (3, 54, 64)]), Some(40));
         assert_eq!(difference(&[(2, 30, 40), (3, 50, 66)]), Some(50));
-        assert_eq!(difference(&[(2, 30, 40)]), Some(48));
+        assert_eq!(difference(&[(2, 30, 40)]), Some(54));
     }
 }

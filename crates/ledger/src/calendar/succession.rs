@@ -80,19 +80,22 @@ impl Calendar {
 
     /// Refuses a list that [cannot come into force](Self::followed_by) `now` as it is. Otherwise this returns the offset
     /// from which it must be checked again.
-    pub fn check_successor(&self, listed: &Self, now: Offset) -> Result<Offset, Problem> {
+    pub fn check_successor(
+        &self,
+        listed: &Self,
+        founded_at: Offset,
+        now: Offset,
+    ) -> Result<Offset, Problem> {
         let refuse = |why: String| Err(Problem::new(Code::InvalidRequest, why));
-        let today = self.date_at(now);
+        let (today, next) = (self.date_at(now), self.followed_by(listed, founded_at, now));
         let name = today.to_string();
         let under_way = self.days().iter().find(|it| it.date == name && !it.is_holiday());
         let mut check_again_at = self.span_of(today)?.end;
-        for BusinessDay { date, closes_at, .. } in
+        for day @ BusinessDay { date, closes_at, .. } in
             listed.days().iter().filter(|it| !it.is_holiday())
         {
-            if *date < name && now < *closes_at {
-                return refuse(format!(
-                    "{date} has closed, and its statements are final. Only {today} and later days can change"
-                ));
+            if *date < name && !next.has_booked(day, founded_at) {
+                return refuse(self.why_it_stays(date, today));
             }
             // A list may add today although that is over. It then closes at once.
             if name < *date || name == *date && under_way.is_some() {
@@ -113,6 +116,30 @@ impl Calendar {
         }
     }
 
+    /// Whether a date that is over had these hours, as far as they follow the close before them.
+    /// One that has no statement, since it closed before the founding, may have had any.
+    fn has_booked(&self, day: &BusinessDay, founded_at: Offset) -> bool {
+        let (before, rest) = self.0.split_at(self.0.partition_point(|it| it.date < day.date));
+        let last_close = before.last().map_or(Offset::ZERO, |it| it.closes_at);
+        match rest.first().filter(|it| it.date == day.date && founded_at < it.closes_at) {
+            Some(booked) => *booked == day.clone().following(last_close, Offset::ZERO),
+            None => day.closes_at <= founded_at,
+        }
+    }
+
+    fn why_it_stays(&self, date: &str, today: Date) -> String {
+        let why = match self.booked().iter().any(|it| it.date == date) {
+            true => format!("{date} has closed, and its statements are final"),
+            false => format!(
+                "{date} has closed, as it was not listed while it lasted. Without a calendar, \
+                 dates end at midnight in UTC, and all that has moved since is booked under a later one"
+            ),
+        };
+        format!(
+            "{why}. Leave it out. Only {today} and later days can change, and that may open now"
+        )
+    }
+
     /// Refuses a day that is yet to close, and would before any time zone has reached its date. No earlier date could follow it.
     pub fn check_closes_no_future_date(&self, now: Offset) -> Result<(), Problem> {
         let is_ahead =
@@ -129,13 +156,23 @@ impl Calendar {
         Err(Problem::new(Code::InvalidRequest, why))
     }
 
-    /// What governance publishes for the days `listed`. A governor knows only the last list, so each begins
-    /// with the last day that has closed.
-    pub fn carried_into(&self, listed: &Self, now: Offset) -> Self {
-        let mut next = self.followed_by(listed, now, now);
+    /// What governance publishes for the days `listed`. It begins with the last day that has closed, which
+    /// [joins](Self::joined_with) it to the lists before it.
+    pub fn carried_into(&self, listed: &Self, founded_at: Offset, now: Offset) -> Self {
+        let mut next = self.followed_by(listed, founded_at, now);
         let older = self.days_over_by(now).len().saturating_sub(1);
         next.0.drain(..older.min(next.0.len()));
         next
+    }
+
+    /// The calendar once a list that was [carried](Self::carried_into) so is in force. It may have been played
+    /// again, and then counts as of an earlier offset than it was `delivered_at`.
+    pub fn joined_with(&self, published: &Self, delivered_at: Offset) -> Self {
+        let Some(first) = published.0.first() else { return Self::default() };
+        let mut days = self.days_over_by(first.opens_at.min(delivered_at));
+        days.retain(|it| it.date < first.date && it.closes_at < first.closes_at);
+        days.extend_from_slice(&published.0);
+        Self(days)
     }
 
     /// A date as a ledger that is always open has booked it.
@@ -219,7 +256,7 @@ mod tests {
     fn a_date_that_has_begun_and_is_left_out_keeps_its_statement_without_business_hours() {
         let (before, now) = (list(&[(2, 30, 40), (3, 54, 64), (4, 78, 88)]), Offset(45 * HOUR));
         let listed = list(&[(4, 78, 88)]);
-        assert!(before.check_successor(&listed, now).is_ok());
+        assert!(before.check_successor(&listed, Offset::ZERO, now).is_ok());
         let after = before.followed_by(&listed, Offset::ZERO, now);
         assert_eq!(after, list(&[(2, 30, 40), (3, 72, 72), (4, 78, 88)]));
         assert!(after.hours_of(Date::constant(1970, 1, 3)).is_err());
@@ -246,17 +283,44 @@ mod tests {
         let (standing, now) = (list(&[(2, 30, 40), (3, 54, 64)]), Offset(60 * HOUR));
         for (days, why) in [
             (&[(2, 30, 61), (3, 62, 64)][..], "has closed"),
+            (&[(2, 30, 39), (3, 54, 64)], "has closed"),
+            (&[(2, 31, 40), (3, 54, 64)], "has closed"),
+            (&[(1, 10, 20), (2, 30, 40), (3, 54, 64)], "not listed while it lasted"),
             (&[(4, 78, 88)], "has opened"),
             (&[(3, 64, 64)], "has opened"),
             (&[(3, 54, 59)], "has passed"),
         ] {
-            let refusal = standing.check_successor(&list(days), now).unwrap_err();
+            let refusal = standing.check_successor(&list(days), Offset::ZERO, now).unwrap_err();
             assert!(refusal.message.contains(why), "{days:?}: {refusal}");
         }
         for (close, check_again_at) in [(62, 62), (70, 64)] {
             let listed = list(&[(2, 30, 40), (3, 54, close)]);
-            assert_eq!(standing.check_successor(&listed, now), Ok(Offset(check_again_at * HOUR)));
+            assert_eq!(
+                standing.check_successor(&listed, Offset::ZERO, now),
+                Ok(Offset(check_again_at * HOUR))
+            );
         }
+    }
+
+    #[test]
+    fn a_first_list_may_have_the_days_that_closed_before_the_founding() {
+        let (listed, now) = (list(&[(1, 6, 16), (2, 30, 40), (3, 54, 64)]), Offset(60 * HOUR));
+        let check = |founded| Calendar::default().check_successor(&listed, Offset(founded), now);
+        assert_eq!([check(50 * HOUR).is_ok(), check(35 * HOUR).is_ok()], [true, false]);
+    }
+
+    /// It is the evening of the 2nd in New York, and the 3rd in UTC.
+    #[test]
+    fn a_first_list_cannot_take_back_a_date_that_utc_has_ended_and_is_told_which_list_works() {
+        let (none, founded_at, now) = (Calendar::default(), Offset(49 * HOUR), Offset(50 * HOUR));
+        let refusal = none.check_successor(&list(&[(2, 38, 52), (3, 62, 76)]), founded_at, now);
+        let why = refusal.unwrap_err().message;
+        assert!(why.contains("midnight in UTC") && why.contains("Only 1970-01-03"), "{why}");
+        let listed = list(&[(3, 50, 76)]);
+        assert!(none.check_successor(&listed, founded_at, now).is_ok());
+        let next = none.followed_by(&listed, founded_at, now);
+        assert!(next.is_open(crate::Hours::UntilCashCutOff, now));
+        assert_eq!(next.date_at(founded_at), none.date_at(founded_at));
     }
 
     #[test]
@@ -281,6 +345,10 @@ mod tests {
                 for hour in (0..=now.0 / HOUR).map(|it| Offset(it * HOUR)) {
                     prop_assert_eq!(next.date_at(hour), calendar.date_at(hour));
                 }
+                for date in (1..=20).map(|day| Date::constant(1970, 1, day)) {
+                    let due_on = |it: &Calendar| it.date_at(it.resolve(date).start.min(now));
+                    prop_assert_eq!(due_on(&next), due_on(&calendar), "{}", date);
+                }
                 let mut booked_through = Offset::ZERO;
                 for (date, after, through) in final_statements(&next, Offset(999 * HOUR)) {
                     prop_assert_eq!(after, booked_through);
@@ -288,6 +356,27 @@ mod tests {
                     booked_through = through;
                 }
                 calendar = next;
+            }
+        }
+
+        #[test]
+        fn the_published_lists_add_up_to_the_nodes_calendar_and_that_may_be_listed_again(
+            changes in prop::collection::vec((prop::option::weighted(0.8, lists()), 1..60u64), 1..6),
+            founded in 0..60u64,
+        ) {
+            let founded_at = Offset(founded * HOUR);
+            let (mut nodes, mut governor) = (Calendar::default(), Calendar::default());
+            let mut now = founded_at;
+            for (listed, hours) in changes {
+                now.0 += hours * HOUR;
+                let published = governor.carried_into(&listed.unwrap_or_default(), founded_at, now);
+                nodes = nodes.followed_by(&published, founded_at, now);
+                governor = governor.joined_with(&published, now);
+                for hour in (founded..400).map(|it| Offset(it * HOUR)) {
+                    prop_assert_eq!(governor.date_at(hour), nodes.date_at(hour));
+                }
+                let shown = Calendar::try_from(nodes.parts().1).unwrap();
+                prop_assert_eq!(governor.check_successor(&shown, founded_at, now).err(), None);
             }
         }
     }

@@ -17,7 +17,7 @@ use crate::matching::{MatchState, offer_link};
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::openings;
 use crate::state::schema::{
-    ALLEGED_OFFERS, ALLEGEMENTS, Advice, BUSINESS_DATES_SINCE, ControlRecord, DEADLINES, DUE_DATES,
+    ALLEGED_OFFERS, ALLEGEMENTS, Advice, BUSINESS_DATES_SINCE, ControlRecord, DEADLINES,
     EARLY_DEADLINES, EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, OFFERS,
     OPEN_OFFERS, OPENING_DATES, OfferKey, Role, Timer,
 };
@@ -269,20 +269,6 @@ impl Step<'_> {
             }
             _ => Ok(given),
         }
-    }
-
-    /// The party's own date is moving, so it no longer says when the trade was due at `first`.
-    fn keep_first_due_date(
-        &mut self,
-        case: &InstructionKey,
-        first @ (filed_at, _): (Offset, Offset),
-    ) -> Result<(), StoreError> {
-        let mut dates = DUE_DATES.get(&self.db, case)?.unwrap_or_default();
-        if dates.first().is_none_or(|(since, _)| filed_at < *since) {
-            dates.insert(0, first);
-            DUE_DATES.put(&mut self.db, case, &dates);
-        }
-        Ok(())
     }
 
     /// Sets the start of the window by which the node votes.

@@ -40,12 +40,10 @@ impl Times {
         (self.from.at, self.deadline)
     }
 
-    /// A date that has come stays due, and a deadline that has passed stays over.
+    /// A date stands for its opening, wherever that was when it was given. A deadline that has passed stays over.
     pub fn resolved(mut self, context: &Context, now: Offset) -> Self {
         let calendar = context.calendar();
-        if let Some(date) = self.from.on
-            && (self.from.at.is_none_or(|it| now < it) || calendar.date_at(now) < date)
-        {
+        if let Some(date) = self.from.on {
             self.from.at = Some(calendar.resolve(date).start);
         }
         if now < self.deadline {
@@ -108,6 +106,22 @@ impl Times {
             from = old.start(from)?;
         }
         Ok(Self { from, until: Until::Offset, deadline: alleged.advice.settle_by() })
+    }
+}
+
+/// Statements take the party's own date until the first of its `due_dates`. So before that moves, the `first` is kept,
+/// as of the filing. Returns whether that has added it.
+pub fn keep_first(due_dates: &mut Vec<(Offset, Offset)>, first: (Offset, Offset)) -> bool {
+    let is_lacking = due_dates.first().is_none_or(|(since, _)| first.0 < *since);
+    due_dates.splice(..0, is_lacking.then_some(first));
+    is_lacking
+}
+
+impl InstructionRecord {
+    /// Its filing and its date, if that has come by `now` and is to give way to these times.
+    pub(crate) fn overtaken_date(&self, by: Times, now: Offset) -> Option<(Offset, Offset)> {
+        let old = self.controls().settle_from.filter(|it| *it <= now && Some(*it) != by.from.at);
+        Some((self.filed_at, old?))
     }
 }
 

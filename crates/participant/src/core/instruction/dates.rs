@@ -6,7 +6,7 @@ use store::StoreError;
 
 use crate::core::Step;
 use crate::matching::{MatchState, offer_link};
-use crate::state::dates::Times;
+use crate::state::dates::{Times, keep_first};
 use crate::state::schema::{
     ALLEGEMENTS, COORDINATED_UNTIL, DEADLINES, DUE_DATES, EARLY_DEADLINES, INSTRUCTION_RECORDS,
     InstructionKey, InstructionRecord, LATE_DEADLINES, OfferLink, Role, Timer,
@@ -49,7 +49,23 @@ impl Step<'_> {
         if times.deadline < life.term.end() {
             self.note_shortening(case, life.term.end())?;
         }
+        // What a notice has brought along was never in force.
+        if let Some(first) = life.overtaken_date(times, now).filter(|_| life.filed_at < now) {
+            self.keep_first_due_date(case, first)?;
+        }
         self.set_controls(case, &life, times.apply_to(life.controls()), times.deadline, now)
+    }
+
+    pub(crate) fn keep_first_due_date(
+        &mut self,
+        case: &InstructionKey,
+        first: (Offset, Offset),
+    ) -> Result<(), StoreError> {
+        let mut dates = DUE_DATES.get(&self.db, case)?.unwrap_or_default();
+        if keep_first(&mut dates, first) {
+            DUE_DATES.put(&mut self.db, case, &dates);
+        }
+        Ok(())
     }
 
     /// Each node resolves the dates that were alleged to it, so that none depends on another being up.

@@ -168,7 +168,7 @@ impl LedgerSnapshot<'_> {
         status.controls = Controls { netting: match_state.life.allows_netting(), ..controls };
         status.is_failing =
             !status.state.is_final() && match_state.is_failing(self.context, self.offset);
-        status.obligation = self.obligation(&match_state)?;
+        status.obligation = self.obligation(&match_state, times)?;
         let MatchState { life, side, .. } = match_state;
         let (legs, named) = side.map(|it| (it.legs, it.sides)).unwrap_or_default();
         status.legs = legs;

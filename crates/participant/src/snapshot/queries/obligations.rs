@@ -6,6 +6,7 @@ use ledger::{InstructionState, Leg, Obligation, TradeState};
 use crate::matching::{MatchState, offer_link};
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::change_log::Changeable;
+use crate::state::dates::{Times, keep_first};
 use crate::state::schema::{
     DUE_DATES, EARLY_DEADLINES, INSTRUCTION_RECORDS, InstructionKey, LATE_DEADLINES, MATCH_TIMES,
     OFFERS, OfferRecord,
@@ -15,8 +16,11 @@ impl LedgerSnapshot<'_> {
     pub(super) fn obligation(
         &self,
         MatchState { case, life, heard, .. }: &MatchState,
+        times: Times,
     ) -> Answer<Obligation> {
-        let dates = DUE_DATES.get(self.db, case)?.unwrap_or_default();
+        let mut dates = DUE_DATES.get(self.db, case)?.unwrap_or_default();
+        // The row may have yet to follow a new calendar.
+        life.overtaken_date(times, self.offset).map(|it| keep_first(&mut dates, it));
         // An allegement's timer may be behind many others.
         let may_lapse =
             !life.state.is_final() && self.context.protocol().allows(Feature::BusinessDates);
