@@ -88,6 +88,8 @@ pub async fn serve(
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .max_concurrent_streams(COMMON_PLACES as u32)
+        // After a stall, the calls that a client has given up meanwhile arrive all at once.
+        .http2_max_pending_accept_reset_streams(Some(COMMON_PLACES))
         .http2_keepalive_interval(Some(KEEPALIVE))
         .http2_keepalive_timeout(Some(KEEPALIVE))
         .layer(MapResponseLayer::new(api::explain_refusal))

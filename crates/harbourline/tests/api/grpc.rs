@@ -1,5 +1,9 @@
-//! What generic gRPC tools expect of a server. Neither needs a token.
+//! What generic gRPC tools expect of a server.
 
+use std::time::Duration;
+
+use api::v1;
+use futures::future::join_all;
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;
@@ -69,4 +73,23 @@ async fn a_burst_of_small_calls_is_not_taken_for_an_attack() {
         });
     }
     in_time(callers.join_all()).await.into_iter().collect::<Result<(), _>>().unwrap();
+}
+
+/// Bug 5088.
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_that_are_given_up_during_a_stall_end_no_other_on_their_connection() {
+    let test = TestCluster::start().await;
+    let raw = Raw::connect(test.profile("bank-a")).await;
+    let follow = v1::FollowUpdatesRequest { party: "bank-a".into(), ..Default::default() };
+    let mut stream = raw.stub().follow_updates(raw.request(follow)).await.unwrap().into_inner();
+    let ask = async || raw.stub().get_offset(raw.request(v1::GetOffsetRequest::default())).await;
+
+    test.nodes.pause("bank-a").unwrap();
+    let given_up = (0..200).map(|_| tokio::time::timeout(Duration::from_millis(500), ask()));
+    assert!(join_all(given_up).await.iter().all(Result::is_err));
+    let later = ask();
+    test.nodes.resume("bank-a").unwrap();
+
+    let resumed_at = in_time(later).await.unwrap().into_inner().offset;
+    while in_time(stream.message()).await.unwrap().unwrap().offset <= resumed_at {}
 }
