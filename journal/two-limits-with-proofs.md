@@ -49,3 +49,5 @@ Each had a test that was expected to fail. They now assert the limit itself: `a_
 ## A second reading
 
 [Another model](reviews/review-the-proofs-of-the-limits.md) found that 891 is proved only while quota or room is lacking, and 892 only for the trade's confirmers. The rest of each is a known issue again.
+
+The rest of 891 has since been [fixed](bugs/891-a-revocation-can-be-told-from-other-notices.md#the-fix), and its tests assert both the promise and the limit.

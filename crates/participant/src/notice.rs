@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use stream::{DedupKey, MemberId};
 
 pub use self::side_record::{OpenSide, SideRecord, SideState};
+pub(crate) use self::wire::Shape;
 use crate::Statement;
 use crate::state::change_log::Changeable;
 use crate::state::schema::{MadeChange, Role, TimeLimit, Timing};

@@ -34,7 +34,17 @@ pub fn read<T: DeserializeOwned>(bytes: &[u8], directory: &Directory) -> Result<
 /// For a message that no root covers. It ends with a checksum of its names, since a log that has been
 /// resumed may have given their numbers to others.
 pub fn write_checked(value: &impl Serialize, directory: &Directory) -> Vec<u8> {
+    write_padded(value, directory, |length| length)
+}
+
+/// The same, with zeros after the value, up to the length that `padded` makes of its own.
+pub fn write_padded(
+    value: &impl Serialize,
+    directory: &Directory,
+    padded: impl FnOnce(usize) -> usize,
+) -> Vec<u8> {
     let (mut bytes, names) = write_with_names(value, directory);
+    bytes.resize(padded(bytes.len()).max(bytes.len()), 0);
     bytes.extend(checksum(&names));
     bytes
 }

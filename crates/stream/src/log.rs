@@ -87,6 +87,7 @@ pub enum Class {
     /// What a member needs to protect itself: a cancellation, a revocation, or a question or an answer
     /// about missing legs. It is never shed, and may [overdraw](crate::Quota::overdraft) its sender's quota.
     /// It never waits for another member: if one has no room for it, the sequencer passes it over.
+    /// An [outbox](crate::Outbox) sends it as new work for as long as that gets it in as soon.
     Urgent,
 }
 

@@ -8,10 +8,15 @@
 //!
 //! A submission gets its number when it is first written. It gives that up only if the one leader that
 //! has ever been sent it says that it has forgotten it, so new work can [change its order](crate::admission::credits).
+//!
+//! An urgent submission goes as new work while nothing would hinder that, so that its class [tells nothing](fallbacks).
+
+mod fallbacks;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use self::fallbacks::Fallbacks;
 use crate::admission::AdmissionControl;
 use crate::admission::credits::Credits;
 use crate::admission::late_calls::LateCalls;
@@ -89,6 +94,16 @@ struct Queued {
     number: Option<u64>,
     premise: Option<Premise>,
     submission: Submission,
+    stands_for: StandsFor,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StandsFor {
+    Itself,
+    /// It is the ordinary copy of something among the [`Fallbacks`].
+    Fallback,
+    /// It was, but that has gone out.
+    Nothing,
 }
 
 #[derive(Default)]
@@ -132,6 +147,11 @@ pub struct Outbox {
     route: Route,
     stage: Stage,
     queues: [Queue; 3],
+    fallbacks: Fallbacks,
+    /// The leader's last status says that new work is waiting there.
+    is_held_up: bool,
+    /// See [`Status::passed_over`].
+    passed_over: u64,
     shedding: bool,
     role: Role,
     refusal_told_at: Option<Duration>,
@@ -188,6 +208,9 @@ impl Outbox {
             route,
             stage: Stage::Dialled,
             queues: Default::default(),
+            fallbacks: Fallbacks::default(),
+            is_held_up: false,
+            passed_over: 0,
             shedding: false,
             role: Role::Primary,
             refusal_told_at: None,
@@ -255,6 +278,21 @@ impl Outbox {
         if self.is_full(lane) {
             return Err(Busy::OVERLOADED);
         }
+        if lane != Lane::Urgent {
+            self.enqueue(premise, submission, StandsFor::Itself);
+        } else if premise.is_some() || !self.may_go_as_new_work(&submission) {
+            // Or it would pass those that came before it.
+            self.send_fallbacks();
+            self.enqueue(premise, submission, StandsFor::Itself);
+        } else if self.fallbacks.keep(&submission) {
+            let copy = Submission { class: Class::NewWork, ..submission };
+            self.enqueue(None, copy, StandsFor::Fallback);
+        }
+        Ok(())
+    }
+
+    fn enqueue(&mut self, premise: Option<Premise>, submission: Submission, stands_for: StandsFor) {
+        let lane = Lane::from(submission.class);
         if lane == Lane::NewWork {
             self.usage = self.usage.map(|usage| usage.plus(submission.quota_bytes()));
             self.admission.deferral.in_flight.note_sent(self.now);
@@ -262,8 +300,36 @@ impl Outbox {
         let queue = &mut self.queues[lane as usize];
         queue.unsent_weight += submission.weight();
         queue.quota_bytes += submission.quota_bytes();
-        queue.unsent.push_back(Queued { number: None, premise, submission });
-        Ok(())
+        queue.unsent.push_back(Queued { number: None, premise, submission, stands_for });
+    }
+
+    /// It needs a tag, by which the log takes it once. It must not pass anything in the urgent lane.
+    fn may_go_as_new_work(&self, urgent: &Submission) -> bool {
+        urgent.once.is_some()
+            && self.queues[Lane::Urgent as usize].weight() == 0
+            && self.queues[Lane::NewWork as usize].weight() < WINDOW_WEIGHT
+            && !self.hinders(urgent)
+    }
+
+    /// Whether the leader has said anything for which this could have to wait as new work.
+    fn hinders(&self, submission: &Submission) -> bool {
+        self.is_held_up
+            || self.usage.is_some_and(|it| it.wait().is_some())
+            || self.queues[Lane::NewWork as usize].credits.limit(submission)
+    }
+
+    fn send_fallbacks(&mut self) {
+        let fallbacks = self.fallbacks.take();
+        if fallbacks.is_empty() {
+            return;
+        }
+        let Queue { sent, set_aside, unsent, .. } = &mut self.queues[Lane::NewWork as usize];
+        for queued in sent.iter_mut().chain(set_aside).chain(unsent) {
+            if queued.stands_for == StandsFor::Fallback {
+                queued.stands_for = StandsFor::Nothing;
+            }
+        }
+        fallbacks.into_iter().for_each(|it| self.enqueue(None, it, StandsFor::Itself));
     }
 
     /// Only the mediator is sent any.
@@ -497,14 +563,17 @@ impl Outbox {
     fn is_full(&self, lane: Lane) -> bool {
         let queue = &self.queues[lane as usize];
         let apart = queue.credits.waiting_weight.min(CAPACITY_FOR_LAGGARDS);
-        queue.unsent_weight + queue.sent_weight >= CAPACITY_WEIGHT[lane as usize] + apart
+        let kept = if lane == Lane::Urgent { self.fallbacks.weight() } else { 0 };
+        queue.weight() + kept >= CAPACITY_WEIGHT[lane as usize] + apart
             || (lane == Lane::NewWork && self.shedding && self.check_quota().is_ok())
     }
 
     /// Whether new work with this tag has yet to be settled. Until then, later work may pass it.
     pub fn is_sending(&self, tag: DedupKey) -> bool {
         let Queue { unsent, set_aside, sent, .. } = &self.queues[Lane::NewWork as usize];
-        sent.iter().chain(set_aside).chain(unsent).any(|it| it.submission.once == Some(tag))
+        let is_it =
+            |it: &Queued| it.submission.once == Some(tag) && it.stands_for == StandsFor::Itself;
+        sent.iter().chain(set_aside).chain(unsent).any(is_it)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -535,6 +604,7 @@ impl Outbox {
             || self.refusal_told_at.is_some_and(|at| now < at + TELL_REPLICAS_FOR);
         self.admission.forget_paces(now);
         self.own_pace = OwnRateLimit::default();
+        self.passed_over = 0;
         for queue in &mut self.queues {
             queue.take_back_what_is_aside();
             (queue.credits, queue.recall) = Default::default();
@@ -611,8 +681,16 @@ impl Outbox {
                 }
                 self.queues[Lane::NewWork as usize].take_back_what_is_aside();
                 self.pace(now, &status);
+                if std::mem::replace(&mut self.passed_over, status.passed_over) < status.passed_over
+                {
+                    self.send_fallbacks();
+                }
                 self.settle(&status);
                 self.queues[Lane::NewWork as usize].renew_credits(&status);
+                self.is_held_up = status.shedding || status.is_holding || status.is_blocked;
+                if self.fallbacks.iter().any(|it| self.hinders(it)) {
+                    self.send_fallbacks();
+                }
                 let Queue { sent, unsent, credits, .. } = &self.queues[Lane::NewWork as usize];
                 let left = (sent.len() + unsent.len()).saturating_sub(credits.waiting_count);
                 self.admission.deferral.in_flight.note_settled(now, left);
@@ -660,14 +738,19 @@ impl Outbox {
         self.leaderless_for = Duration::ZERO;
         for (queue, settled) in self.queues.iter_mut().zip(status.settled) {
             while queue.settled < settled
-                && let Some(Queued { submission, .. }) = queue.sent.pop_front()
+                && let Some(Queued { submission, stands_for, .. }) = queue.sent.pop_front()
             {
+                if stands_for == StandsFor::Fallback {
+                    self.fallbacks.forget(&submission);
+                }
                 queue.settled += 1;
                 queue.sent_weight -= submission.weight();
                 queue.quota_bytes -= submission.quota_bytes();
             }
-            queue.unsent.retain(|Queued { submission, .. }| {
-                let expired = submission.expires_at <= status.time;
+            queue.unsent.retain(|Queued { submission, stands_for, .. }| {
+                // The leader settles copies, so that they end in the order of their fallbacks.
+                let expired =
+                    submission.expires_at <= status.time && *stands_for != StandsFor::Fallback;
                 if expired {
                     queue.unsent_weight -= submission.weight();
                     queue.quota_bytes -= submission.quota_bytes();
@@ -682,6 +765,10 @@ impl Outbox {
 }
 
 impl Queue {
+    fn weight(&self) -> usize {
+        self.unsent_weight + self.sent_weight
+    }
+
     fn take_back_what_is_aside(&mut self) {
         self.set_aside.drain(..).rev().for_each(|queued| self.unsent.push_front(queued));
     }

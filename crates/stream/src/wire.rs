@@ -195,6 +195,8 @@ pub struct Status {
     /// who is no member, on a false [`Premise`], or beaten by a committed submission with the same tag.
     /// So too is one that was passed over because a recipient had no room for it.
     pub settled: [u64; 3],
+    /// How many submissions of new work have been passed over before they expired, whose tags the log did not have.
+    pub passed_over: u64,
     /// A committed timestamp.
     pub time: Timestamp,
     /// That of the [`Position`]s which this leader stamps.

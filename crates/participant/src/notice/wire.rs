@@ -4,6 +4,9 @@
 //! first form. Later formats use it for the few notices whose reader may have an older directory.
 //!
 //! On a resumed log, a part begins with the ticket. So one that was made before a resumption is passed over after it.
+//!
+//! Whatever may take consent back is padded to whole blocks, and so is each kind that gives or changes it. So every
+//! shape that a revocation, a cancellation or a hold can have is also that of a grant, a later deadline or a release.
 
 use std::collections::BTreeMap;
 
@@ -15,10 +18,16 @@ use ledger::{NameWidths, Offset};
 use seal::{Directory, compact};
 use stream::{Class, DedupKey, Delivery, MemberId, Submission};
 
-use super::Notice;
+use super::{Notice, SideState};
+use crate::OfferNotice;
 
 const SPELLED: Purpose = "harbourline notice";
 const NUMBERED: Purpose = "harbourline compact notice";
+/// It holds any amendment, or a grant for a few dozen instruments.
+const BLOCK_BYTES: usize = 256;
+
+/// Members that get a part even if there is no notice for them, each with the least length of that part.
+pub(crate) type Shape = BTreeMap<MemberId, usize>;
 
 impl Notice {
     /// For notices that name no party and no instrument.
@@ -39,11 +48,13 @@ impl Notice {
         author: &Keyring,
         widths: NameWidths,
     ) -> Result<Submission, Malformed> {
-        Self::write(notices, once, expires_at, author, |it| (SPELLED, widths.pad(|| encode(&it))))
+        let plaintext = |_, it: &[Self]| (SPELLED, widths.pad(|| encode(&it)));
+        Self::write(by_recipient(notices), once, expires_at, author, plaintext)
     }
 
     pub(crate) fn numbered_submission(
         notices: impl IntoIterator<Item = (MemberId, Self)>,
+        shape: &Shape,
         once: DedupKey,
         expires_at: Offset,
         author: &Keyring,
@@ -58,24 +69,37 @@ impl Notice {
                 directory.name_widths(),
             );
         }
-        Self::write(notices, once, expires_at, author, |it| {
-            (NUMBERED, compact::write_checked(&it, directory))
+        let mut notices = by_recipient(notices);
+        shape.keys().for_each(|member| _ = notices.entry(*member).or_default());
+        let block = if notices.values().flatten().any(Self::is_padded) { BLOCK_BYTES } else { 1 };
+        Self::write(notices, once, expires_at, author, |recipient, it| {
+            let least = shape.get(&recipient).copied().unwrap_or_default();
+            let padded = |length: usize| length.max(least).next_multiple_of(block);
+            (NUMBERED, compact::write_padded(&it, directory, padded))
         })
     }
 
+    fn is_padded(&self) -> bool {
+        match self {
+            Self::Mandates { .. } | Self::Amendment { .. } | Self::Closure { .. } => true,
+            Self::Told { .. } | Self::MetChange { .. } => true,
+            Self::Side(record) => !matches!(record.state, SideState::Open(_)),
+            Self::Offer(it) => {
+                matches!(**it, OfferNotice::ChangedByName { .. } | OfferNotice::Closure(_))
+            }
+            _ => false,
+        }
+    }
+
     fn write(
-        notices: impl IntoIterator<Item = (MemberId, Self)>,
+        by_recipient: BTreeMap<MemberId, Vec<Self>>,
         once: DedupKey,
         expires_at: Offset,
         author: &Keyring,
-        plaintext: impl Fn(&[Self]) -> (Purpose, Vec<u8>),
+        plaintext: impl Fn(MemberId, &[Self]) -> (Purpose, Vec<u8>),
     ) -> Result<Submission, Malformed> {
-        let mut by_recipient = BTreeMap::<MemberId, Vec<Self>>::new();
-        for (recipient, notice) in notices {
-            by_recipient.entry(recipient).or_default().push(notice);
-        }
         let parts = by_recipient.into_iter().map(|(recipient, notices)| {
-            let (purpose, mut plaintext) = plaintext(&notices);
+            let (purpose, mut plaintext) = plaintext(recipient, &notices);
             plaintext.splice(..0, heading(author));
             Ok((recipient, author.encrypt_for(recipient, purpose, &plaintext)?.into()))
         });
@@ -138,6 +162,16 @@ impl Notice {
             Err(Malformed) => decode_bounded(&decrypt(SPELLED)?),
         }
     }
+}
+
+fn by_recipient(
+    notices: impl IntoIterator<Item = (MemberId, Notice)>,
+) -> BTreeMap<MemberId, Vec<Notice>> {
+    let mut by_recipient = BTreeMap::<MemberId, Vec<Notice>>::new();
+    for (recipient, notice) in notices {
+        by_recipient.entry(recipient).or_default().push(notice);
+    }
+    by_recipient
 }
 
 fn heading(keyring: &Keyring) -> Vec<u8> {

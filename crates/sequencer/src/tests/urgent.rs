@@ -14,6 +14,20 @@ fn urgent_bytes(world: &World, reader: usize, length: usize) -> usize {
 
 /// Sends both alternatives, as a participant does, and returns whether the whole one was taken.
 fn withdraw(world: &mut World, member: usize, me: u16, other: u16, number: u8) -> bool {
+    let [whole, alone] = send_withdrawal(world, member, me, other, number);
+    world.run_ms(300);
+    let [whole, alone] = [whole, alone].map(|it| world.members[member].has_read(&it));
+    assert_ne!(whole, alone, "one of the two is taken, and at once");
+    whole
+}
+
+fn send_withdrawal(
+    world: &mut World,
+    member: usize,
+    me: u16,
+    other: u16,
+    number: u8,
+) -> [String; 2] {
     let [whole, alone] = ["whole", "alone"].map(|it| format!("{it} {number}"));
     for (text, recipients) in [(&whole, &[me.min(other), me.max(other)][..]), (&alone, &[me])] {
         let once = Some(DedupKey([number; 16]));
@@ -22,10 +36,53 @@ fn withdraw(world: &mut World, member: usize, me: u16, other: u16, number: u8) -
             Submission { once, ..submission(Class::Urgent, text.clone(), recipients) },
         );
     }
-    world.run_ms(300);
-    let [whole, alone] = [whole, alone].map(|it| world.members[member].has_read(&it));
-    assert_ne!(whole, alone, "one of the two is taken, and at once");
-    whole
+    [whole, alone]
+}
+
+/// Bug 891.
+#[test]
+fn with_quota_and_room_no_leader_is_sent_more_of_a_withdrawal_than_one_piece_of_new_work() {
+    let mut world = World::new(4, Retention::default(), 0);
+    let [member, twin, _] = [2, 2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(member, "first");
+    assert!(withdraw(&mut world, member, 2, 3, 1));
+    // Among other work, against a twin's copy, and through a change of leader.
+    (0..100).for_each(|_| world.send(member, submission(Class::NewWork, "trade", &[2, 3])));
+    send_withdrawal(&mut world, twin, 2, 3, 2);
+    assert!(withdraw(&mut world, member, 2, 3, 2));
+    assert_eq!(world.members[member].written, [Class::NewWork; 103]);
+    for (number, after_ms) in (3..).zip([0, 2, 5, 10, 20]) {
+        let [whole, _] = send_withdrawal(&mut world, member, 2, 3, number);
+        world.run_ms(after_ms);
+        let leader = world.leader();
+        world.restart(leader, |_, _| {});
+        world.until("it is read", |world| world.members[member].has_read(&whole));
+        world.all_ready();
+    }
+    assert!(world.members.iter().all(|it| !it.written.contains(&Class::Urgent)));
+}
+
+/// The limit that is left of bug 891. The member learns that it lacks either only after it has sent.
+#[test]
+fn a_withdrawal_takes_the_urgent_lane_as_soon_as_its_member_is_told_that_it_lacks_quota_or_room() {
+    for lacks_quota in [true, false] {
+        let mut world = if lacks_quota { with_a_small_quota() } else { World::new(3, SMALL, 0) };
+        let [member, twin] = [3, 3].map(|id| world.join_from_the_beginning(id, 0));
+        [member, twin].into_iter().for_each(|it| world.say(it, &format!("from {it}")));
+        world.send(twin, submission(Class::NewWork, vec![0; 3 << 20], &[2]));
+        world.run_ms(2);
+        let before = world.members[member].written.len();
+        let texts = send_withdrawal(&mut world, member, 3, 2, 1);
+        let is_read = |world: &World| texts.clone().map(|it| world.members[member].has_read(&it));
+        let took = world.until("it is read", |world| is_read(world).contains(&true));
+        assert!(took.as_millis() < 150, "{took:?}");
+        assert_eq!(
+            world.members[member].written[before..],
+            [Class::NewWork, Class::Urgent, Class::Urgent]
+        );
+        world.run_ms(3_000);
+        assert_eq!(world.members[member].texts().iter().filter(|it| texts.contains(it)).count(), 1);
+    }
 }
 
 #[test]

@@ -70,8 +70,9 @@ fn a_counterparty_hears_of_every_cancellation_once_it_has_room_even_after_a_rest
     assert_a_falls_quiet(&mut scene);
 }
 
+/// The outbox shows the sequencer that class only if it must.
 #[test]
-fn a_revocation_takes_the_urgent_lane_and_no_grant_uses_up_its_room() {
+fn a_revocation_may_take_the_urgent_lane_and_no_grant_uses_up_its_room() {
     let mut scene = Scene::where_a_trusts_mallory();
     let classes = |log: &[sequencer::Sequenced]| {
         let sent = log.iter().filter(|it| it.sender == member("a"));

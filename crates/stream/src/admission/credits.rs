@@ -59,6 +59,10 @@ impl Credits {
         submission.parts.iter().filter_map(|(reader, _)| self.accounts.get(reader))
     }
 
+    pub fn limit(&self, submission: &Submission) -> bool {
+        self.accounts_of(submission).next().is_some()
+    }
+
     /// As at the leader, a window that is not full takes an envelope of any size.
     pub fn cover(&self, submission: &Submission) -> bool {
         self.accounts_of(submission).all(|it| it.envelopes > 0 && it.bytes > 0)

@@ -58,12 +58,15 @@ impl LedgerSnapshot<'_> {
         let own = Notice::Amendment { party: party.clone(), key: key.clone(), amendment, barrier };
         let mut notices = vec![(self.context.me(), own.clone())];
         // A new deadline takes its record along. If the node failed before it sent that, the others would go by the old one.
-        if let Some((side, new)) = side.as_ref().zip(amendment.settle_by.filter(|it| *it != end)) {
+        let new_end = amendment.settle_by.filter(|it| *it != end);
+        if let Some((side, new)) = side.as_ref().zip(new_end) {
             let timing = Timing::of(amendment.apply(controls), Offset::MAX);
             let term = Term::SettleBy(new);
             notices.extend(self.open_record(side, match_state, term, timing)?);
         }
-        let whole = self.notices(notices, &("amendment", party, key, controls.revision), end)?;
+        let shape = new_end.map(|_| self.cancellation_shape(match_state)).transpose()?;
+        let subject = ("amendment", party, key, controls.revision);
+        let whole = self.shaped_notices(notices, &shape.unwrap_or_default(), &subject, end)?;
         let restricts =
             amendment.hold == Some(true) || amendment.restriction(controls, end).is_some();
         match restricts || barrier.is_none() {

@@ -3,12 +3,17 @@
 use std::collections::BTreeSet;
 
 use ledger::{Code, InstructionState, InstructionStatus, Offset, Party, Problem, TradeKey};
+use seal::compact;
 use stream::Submission;
 
 use crate::Notice;
 use crate::matching::MatchState;
+use crate::notice::Shape;
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
 use crate::state::schema::BARRIERS;
+
+/// No amendment is longer, nor a side's record without its legs.
+const BARE_NOTICE_BYTES: usize = 192;
 
 pub enum Cancelling {
     /// The instruction can never settle.
@@ -63,12 +68,29 @@ impl LedgerSnapshot<'_> {
 
     pub(crate) fn cancellation(&self, match_state: &MatchState) -> Answer<Withdrawal> {
         let ((party, key), term) = (&match_state.case, match_state.life.term);
-        let mut told: BTreeSet<_> = match_state.needed(self.context).into_iter().cloned().collect();
-        told.extend(match_state.issuers(self.context));
+        let told = self.told_of_cancellation(match_state);
         let to = told.clone();
         let alone = Notice::CancelledAlone { from: party.clone(), key: key.clone(), term, to };
         let notices = self.cancelled_record(match_state, &told)?;
-        let whole = self.notices(notices, &("cancellation", key, party), term.end())?;
-        self.withdrawal(whole, alone)
+        let (shape, subject) =
+            (self.cancellation_shape(match_state)?, ("cancellation", key, party));
+        self.withdrawal(self.shaped_notices(notices, &shape, &subject, term.end())?, alone)
+    }
+
+    fn told_of_cancellation(&self, match_state: &MatchState) -> BTreeSet<Party> {
+        let needed = match_state.needed(self.context).into_iter().cloned();
+        needed.chain(match_state.issuers(self.context)).collect()
+    }
+
+    /// A new deadline has it too, be that earlier or later. So it has room for the side's open record.
+    pub(super) fn cancellation_shape(&self, match_state: &MatchState) -> Answer<Shape> {
+        let directory = &self.context.directory;
+        let mut shape = Shape::from([(self.context.me(), 2 * BARE_NOTICE_BYTES)]);
+        for party in self.told_of_cancellation(match_state) {
+            let legs = match_state.side.as_ref().map(|it| it.legs_with(&party));
+            *shape.entry(directory.host(&party)?).or_default() +=
+                BARE_NOTICE_BYTES + compact::write(&legs, directory).len();
+        }
+        Ok(shape)
     }
 }

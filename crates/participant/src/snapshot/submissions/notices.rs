@@ -8,6 +8,7 @@ use seal::{Contribution, Funding, Release};
 use stream::{MemberId, Submission};
 
 use crate::matching::may_release_at_once;
+use crate::notice::Shape;
 use crate::snapshot::{Answer, LedgerSnapshot, check_size};
 use crate::{CoordinatorSignal, Notice, Rider};
 
@@ -133,9 +134,20 @@ impl LedgerSnapshot<'_> {
         subject: &impl serde::Serialize,
         expires_at: Offset,
     ) -> Result<Submission, Problem> {
+        self.shaped_notices(notices, &Shape::new(), subject, expires_at)
+    }
+
+    pub(crate) fn shaped_notices(
+        &self,
+        notices: impl IntoIterator<Item = (MemberId, Notice)>,
+        shape: &Shape,
+        subject: &impl serde::Serialize,
+        expires_at: Offset,
+    ) -> Result<Submission, Problem> {
         let (once, keyring) = (self.dedup_key(subject), &self.context.keyring);
         let (send_by, directory) = (self.send_by(expires_at), &self.context.directory);
-        let submission = Notice::numbered_submission(notices, once, send_by, keyring, directory);
+        let submission =
+            Notice::numbered_submission(notices, shape, once, send_by, keyring, directory);
         check_size(submission.map_err(missing_key)?)
     }
 }

@@ -89,6 +89,8 @@ struct MemberSession {
     member: MemberId,
     outbox: u64,
     settled: [u64; 3],
+    /// See [`Status::passed_over`].
+    passed_over: u64,
     unsettled_weight: [usize; 3],
     unreported_weight: usize,
     unreported_new_work: usize,
@@ -283,6 +285,7 @@ impl Leader {
             member,
             outbox,
             settled,
+            passed_over: 0,
             unsettled_weight,
             unreported_weight: 0,
             unreported_new_work: 0,
@@ -617,7 +620,8 @@ impl Leader {
                 let laggards = history.spare.laggards(&submission, is_present);
                 self.passed_over_for.extend(laggards.map(|member| (member, now)));
             }
-            if timestamp <= submission.expires_at
+            let is_in_vain = timestamp > expires_at || tagged.is_some_and(is_second);
+            if !is_in_vain
                 && awaited.is_none()
                 && is_deliverable
                 && premise.is_none_or(|it| self.has_premise(it, history))
@@ -625,7 +629,6 @@ impl Leader {
                     || self.policy.charter.admits_whole(&submission, timestamp))
                 && !lacks_room
                 && !self.resends.is_repeat(origin, class)
-                && !tagged.is_some_and(is_second)
             {
                 self.resends.insert(Reached { timestamp, origin, class });
                 tagged.into_iter().for_each(|tagged| self.tags_in_flight.insert(tagged));
@@ -637,6 +640,8 @@ impl Leader {
                 }
                 draft.push(origin, &submission);
                 self.previews.push(timestamp, sender, &submission);
+            } else if class == Class::NewWork && tagged.is_some() && !is_in_vain {
+                self.member_sessions.entry(connection).and_modify(|it| it.passed_over += 1);
             }
         }
     }
@@ -854,6 +859,7 @@ impl Leader {
             role: self.twins.role(member_session.member, connection),
             paused,
             settled: member_session.settled,
+            passed_over: member_session.passed_over,
             time,
             epoch: self.tip.position.epoch,
             shedding: self.backlog != Backlog::Clear || has_waited(SHED_AFTER),
