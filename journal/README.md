@@ -121,6 +121,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Odd counts of sequencers are only for tests](odd-counts-only-for-tests.md) | `init` founds three or five sequencers only if the consortium's file begins with `for_tests = true`. | current |
 | [Rewinding a stranded node](rewinding-a-stranded-node.md) | Nothing was built: a stranded node still waits, and 4496, 4497 and 942 stay open. | current |
 | [A mediator keeps its position](a-mediator-keeps-its-position.md) | A mediator now saves how far it has read once a second, and shows that at its next start, so that old disks halt before they fork beside it. | current |
+| [Members hand back lost changes](members-hand-back-lost-changes.md) | Nodes keep each change of governance with the replicas' MAC of it, so a resumed log gets it back without any governor's copy. |
 | [Syncing before telling](syncing-before-telling.md) | A participant now syncs how far it has read before it tells a client of a change, so that a kill or a loss of power cannot make it vouch for a log that lacks that change. | current |
 | [What a member cannot get back](what-a-member-cannot-get-back.md) | Four known issues of the members become stated limits, since no rule can do better. | current |
 | [What no rule can tell apart](what-no-rule-can-tell-apart.md) | Thirteen known issues of the sequencers become stated limits, since for each a harmless run and a lossy run leave the same bytes within reach. | current |

@@ -32,4 +32,5 @@ Another model checked that by reading, and **it stands.** A copy at the other me
 
 **A lead beside it** does not occur. A repetition that meets a `Problem` stays owed, by a reading of `Repetitions::repeat`.
 
-[A later reading](../reviews/review-the-proofs-of-the-limits.md) found that the proof covers only a part. The rest is among the known issues.
+[A later reading](../reviews/review-the-proofs-of-the-limits.md) found that the proof covers only a part. The rest is fixed: [members hand lost changes back](../members-hand-back-lost-changes.md).
+`a_rotation_that_only_one_restarted_member_has_comes_back_after_its_signature_has_lapsed`, `sequencer/src/tests/salvage.rs` and the script 2001 show it.

@@ -353,7 +353,7 @@ impl Governance {
         let is_exposed = has_sent && self.is_slow_to_be_archived().await;
         let warning = is_exposed.then(|| {
             "the archive was not seen to take this change. Until it has, the change outlasts \
-             a loss of most sequencers' disks only by its copy in this governor's folder. \
+             a loss of most sequencers' disks only by its copies in this governor's folder and at the nodes that have read it. \
              Look at `harbourline status`."
                 .to_owned()
         });
@@ -401,11 +401,18 @@ impl Governance {
         false
     }
 
-    /// Whether the registry comes to end with the last of these. It sends any that the leader has
+    /// Whether the registry comes to have the last of these. It sends any that the leader has
     /// missed, as it would if the replica that resumed the log had been started again.
     async fn restore(&mut self, lost: &[Submission]) -> Result<bool, ClusterError> {
         let deadline = Instant::now() + PATIENCE;
-        let mut is_restored = false;
+        // The leader welcomes nobody until it has ordered all that it was handed, by members too.
+        while self.link.log_time() == Offset::ZERO {
+            self.read(deadline).await?;
+        }
+        let (replayed_by, mut is_restored) = (self.link.log_time(), true);
+        while self.governor.offset() < replayed_by {
+            self.read(deadline).await?;
+        }
         for submission in lost {
             let change = Amendment::decode(&submission.common).expect("it has been decoded before");
             let is_next = |it: &Governor| it.roster().charter.admits(&change, it.offset());
@@ -415,7 +422,7 @@ impl Governance {
             while is_next(&self.governor) {
                 self.read(deadline).await?;
             }
-            is_restored = self.governor.roster().charter.last == change.digest();
+            is_restored = self.governor.has_read(&change);
         }
         Ok(is_restored)
     }

@@ -261,17 +261,22 @@ impl Roster {
         if let Some(roster) = self.resumed_by(delivery) {
             return Ok(Some(Amended { roster, directory: None }));
         }
-        let counts = |change: &Amendment| match self.charter.council {
-            Some(_) => self.charter.admits(change, delivery.timestamp),
-            None => Council::of_founder(founder.signing).approves(
-                change.digest(),
-                &change.approval,
-                delivery.timestamp,
-            ),
+        let has_council = self.charter.council.is_some();
+        let is_founders = |change: &Amendment| {
+            let founder = Council::of_founder(founder.signing);
+            founder.approves(change.digest(), &change.approval, delivery.timestamp)
         };
-        let common = (delivery.sender == MemberId::GOVERNANCE).then_some(&delivery.common);
-        let change = common.and_then(|common| Amendment::decode(common)).filter(counts);
+        let change = self.admitted(delivery).filter(|it| has_council || is_founders(it));
         change.map(|change| self.after(&change, delivery.timestamp)).transpose()
+    }
+
+    /// The change in `delivery`, if the charter [admits](Charter::admits) it. Only a log that has been resumed
+    /// is believed about an earlier offset that it had.
+    pub fn admitted(&self, delivery: &Delivery) -> Option<Amendment> {
+        let common = (delivery.sender == MemberId::GOVERNANCE).then_some(&delivery.common)?;
+        let (change, first_offset) = Amendment::decode_with_first_offset(common)?;
+        let at = self.last_resumption.and(first_offset).unwrap_or(delivery.timestamp);
+        self.charter.admits(&change, at).then_some(change)
     }
 
     /// This roster after the record of a resumption, which nobody signs. It can only stop trades, as the sequencer can anyway.

@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::path::Path;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -19,6 +20,7 @@ use stream::{Batch, EpochHistory, Event, Sample, Start, Subscription, TICK};
 use tokio::task::{JoinSet, coop};
 use tokio::time::{Sleep, sleep_until};
 
+use crate::change_folder::ChangeFolder;
 use crate::socket::Socket;
 use crate::{Link, wall_clock};
 
@@ -33,6 +35,7 @@ const TIMED_ONE_IN: u32 = 5;
 pub struct Driver {
     link: Arc<Link>,
     subscription: Subscription,
+    changes: Option<ChangeFolder>,
     reading: Socket,
     sending: Socket,
     /// The question that is being put to a replica from which it would rather read.
@@ -48,6 +51,7 @@ impl Driver {
         Self {
             subscription: link.subscription(start),
             link,
+            changes: None,
             reading: Socket::Closed,
             sending: Socket::Closed,
             scout: JoinSet::new(),
@@ -69,6 +73,12 @@ impl Driver {
     pub fn set_epochs(&mut self, epochs: &EpochHistory) {
         self.subscription.set_epochs(epochs.clone());
         self.link.outbox().set_epochs(epochs.clone());
+    }
+
+    /// Has it keep the changes to the registry that it reads, and hand them back to a log that has lost them.
+    /// Only one of a node's drivers may, at any time.
+    pub fn keep_changes_in(&mut self, data_dir: &Path) {
+        self.changes = Some(ChangeFolder::open(data_dir));
     }
 
     /// Hangs up on the replica that it reads from. The next [`Self::poll_event`] dials again.
@@ -164,7 +174,9 @@ impl Driver {
             self.heard_at = now;
             self.subscription.route().heard();
         }))?;
-        Poll::Ready(Ok(self.subscription.receive(now, reply)))
+        let event = self.subscription.receive(now, reply);
+        self.changes.iter_mut().for_each(|kept| self.subscription.tend(kept));
+        Poll::Ready(Ok(event))
     }
 
     /// See [`Subscription::set_quiet`]. It takes effect at the end of the turn.

@@ -1,5 +1,6 @@
 //! The shell that puts an [`Outbox`] and a [`Subscription`] on sockets.
 
+mod change_folder;
 mod driver;
 mod seed_file;
 mod slots;

@@ -132,6 +132,7 @@ impl<'a> Node<'a> {
         )?;
         let epochs = epochs.unwrap_or_default();
         driver.set_epochs(&epochs);
+        driver.keep_changes_in(DATA_DIR.as_ref());
         let (moves, vitals) = (Moves::load(DATA_DIR.as_ref()), Vitals::new());
         sender.learn_addresses(&moves.addresses);
         Ok(Self {

@@ -203,6 +203,7 @@ fn run_threads(
         start,
     )?;
     driver.set_epochs(&shown.epochs);
+    driver.keep_changes_in(&config.data_dir);
     link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
     let (state, flusher, failure) = (core.state().clone(), Flusher::new(), OnceLock::new());
     let serving = Arc::new(Serving {

@@ -48,6 +48,9 @@ pub struct Governor {
     /// The next secret, if the proposer of the next change has made it.
     offered: Option<DirectorySecret>,
     founded_at: Option<Timestamp>,
+    /// The digests of all the changes that it has read.
+    chain: Vec<Fingerprint>,
+    replayed: usize,
     changed_at: Timestamp,
     offset: Timestamp,
     head: Option<Timestamp>,
@@ -78,6 +81,8 @@ impl Governor {
             calendar: Calendar::default(),
             offered: None,
             founded_at: None,
+            chain: Vec::new(),
+            replayed: 0,
             changed_at,
             offset,
             head: None,
@@ -117,6 +122,15 @@ impl Governor {
         self.offset
     }
 
+    pub fn has_read(&self, change: &Amendment) -> bool {
+        self.chain.contains(&change.digest())
+    }
+
+    /// How many lost changes the log began with when it was last resumed.
+    pub fn replayed(&self) -> usize {
+        self.replayed
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.secret.is_some() && self.has_read_to_the_head()
     }
@@ -134,13 +148,12 @@ impl Governor {
     pub fn on_batch(&mut self, batch: &Batch) -> Result<(), Unreadable> {
         for delivery in batch.deliveries.iter().filter(|it| it.sender == MemberId::GOVERNANCE) {
             if let Some(resumed) = self.roster.resumed_by(delivery) {
-                self.roster = resumed;
+                (self.roster, self.replayed) = (resumed, 0);
             }
-            let (charter, at) = (&self.roster.charter, delivery.timestamp);
-            if let Some(change) = Amendment::decode(&delivery.common)
-                && charter.admits(&change, at)
-            {
-                self.follow(&change, &delivery.part, at)?;
+            if let Some(change) = self.roster.admitted(delivery) {
+                self.follow(&change, &delivery.part, delivery.timestamp)?;
+                self.chain.push(self.roster.charter.last);
+                self.replayed += usize::from(delivery.is_replayed());
             }
         }
         self.offset = batch.through.offset;

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stream::{Class, DedupKey, Delivery, MemberId, Position, Run, Submission, Timestamp};
+use stream::{
+    AttestedChange, Class, DedupKey, Delivery, MemberId, Position, Run, Submission, Timestamp,
+};
 
 use crate::hinted_handoff::Excerpt;
 use crate::lineage::{self, Epoch};
@@ -39,7 +41,7 @@ pub struct Stamp {
     pub position: Position,
     /// A hash chained over the whole log.
     pub chain: [u8; 16],
-    /// Authenticates positions. It never changes, and no member is ever sent it.
+    /// Authenticates positions and changes. It never changes, and no member is ever sent it.
     pub key: [u8; 16],
     pub sequenced_bytes: u64,
     pub registry_count: u64,
@@ -157,6 +159,23 @@ impl Stamp {
     pub fn authenticates(&self, position: Position) -> bool {
         // Compared as numbers, so that the time taken says nothing about which bytes are right.
         u64::from_le_bytes(self.mac(position)) == u64::from_le_bytes(position.mac)
+    }
+
+    /// Authenticates a change to the registry that has been committed at `offset`.
+    pub fn attest(
+        &self,
+        offset: Timestamp,
+        Submission { common, parts, .. }: &Submission,
+    ) -> [u8; 16] {
+        let mut hasher = blake3::Hasher::new_derive_key("harbourline attested change");
+        postcard::to_io(&(self.key, offset, common, parts), &mut hasher).expect("it serialises");
+        truncated(&hasher)
+    }
+
+    /// Whether a log of this ledger had `change`, be it this one or one that has been lost.
+    pub fn attests(&self, change: &AttestedChange) -> bool {
+        let mac = self.attest(change.offset, &change.submission);
+        u128::from_le_bytes(mac) == u128::from_le_bytes(change.mac)
     }
 
     fn mac(&self, Position { offset, epoch, run, mac: _ }: Position) -> [u8; 8] {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use signing::{Signature, Verifier};
 
-use crate::{Class, LastResumption, MemberId, Submission, Timestamp};
+use crate::{AttestedChange, Class, LastResumption, MemberId, Submission, Timestamp};
 
 /// No message between members begins with it.
 const HEADING: u8 = b'G';
@@ -152,7 +152,23 @@ impl Amendment {
     }
 
     pub fn decode(common: &[u8]) -> Option<Self> {
-        postcard::from_bytes(common.strip_prefix(&[HEADING])?).ok()
+        Self::decode_with_first_offset(common).map(|(change, _)| change)
+    }
+
+    /// A change that a resumed log has got back from a member is followed by the offset that it first had. Its
+    /// signatures are judged as of then, since they may have lapsed during the halt, and no member can renew them.
+    pub fn decode_with_first_offset(common: &[u8]) -> Option<(Self, Option<Timestamp>)> {
+        let (change, rest) = postcard::take_from_bytes(common.strip_prefix(&[HEADING])?).ok()?;
+        Some((change, rest.try_into().ok().map(u64::from_be_bytes).map(Timestamp)))
+    }
+
+    /// What a resumed log orders for a change that a member has handed in.
+    pub fn replay(AttestedChange { offset, submission, .. }: AttestedChange) -> Submission {
+        let common = match Self::decode_with_first_offset(&submission.common) {
+            Some((_, None)) => [&submission.common[..], &offset.0.to_be_bytes()].concat().into(),
+            _ => submission.common,
+        };
+        Submission { class: Class::Registry, common, ..submission }.replayed()
     }
 
     /// The protocol that is in force from this change on, which this build may not know.
@@ -265,18 +281,23 @@ impl Charter {
     pub fn admits_whole(&self, submission: &Submission, at: Timestamp) -> bool {
         let Some(council) = &self.council else { return true };
         // No signature covers the approval or the encoding, and the log keeps both for ever.
-        let is_unpadded = |change: &Amendment| {
+        let is_unpadded = |change: &Amendment, first_offset: Option<Timestamp>| {
+            let suffix = first_offset.map_or(0, |it| size_of_val(&it));
             change.approval.signatures.len() <= council.governors.len()
-                && change.encode() == submission.common
+                && change.encode() == submission.common[..submission.common.len() - suffix]
         };
+        let is_replayed = submission.expires_at == Timestamp::ZERO;
         submission.class == Class::Registry
-            && Amendment::decode(&submission.common).is_some_and(|change| {
-                self.admits(&change, at)
+            && Amendment::decode_with_first_offset(&submission.common).is_some_and(
+                |(change, first)| {
+                    self.admits(&change, first.unwrap_or(at))
+                    && (is_replayed || first.is_none())
                     && change.parts == Amendment::digest_of_parts(&submission.parts)
-                    && is_unpadded(&change)
+                    && is_unpadded(&change, first)
                     // No leader orders an upgrade at which it would have to stop.
                     && change.protocol().is_none_or(|it| it.version() <= Version::newest())
-            })
+                },
+            )
     }
 
     /// The chain of changes goes on as it is, so that those which were lost can follow it again.

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use crate::wire::{Reply, Request};
 use crate::{
-    Abandoned, Batch, EpochHistory, Position, RotationSecret, Route, Start, StreamError, Timestamp,
+    Abandoned, Attestation, AttestedChange, Batch, EpochHistory, KeptChanges, Position,
+    RotationSecret, Route, Start, StreamError, Timestamp, WantedChange,
 };
 
 /// A reader that only moves to another replica has a new head sooner, and goes on being ready.
@@ -55,6 +56,13 @@ pub struct Subscription {
     is_quiet: bool,
     /// What the replica takes it to be, on the current connection.
     said_quiet: bool,
+    /// For the change that ends the next batch.
+    attestation: Option<Attestation>,
+    /// The change that ended the last batch, until it is [kept](Self::tend).
+    attested: Option<AttestedChange>,
+    /// What the replica has asked for, until it is answered.
+    wanted: Option<Vec<WantedChange>>,
+    answer: Option<Request>,
 }
 
 impl Subscription {
@@ -76,6 +84,10 @@ impl Subscription {
             needed_time_at: Duration::ZERO,
             is_quiet: false,
             said_quiet: false,
+            attestation: None,
+            attested: None,
+            wanted: None,
+            answer: None,
         }
     }
 
@@ -125,8 +137,19 @@ impl Subscription {
         self.is_quiet = now >= self.needed_time_at + QUIET_AFTER;
     }
 
+    /// A node calls it after each reply. It keeps a change that has been read, or finds one that a replica wants back.
+    pub fn tend(&mut self, kept: &mut impl KeptChanges) {
+        self.attested.take().into_iter().for_each(|change| kept.keep(change));
+        if let Some(wanted) = self.wanted.take() {
+            self.answer = Some(Request::HandIn(kept.first_of(&wanted)));
+        }
+    }
+
     /// What to write next on the open connection.
     pub fn next_request(&mut self) -> Option<Request> {
+        if self.answer.is_some() {
+            return self.answer.take();
+        }
         let has_changed = self.head.is_some()
             && std::mem::replace(&mut self.said_quiet, self.is_quiet) != self.is_quiet;
         has_changed.then_some(Request::Quiet(self.is_quiet))
@@ -155,7 +178,9 @@ impl Subscription {
         if self.broken || self.head.is_some() {
             return None;
         }
-        Some((self.route.dial(now)?, self.request()))
+        let replica = self.route.dial(now)?;
+        (self.attestation, self.wanted, self.answer) = (None, None, None);
+        Some((replica, self.request()))
     }
 
     /// Call it with the passes, newest first, that each new connection is about to show.
@@ -193,7 +218,18 @@ impl Subscription {
                 self.epochs = epochs.clone();
                 Some(Event::Epochs(epochs))
             }
+            (Reply::WantsChanges(wanted), None) => {
+                self.wanted = Some(wanted);
+                None
+            }
+            (Reply::Attestation(attestation), Some(_)) => {
+                self.attestation = Some(attestation);
+                None
+            }
             (Reply::Batch { after, batch }, Some(head)) if self.is_next(after, &batch) => {
+                let change = batch.deliveries.last().zip(self.attestation.take());
+                self.attested =
+                    change.map(|(it, attestation)| AttestedChange::new(it, attestation));
                 self.position = batch.through;
                 self.recent.take_if(|span| batch.through.offset >= head.minus(*span));
                 Some(Event::Batch(batch))

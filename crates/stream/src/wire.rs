@@ -6,8 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Abandoned, Approval, Batch, Class, EpochHistory, Liveness, MAX_SUBMISSION_BYTES, MemberId,
-    Position, Premise, Preview, QuotaUsage, RotationSecret, Submission, Timestamp,
+    Abandoned, Approval, Attestation, AttestedChange, Batch, Class, EpochHistory, Liveness,
+    MAX_SUBMISSION_BYTES, MemberId, Position, Premise, Preview, QuotaUsage, RotationSecret,
+    Submission, Timestamp, WantedChange,
 };
 
 /// Room for the largest submission and its recipients.
@@ -105,6 +106,8 @@ pub enum Request {
     Queueing(OwnWaits),
     /// To the leader, from format 6 on. It is answered with [`Reply::LogEnds`].
     LogEnds,
+    /// In answer to [`Reply::WantsChanges`]: the first of them that the member has.
+    HandIn(Option<AttestedChange>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +157,10 @@ pub enum Reply {
     KeysChanged,
     /// By replica, an offset that its disk has reached. It is zero if this leader knows of none.
     LogEnds(Vec<Timestamp>),
+    /// From format 7 on, just before a batch that ends in a change to the registry, unless that is of the founding.
+    Attestation(Attestation),
+    /// In place of a head, from a halted replica that is about to resume the log.
+    WantsChanges(Vec<WantedChange>),
 }
 
 /// How far an operator's order to resume the log has got.

@@ -120,7 +120,8 @@ pub(super) async fn give(
                 // One of them may have removed this very governor, which then cannot tell.
                 if let Ok(mut governance) = Governance::open(cluster.clone(), folder).await {
                     *ticket = governance.governor.roster().ticket();
-                    *are_restored = governance.restore(&lost).await.unwrap_or(false);
+                    *are_restored = governance.restore(&lost).await.unwrap_or(lost.is_empty());
+                    *changes = lost.len().max(governance.governor.replayed());
                 }
             }
             Ok(Obeyed::Resumption(resumed))
@@ -233,7 +234,7 @@ pub enum Resumed {
         lost_after: Offset,
         /// The last offset that the log has kept. It is known whenever `offset` is.
         kept_through: Option<Offset>,
-        /// How many lost changes to the registry were handed in again.
+        /// How many lost changes to the registry were handed in again, by this governor or by members.
         changes: usize,
         /// Whether the registry was then seen to have them all.
         are_restored: bool,

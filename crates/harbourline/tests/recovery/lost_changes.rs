@@ -5,6 +5,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cluster::Role;
 use ledger::Offset;
 use seal::Registry;
 
@@ -141,6 +142,39 @@ async fn another_governors_change_comes_back_after_the_signature_that_it_was_sen
     are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
     pay(&test, "after", 1).await;
     let after = test.client("bank-a").await.refresh_registry().await.unwrap();
+    assert_eq!(after.directory, before.directory);
+}
+
+/// Bug 2001.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rotation_that_only_one_restarted_member_has_comes_back_after_its_signature_has_lapsed() {
+    let test = market(support::consortium(3)).await;
+    begin_the_loss(&test).await;
+    take_the_archive_away(&test);
+    let before = make_changes(&test).await;
+    let made = test.client("bank-a").await.offset().await.unwrap().0;
+    for seconds in [10, 20, 30] {
+        let time = Offset(made).plus(Duration::from_secs(seconds));
+        health_when(&test, "bank-a", "the signatures lapse", |it| it.offset > time.0).await;
+    }
+    forget_changes(&test);
+    let members = test.cluster().nodes.iter().filter(|it| it.role != Role::Sequencer);
+    let members = Vec::from_iter(members.map(|it| it.name.clone()));
+    members.iter().for_each(|it| test.nodes.kill(it).unwrap());
+    lose_two_disks(&test).await;
+    test.nodes.start_node("bank-a").unwrap();
+    health_when(&test, "bank-a", "it dials", |it| it.waiting_for.as_deref() == Some("a sequencer"))
+        .await;
+    let lost_after = run(&test, &["govern", "resume-log"]).1["lost_after"].to_string();
+    let (_, resumed) = run(&test, &["govern", "resume-log", "--lost-after", &lost_after]);
+    assert_eq!(resumed["changes"], 3, "{resumed}");
+    support::disaster::tell_the_ticket(&test, &resumed);
+    members.iter().filter(|it| *it != "bank-a").for_each(|it| test.nodes.start_node(it).unwrap());
+    are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
+    pay(&test, "after", 1).await;
+    let after = test.client("bank-c").await.refresh_registry().await.unwrap();
+    assert_eq!(after.roster.members, before.roster.members);
+    assert_eq!(after.roster.charter.council, before.roster.charter.council);
     assert_eq!(after.directory, before.directory);
 }
 

@@ -7,3 +7,4 @@ pub(crate) mod orders;
 pub(crate) mod replay;
 pub(crate) mod resuming;
 pub(crate) mod rivals;
+pub(crate) mod salvage;

@@ -6,9 +6,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use base::NodeError;
-use base::version::Protocol;
+use base::version::{Feature, Protocol};
 use stream::{
-    Abandoned, Class, MemberId, ONCE_WINDOW, OverloadMark, Policy, Position, Premise, Timestamp,
+    Abandoned, Attestation, Class, MemberId, ONCE_WINDOW, OverloadMark, Policy, Position, Premise,
+    Timestamp,
 };
 
 use crate::archive::{Job, Local, Task};
@@ -47,6 +48,8 @@ pub struct History {
     /// As that was where each segment in memory begins, the open one included.
     written_before: VecDeque<Written>,
     registry: Vec<RegistryChange>,
+    /// Of those changes, in the same order.
+    macs: Vec<[u8; 16]>,
     epochs: Vec<Epoch>,
 }
 
@@ -58,6 +61,8 @@ impl History {
         base.outboxes.into_iter().for_each(|reached| resends.insert(reached));
         let mut policy = Policy::default();
         base.registry.iter().for_each(|change| policy.amend(&change.submission));
+        let attest =
+            |it: &RegistryChange| base.checkpoint.stamp.attest(it.position.offset, &it.submission);
         let mut spare = HintedHandoff::default();
         // A crash may have left its file ahead of the base, or on a history that has been given up.
         let place = |position| lineage::place(&base.epochs, &base.checkpoint.stamp, position);
@@ -82,6 +87,7 @@ impl History {
             closed_weight: 0,
             written: Written::default(),
             written_before: [Written::default()].into(),
+            macs: Vec::from_iter(base.registry.iter().map(attest)),
             registry: base.registry,
             epochs: base.epochs,
         }
@@ -138,6 +144,7 @@ impl History {
                 let submission = record.submission();
                 self.policy.amend(&submission);
                 upgrades::check(self.policy.charter.protocol)?;
+                self.macs.push(stamp.attest(stamp.position.offset, &submission));
                 self.registry.push(RegistryChange { position: stamp.position, submission });
             }
         }
@@ -249,6 +256,15 @@ impl History {
 
     pub fn abandoned(&self) -> Vec<Abandoned> {
         lineage::abandoned(&self.epochs)
+    }
+
+    /// For the change at `offset`, if there is one and all readers know what to do with it. The founding has none,
+    /// since its parts would give the key away.
+    pub fn attestation_at(&self, offset: Timestamp) -> Option<Attestation> {
+        let place = self.registry.binary_search_by_key(&offset, |it| it.position.offset).ok()?;
+        let RegistryChange { position, submission } = &self.registry[place];
+        (position.epoch != self.epochs.first()?.id && self.protocol().allows(Feature::LiveRules))
+            .then(|| Attestation { parts: submission.parts.clone(), mac: self.macs[place] })
     }
 
     /// The first change to the registry that is later than `after`.

@@ -1,14 +1,15 @@
 //! A member's two connections to the sequencer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use base::Fingerprint;
 use rand::RngExt;
 use sequencer::ConnectionId;
 use stream::wire::Request;
 use stream::{
-    AdmissionError, Batch, Busy, EpochHistory, Event, MemberId, Outbox, Premise, Preview, Route,
-    Start, Submission, Subscription, TICK, Timestamp, Work,
+    AdmissionError, AttestedChange, Batch, Busy, EpochHistory, Event, MemberId, Outbox, Premise,
+    Preview, Route, Start, Submission, Subscription, TICK, Timestamp, Work,
 };
 
 use crate::environment::Environment;
@@ -23,6 +24,8 @@ pub struct Link {
     home: u8,
     outbox: Outbox,
     subscription: Subscription,
+    /// A real node has them on its disk. These are lost with the process, as if that were.
+    changes: BTreeMap<Fingerprint, AttestedChange>,
     sending: Option<ConnectionId>,
     reading: Option<ConnectionId>,
     scouting: Option<ConnectionId>,
@@ -46,6 +49,7 @@ impl Link {
             home,
             outbox: Outbox::new(route.clone(), env.dice.0.random()).based_on(start.position()),
             subscription: Subscription::new(route, start).at_home(Some(home)),
+            changes: BTreeMap::new(),
             sending: None,
             reading: None,
             scouting: None,
@@ -182,6 +186,10 @@ impl Link {
                 }
                 if is_reading {
                     let event = self.subscription.receive(now, reply);
+                    self.subscription.tend(&mut self.changes);
+                    if let Some(request) = self.subscription.next_request() {
+                        env.send(connection, End::Member, Packet::Request(request));
+                    }
                     self.hand_on(env, event);
                 } else {
                     self.outbox.receive(now, reply);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stream::wire::Reply;
-use stream::{Class, MemberId, Position, RotationSecret, Timestamp};
+use stream::{Attestation, Class, MemberId, Position, RotationSecret, Timestamp};
 
 use super::TrueLog;
 use crate::environment::{Checked, require};
@@ -102,7 +102,15 @@ impl Reader {
                 require!(member == MemberId::MEDIATOR, "{member} was sent what is not committed");
                 self.check_pass(log.known_to(preview.epoch, preview.through), log)?;
             }
+            Reply::Attestation(Attestation { parts, .. }) => {
+                let founding = log.between(Timestamp::ZERO, Timestamp::MAX).first();
+                require!(
+                    founding.is_none_or(|it| it.submission.parts != *parts),
+                    "{member} was sent the salt of the replicas' key"
+                );
+            }
             Reply::Liveness(_)
+            | Reply::WantsChanges(_)
             | Reply::Abandoned(_)
             | Reply::Epochs(_)
             | Reply::Prefer(_)

@@ -167,7 +167,7 @@ pub fn resumption(resumed: Resumed, output: Output) -> Result<ExitCode, Failure>
         Resumed::At { offset, lost_after, kept_through, changes, are_restored, ticket } => {
             let kept = kept_through.map(|it| what_is_kept(lost_after, it)).unwrap_or_default();
             let registry = match (changes, are_restored) {
-                (0, _) => "This governor has no copy of a later change to the registry.".to_owned(),
+                (0, _) => "No later change to the registry was seen to come back, from this governor or a running member.".to_owned(),
                 (_, true) => format!("The registry has got {changes} of its changes back."),
                 (_, false) => format!(
                     "Of {changes} lost changes to the registry, not all were seen to come back."

@@ -8,8 +8,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stream::wire::{MAX_REPLAY_WEIGHT, Refusal, Reply};
 use stream::{
-    Approval, Delivery, MAX_PASSES, MemberId, Policy, Position, RotationHash, RotationHashes,
-    RotationSecret, StreamError, Submission,
+    Approval, Attestation, Delivery, MAX_PASSES, MemberId, Policy, Position, RotationHash,
+    RotationHashes, RotationSecret, StreamError, Submission,
 };
 
 use crate::Output;
@@ -208,6 +208,10 @@ impl Connections {
         let contents = match &reply {
             Reply::Batch { batch, .. } => batch.deliveries.iter().map(Delivery::weight).sum(),
             Reply::Preview(preview) => preview.deliveries.iter().map(Delivery::weight).sum(),
+            Reply::Attestation(Attestation { parts, .. }) => {
+                stream::weight(parts.iter().map(|(_, part)| part.len()).sum(), parts.len())
+            }
+            Reply::WantsChanges(wanted) => size_of_val(&wanted[..]),
             Reply::Liveness(liveness) => liveness.bytes(),
             Reply::Status(status) => {
                 size_of_val(&status.paused[..])

@@ -319,6 +319,11 @@ impl Readers {
                     let after = std::mem::replace(&mut reader.position, batch.through);
                     (reader.from, reader.sent_at) = (reader.from.max(batch.through.offset), now);
                     deliveries += batch.deliveries.len();
+                    if batch.is_governed()
+                        && let Some(attestation) = history.attestation_at(batch.through.offset)
+                    {
+                        connections.send(connection, Reply::Attestation(attestation));
+                    }
                     connections.send(connection, Reply::Batch { after, batch });
                     // Its batches are dear to make and nearly empty, so its connection is no brake.
                     if reader.only_from.is_some() {

@@ -152,7 +152,7 @@ impl Replica {
     }
 
     /// `None` if neither this replica nor the archive has any of the log.
-    fn policy_for_orders(&self) -> Option<Policy> {
+    pub(super) fn policy_for_orders(&self) -> Option<Policy> {
         let (mut policy, mut count) =
             (self.history.policy.clone(), self.history.head.registry_count);
         for entry in self.consensus.entries_after(self.history.applied_index) {

@@ -1,5 +1,6 @@
 //! The changes to the registry that a resumed log had lost, until it has them again.
 //!
+//! They come from the governor who gives the order, and [from the members](super::salvage).
 //! Whichever replica leads must order them before it welcomes any outbox. They are in no log yet, so each
 //! replica that has them keeps them on its disk, and keeps telling the others,
 //! for as long as its committed log would take one of them.
@@ -7,7 +8,7 @@
 use std::time::Duration;
 
 use stream::wire::{Reply, Resumption};
-use stream::{Approval, Order, Submission, Timestamp};
+use stream::{Amendment, Approval, Order, Submission, Timestamp};
 
 use crate::Now;
 use crate::consensus::Consultation;
@@ -48,14 +49,23 @@ impl Replica {
         now: Now,
         lost_after: Option<Timestamp>,
         approval: &Approval,
-        changes: Vec<Submission>,
+        mut copies: Vec<Submission>,
     ) -> Reply {
-        let order = lost_after.filter(|_| !changes.is_empty());
-        let order = order.map(|lost_after| Order::ResumeLog { lost_after });
+        let order = lost_after.map(|lost_after| Order::ResumeLog { lost_after });
         let is_approved = order.is_some_and(|it| self.authorise(now, it, approval).is_ok());
         let reply = self.resume(now, lost_after, approval);
         if is_approved && let Reply::Resumption(Resumption::Begun { at, .. }) = reply {
-            self.on_replay(now, at, changes);
+            // Only an attestation shows a first offset, or one governor could revive a proposal that has lapsed.
+            copies.retain(|it| {
+                Amendment::decode_with_first_offset(&it.common).is_none_or(|it| it.1.is_none())
+            });
+            let changes = match self.salvage.take() {
+                Some(salvage) => salvage.merged_with(copies),
+                None => copies,
+            };
+            if !changes.is_empty() {
+                self.on_replay(now, at, changes);
+            }
         }
         reply
     }

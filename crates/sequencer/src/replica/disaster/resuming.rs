@@ -152,6 +152,10 @@ impl Replica {
         if let Some(what) = self.clock_witnesses.objection(now.monotonic, (end, time), policy) {
             return waiting(&what);
         }
+        if let Err(afresh) = self.check_salvage(now.monotonic, lost_after, (kept, archived)) {
+            self.salvage = afresh.or(self.salvage.take());
+            return waiting("the members to hand in any later changes of governance");
+        }
         if !is_look_fresh {
             return self.look_for(inquiry);
         }
