@@ -7,7 +7,7 @@ and expires in a day. That trade never reaches the log. The node keeps trying, a
 own and of others' trades with it are refused with NODE_SILENT. It says that it is ready throughout.
 
 Cause: the leader hangs up on a member whose last `HasRead` is 2 s old (HANG_UP_AFTER in `Leader::heartbeat`,
-crates/sequencer/src/replica/ordering/leader.rs), although bytes are arriving all the time: the report waits behind the submission on
+crates/sequencer/src/replica/ordering/leader/sessions.rs), although bytes are arriving all the time: the report waits behind the submission on
 the same connection. `Outbox::dial` (crates/stream/src/outbox.rs) then sends the same submission again from its first byte.
 
 A relay stands in for the line. With CONTROL=1 the same legs go over the same line as eight trades."""

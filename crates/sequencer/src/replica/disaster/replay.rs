@@ -76,7 +76,7 @@ impl Replica {
             self.consensus.keep(now.monotonic, lost.clone());
             self.replay = Replay::new(lost);
             if let Some(leader) = &mut self.leader {
-                leader.begin_with(self.replay.due(&self.history));
+                leader.stamping.begin_with(self.replay.due(&self.history));
             }
         }
     }

@@ -128,7 +128,11 @@ impl Replica {
         let Some(leader) = &mut self.leader else { return };
         let head = self.history.offset();
         let time = self.clock.counted(now).map_or(head, |it| it.max(head)).minus(ago);
-        leader.overloads.note(now.monotonic.saturating_sub(ago), head.min(time)..time, member);
+        leader.admission.overloads.note(
+            now.monotonic.saturating_sub(ago),
+            head.min(time)..time,
+            member,
+        );
     }
 
     pub(crate) fn hear_signs(&mut self, now: Now, from: u8, report: SignsReport) {

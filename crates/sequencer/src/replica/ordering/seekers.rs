@@ -95,9 +95,10 @@ impl Replica {
         let is_welcoming = |it: &&Leader| {
             self.has_committed(time, SILENT_AFTER)
                 && !self.awaits_first_note()
-                && !it.is_replaying(&self.history)
+                && !it.stamping.is_replaying(&self.history)
         };
-        let served = self.leader.as_ref().filter(is_welcoming).map(|it| it.members().collect());
+        let served =
+            self.leader.as_ref().filter(is_welcoming).map(|it| it.sessions.members().collect());
         let awaits_members = self.audit.lacks_witness() || self.disputed_time(now).is_some();
         let seekers = &mut self.seekers;
         seekers.tick(time, self.consensus.term());
