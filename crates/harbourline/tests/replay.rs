@@ -188,6 +188,25 @@ fn a_counterpartys_deliveries_and_a_waves_value_are_worked_out_from_the_file_alo
 }
 
 #[test]
+fn trades_by_offers_settle_and_are_told_apart_and_a_late_submitters_waits_count_from_its_call() {
+    for options in [&["--offers"][..], &["--offers", "--apart-ms", "5000"], &["--apart-ms", "5000"]]
+    {
+        let (dir, mut bench) = (scratch(), small_bench("2"));
+        bench.args(["--counterparty", "--counterparty-cash", "--settle-within-ms", "14000"]);
+        let Results { report, outcomes, .. } =
+            Results::of(bench.args(options).arg("--dir").arg(dir.path()), dir.path());
+        for waits in [&report["wait_ms"], &report["counterparty"]["delivery_wait_ms"]] {
+            assert!(waits["trades"].as_u64() > Some(20) && waits["max"].is_number(), "{waits}");
+        }
+        let first_seen_ms = outcomes["t1"]["parties"]["ccp"]["seen_ms"].as_f64().unwrap();
+        if options.contains(&"--apart-ms") {
+            assert!(first_seen_ms > 5000.0);
+            assert!(report["wait_ms"]["p50"].as_f64().unwrap() < first_seen_ms, "{report}");
+        }
+    }
+}
+
+#[test]
 fn a_member_that_is_down_throughout_settles_nothing_and_still_has_its_books_checked() {
     let dir = scratch();
     let mut lines = world(&["EUR"]);

@@ -17,6 +17,7 @@ mod follow;
 mod link;
 mod meters;
 pub mod names;
+mod offered;
 mod opening;
 mod play;
 mod progress;
@@ -30,6 +31,7 @@ mod sites;
 #[cfg(test)]
 mod soak;
 pub(crate) mod testbed;
+mod told;
 mod usage;
 
 use std::fs;

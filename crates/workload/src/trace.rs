@@ -177,13 +177,27 @@ pub struct Trade {
 impl Trade {
     /// The earliest time at which the trade may settle. Its wait is counted from here.
     pub fn earliest_ms(&self) -> f64 {
-        self.controls.settle_from_ms.map_or(self.at_ms, |from_ms| from_ms.max(self.at_ms))
+        let Controls { settle_from_ms, submit_at_ms, .. } = self.controls;
+        settle_from_ms.into_iter().chain(submit_at_ms).fold(self.at_ms, f64::max)
     }
 
     /// The offset of its settlement date, if it has one, given the offset of its deadline.
     pub fn settle_from(&self, settle_by: u64) -> Option<u64> {
         let open_ms = self.settle_by_ms? - self.controls.settle_from_ms?;
         Some(settle_by.saturating_sub((open_ms * 1e3).round() as u64))
+    }
+
+    /// Whether it is a delivery to its submitter, with at most a payment back, and has no memo or lot.
+    fn can_be_offered(&self) -> bool {
+        let [delivery, payment @ ..] = &self.legs[..] else { return false };
+        let pays = |it: &Leg| {
+            (it.to, it.from) == (delivery.from, delivery.to) && it.instrument != delivery.instrument
+        };
+        delivery.to == self.submitter
+            && delivery.from != self.submitter
+            && payment.len() <= 1
+            && payment.iter().all(pays)
+            && self.legs.iter().all(|leg| leg.memo.is_empty() && leg.lot.is_none())
     }
 
     /// The submitter and every leg's stakeholders, sorted, each once.

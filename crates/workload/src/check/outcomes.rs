@@ -45,7 +45,7 @@ pub(super) fn check(world: &World, case: Case, histories: &Histories, findings: 
             Said::Decided(outcome, offset) => fate.decided(party, outcome, offset),
             Said::Refused if request == Request::Instruct => fate.side_refused = Some(party),
             Said::Refused => fate.refused = Some(party),
-            Said::Pending | Said::Unknown | Said::TurnedAway | Said::Lost => {}
+            Said::Settled | Said::Pending | Said::Unknown | Said::TurnedAway | Said::Lost => {}
         }
     }
     check_trade(world, case.trade, histories, &fate, findings);
@@ -149,6 +149,15 @@ fn check_answer(
                 StaleRead,
                 "{name} was told {:?} for {id} as of {reported}, but it committed at {offset}",
                 answer.said
+            );
+        }
+        (Said::Settled, Some(reported), committed)
+            if committed.is_none_or(|(_, offset)| reported < offset) =>
+        {
+            report!(
+                findings,
+                PartialCommit,
+                "{name} was told that {id} had settled by {reported}, but no stream has it by then"
             );
         }
         (Said::Decided(Outcome::Aborted, offset), ..)

@@ -85,7 +85,7 @@ pub struct Answer {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// `Submit`, `SubmitSealed` or `Coordinate`: a call that can put the trade into the log.
+    /// `Submit`, `SubmitSealed`, `Coordinate` or an offer to receive: a call that can put the trade into the log.
     Submit,
     Instruct,
     GetTrade,
@@ -95,6 +95,8 @@ pub enum Request {
 pub enum Said {
     /// With the offset of the update that came with it.
     Decided(Outcome, u64),
+    /// An offer has settled, by the offset of the call.
+    Settled,
     Refused,
     Pending,
     Unknown,

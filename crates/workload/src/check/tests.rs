@@ -149,6 +149,13 @@ fn a_commit_that_a_caller_was_told_otherwise_about_is_caught() {
 }
 
 #[test]
+fn an_offer_that_is_called_settled_before_its_trade_has_committed_is_caught() {
+    let at = offset_of(PAYMENT);
+    damaged(&[], |record| record.tell(PAYMENT, Submit, Said::Settled, Some(at)));
+    damaged(&[PartialCommit], |record| record.tell(PAYMENT, Submit, Said::Settled, Some(at - 1)));
+}
+
+#[test]
 fn a_commit_that_only_its_caller_heard_of_is_caught() {
     damaged(&[PartialCommit], |record| {
         record.tell(UNSENT, Submit, Said::Decided(Committed, 50), Some(50));

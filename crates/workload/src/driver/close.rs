@@ -5,14 +5,15 @@ use std::time::Instant;
 
 use client::{ReadAt, TradeQuery};
 use futures::{StreamExt, TryStreamExt, stream};
-use ledger::Offset;
+use ledger::{Code, Offset, Problem};
 
 use super::context::{Context, persist};
 use super::follow::Followers;
 use super::play::Unknown;
 use super::reads::{self, Query};
 use super::scribe::Note;
-use super::send;
+use super::told::Told;
+use super::{names, send};
 use crate::check::{Read, Request};
 use crate::spill::Table;
 
@@ -39,17 +40,26 @@ pub async fn run(
 }
 
 async fn ask(context: &Context, unknown: Unknown, offset: Offset) -> Result<(), String> {
-    let Unknown { index, submitter, key, expires_at } = unknown;
-    let query = TradeQuery {
-        expires_at: Some(expires_at),
-        min_offset: Some(offset),
-        ..TradeQuery::new(&key.submitter, &key)
-    };
+    let Unknown { index, submitter, key, expires_at, is_offered } = unknown;
     let (began, client) = (Instant::now(), &context.host(submitter).any.client);
-    let answer = persist(|| client.trade(&query)).await;
+    let answer = if is_offered {
+        let reference = names::reference(key.id.as_str());
+        match persist(|| client.offer(&key.submitter, &reference)).await {
+            // Every replica has read past its deadline.
+            Err(Problem { code: Code::UnknownOffer, .. }) => Ok(Told::EXPIRED),
+            answer => answer.map(Told::from),
+        }
+    } else {
+        let query = TradeQuery {
+            expires_at: Some(expires_at),
+            min_offset: Some(offset),
+            ..TradeQuery::new(&key.submitter, &key)
+        };
+        persist(|| client.trade(&query)).await.map(Told::from)
+    };
     send::note(context, index, submitter, (Request::GetTrade, expires_at), began, &answer);
-    let status = answer.map_err(|problem| format!("Cannot ask after {}: {problem}", key.id))?;
-    status.state.problem().into_iter().for_each(|problem| context.note_reason(index, problem.code));
+    let told = answer.map_err(|problem| format!("Cannot ask after {}: {problem}", key.id))?;
+    told.failure.into_iter().for_each(|code| context.note_reason(index, code));
     Ok(())
 }
 

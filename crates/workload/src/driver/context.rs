@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 
 use super::ReplayError;
 use super::names::{Ids, Names};
+use super::offered::Offered;
 use super::scribe::{Note, Scribe};
 use super::share::{Part, index_of_other};
 use crate::audit::Auditor;
@@ -95,6 +96,7 @@ pub struct Context {
     pub epoch: Instant,
     /// The trades that are not the trace's, by their submitters and ids.
     others: RwLock<FxHashMap<(PartyId, SmolStr), TradeIndex>>,
+    pub offered: Offered,
     head: AtomicU64,
     calls: Turns,
     /// The first offset that a node reported. A read before the ledger's founding would be an error.
@@ -119,6 +121,7 @@ impl Context {
             auditor: None,
             epoch,
             others: RwLock::default(),
+            offered: Offered::default(),
             head: AtomicU64::new(0),
             calls: turns(MAX_CALLS),
             first_head: Default::default(),

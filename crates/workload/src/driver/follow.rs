@@ -75,6 +75,11 @@ impl Followers {
         Ok(())
     }
 
+    /// How far the stream has got that is furthest behind.
+    pub fn least_reached(&self) -> Offset {
+        Offset(self.shared.streams.iter().map(|it| it.reached.load(Relaxed)).min().unwrap_or(0))
+    }
+
     pub async fn finish(self) {
         self.stop.cancel();
         self.tasks.join_all().await;
@@ -135,9 +140,8 @@ impl Shared {
     fn condense(&self, update: ledger::Update) -> Result<Update, Stranger> {
         let ids = self.context.ids();
         let key = (ids.party(&update.submitter)?, SmolStr::from(update.trade_id.as_str()));
-        let trade = self
-            .context
-            .find_trade(&key)
+        let by_leg = || self.context.offered.find(&ids.leg(update.legs.first()?.clone()).ok()?);
+        let trade = (self.context.find_trade(&key).or_else(by_leg))
             .ok_or_else(|| format!("{}'s trade {}", update.submitter, update.trade_id))?;
         if let Outcome::Aborted(code) = update.outcome {
             self.context.note_reason(trade, code);

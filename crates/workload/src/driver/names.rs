@@ -1,6 +1,6 @@
 //! Between a trace's compact ids and the names of the public API, both ways.
 
-use ledger::{Amount, TradeKey};
+use ledger::{Amount, Controls, Offer, OfferDirection, OfferTerms, Offset, Reference, TradeKey};
 
 use crate::check;
 use crate::trace::{InstrumentId, Leg, LegKind, LotName, PartyId, Trade, World};
@@ -33,6 +33,32 @@ impl Names {
 
     pub fn key(&self, trade: &Trade) -> TradeKey {
         TradeKey { submitter: self.party(trade.submitter), id: trade.id.parse().expect(VALID) }
+    }
+
+    /// That of one of the two sides of a trade that is made by offers.
+    pub fn offer(
+        &self,
+        trade: &Trade,
+        side: PartyId,
+        settle_by: Offset,
+        controls: Controls,
+    ) -> Offer {
+        let amount = |leg: &Leg| Amount::new(leg.amount).expect(VALID);
+        let delivery = &trade.legs[0];
+        let (direction, counterparty) = match side == delivery.from {
+            true => (OfferDirection::Deliver, delivery.to),
+            false => (OfferDirection::Receive, delivery.from),
+        };
+        let terms = OfferTerms {
+            party: self.party(side),
+            direction,
+            counterparty: self.party(counterparty),
+            instrument: self.instrument(delivery.instrument),
+            quantity: amount(delivery),
+            particulars: Default::default(),
+            cash: trade.legs.get(1).map(|it| (self.instrument(it.instrument), amount(it))),
+        };
+        Offer { controls, ..Offer::new(reference(&trade.id), terms, settle_by) }
     }
 
     /// `contracts` matters only to an issue.
@@ -131,6 +157,10 @@ pub fn each<T, U>(
         converted.push(convert(item)?);
     }
     Ok(converted.into())
+}
+
+pub fn reference(trade_id: &str) -> Reference {
+    trade_id.parse().expect(VALID)
 }
 
 pub fn outcome(outcome: ledger::Outcome) -> check::Outcome {

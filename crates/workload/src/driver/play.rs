@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use commit::Roster;
 use ledger::{Offset, TradeKey};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use super::context::Context;
+use super::follow::Followers;
 use super::scribe::Note;
 use super::send::{Sending, Sent};
 use super::{ReplayError, progress, reads};
@@ -63,6 +65,8 @@ pub struct Unknown {
     pub submitter: PartyId,
     pub key: TradeKey,
     pub expires_at: Offset,
+    /// If so, its id is the reference of the submitter's offer.
+    pub is_offered: bool,
 }
 
 /// The latest sends of all processes.
@@ -108,7 +112,11 @@ impl Player {
     }
 
     /// Returns once every send has been answered or given up, with the last expiry of the [`Unknown`].
-    pub async fn run(&self, start: Start) -> Result<Option<Offset>, ReplayError> {
+    pub async fn run(
+        &self,
+        start: Start,
+        followers: &Followers,
+    ) -> Result<Option<Offset>, ReplayError> {
         let (tasks, stop) = (TaskTracker::new(), CancellationToken::new());
         let _stop_when_dropped = stop.clone().drop_guard();
         let batches = self.batches.lock().take().expect("a trace is played once");
@@ -131,11 +139,14 @@ impl Player {
         let bar = progress::bar("replaying", (context.trace.length_ms / 1e3) as u64, "s,");
         while tokio::time::timeout(REDRAW_INTERVAL, tasks.wait()).await.is_err() {
             context.scratch.check().map_err(ReplayError::scratch)?;
+            let decided_by = followers.least_reached().minus(*Roster::DECISION_TIMEOUTS.end());
+            context.offered.forget_before(decided_by.since(start.offset).as_secs_f64() * 1e3);
+            context.offered.check()?;
             let (committed, failed) = (committed.load(Relaxed), failed.load(Relaxed));
             bar.set_position(start.moment.elapsed().as_secs());
             bar.set_message(format!("{committed} committed, {failed} not"));
         }
-        Ok(unknown.lock().1)
+        context.offered.check().map(|()| unknown.lock().1)
     }
 
     /// Returns once as many sends have begun as are due before the fault at this time.
@@ -161,6 +172,7 @@ fn read_ahead(context: &Context, feed: &mpsc::SyncSender<Vec<Arc<Due>>>) {
         if context.part.renames {
             due.trade.id = context.part.tagged_id(due.index);
         }
+        context.offered.expect(&due);
         bytes += due.trade.legs.iter().map(|leg| size_of_val(leg) + leg.memo.len()).sum::<usize>();
         batch.push(Arc::new(due));
         if bytes >= BATCH_BYTES {
@@ -267,9 +279,11 @@ async fn send(shared: Arc<Shared>, start: Start, due: Arc<Due>, _open: TaskTrack
         trade.settle_by_ms.map_or(since_start(trade.at_ms) + TRADE_LIFETIME, since_start);
     let expires_at = start.offset.plus(lasts_until);
     let deadline = trade.settle_by_ms.map(|_| start.moment + lasts_until);
+    let submit_at = trade.controls.submit_at_ms.map(|it| start.moment + since_start(it));
+    let moment = submit_at.unwrap_or(moment).max(moment);
     let until =
         (moment + TRADE_LIFETIME).max(deadline.unwrap_or(moment).min(moment + LONGEST_HAND_IN));
-    let sending = Sending { context, trade: *index, expires_at, until, deadline };
+    let sending = Sending { context, trade: *index, expires_at, until, deadline, submit_at };
     let count = match sending.traded(trade).await {
         None => return,
         Some(Sent::Committed) => &shared.committed,
@@ -280,7 +294,8 @@ async fn send(shared: Arc<Shared>, start: Start, due: Arc<Due>, _open: TaskTrack
         Some(Sent::Unknown) => {
             let (unknown, open_until) = &mut *shared.unknown.lock();
             let (submitter, key) = (trade.submitter, context.names.key(trade));
-            unknown.push(Unknown { index: *index, submitter, key, expires_at });
+            let is_offered = trade.controls.offers;
+            unknown.push(Unknown { index: *index, submitter, key, expires_at, is_offered });
             *open_until = Some(expires_at).max(*open_until);
             &shared.failed
         }

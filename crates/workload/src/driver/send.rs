@@ -4,15 +4,13 @@ use std::time::Instant;
 
 use client::{Order, Wait};
 use futures::future::{OptionFuture, join, join_all};
-use ledger::{
-    Code, Controls, Coordination, Instruction, Offset, Problem, Term, TradeState, TradeStatus,
-};
-use tokio::time::{sleep, timeout_at};
+use ledger::{Code, Controls, Coordination, Instruction, Offset, Problem, Term};
+use tokio::time::{sleep, sleep_until, timeout_at};
 
 use super::context::{Context, Delays};
-use super::names;
 use super::play::TRADE_LIFETIME;
 use super::scribe::Note;
+use super::told::Told;
 use crate::check::{Answer, Request, Said};
 use crate::trace::{Leg, PartyId, Priority, Trade, TradeIndex};
 
@@ -36,6 +34,8 @@ pub struct Sending<'a> {
     pub until: Instant,
     /// Its settle-by time, if it has one. A call that overload has turned away until then is given up.
     pub deadline: Option<Instant>,
+    /// When the submitter makes its calls, if that is after the other sides.
+    pub submit_at: Option<Instant>,
 }
 
 impl Sending<'_> {
@@ -70,34 +70,51 @@ impl Sending<'_> {
             netting: trade.controls.netting,
             ..Controls::default()
         };
-        // Legs that do not all pass through the submitter may fall into groups, which only `sides` ties.
-        let is_star = trade.legs.iter().all(|leg| [leg.from, leg.to].contains(&trade.submitter));
+        let take_part = async |side: PartyId, request: Request, wait: Wait| {
+            if let Some(moment) = self.submit_at.filter(|_| side == trade.submitter) {
+                sleep_until(moment.into()).await;
+            }
+            let client = client(side);
+            if trade.controls.offers {
+                let offer = names.offer(trade, side, self.expires_at, controls);
+                self.until_answered(side, request, wait, || client.make_offer(&offer, wait)).await
+            } else if request == Request::Instruct {
+                let legs = legs(&|leg| leg.from == side || leg.to == side);
+                // Legs that do not all pass through the submitter may fall into groups, which only `sides` ties.
+                let is_star =
+                    trade.legs.iter().all(|leg| [leg.from, leg.to].contains(&trade.submitter));
+                let sides = (!is_star).then(|| sides.iter().map(|&it| names.party(it)).collect());
+                let instruction =
+                    Instruction { party: names.party(side), key: names.key(trade), legs, sides };
+                let send = || client.instruct_with(&instruction, term, controls, wait);
+                self.until_answered(side, request, wait, send).await
+            } else {
+                let sides = sides.iter().map(|&side| names.party(side)).collect();
+                let coordination = Coordination { key: names.key(trade), sides };
+                let send = || client.coordinate_with(&coordination, term, controls.netting, wait);
+                self.until_answered(side, request, wait, send).await
+            }
+        };
         let instruct = async |&side: &PartyId| {
-            let legs = legs(&|leg| leg.from == side || leg.to == side);
-            let sides = (!is_star).then(|| sides.iter().map(|&side| names.party(side)).collect());
-            let instruction =
-                Instruction { party: names.party(side), key: names.key(trade), legs, sides };
-            let send = || client(side).instruct_with(&instruction, term, controls, Wait::No);
             // Otherwise the coordinator would give the reason, and it knows only that time ran out.
             if let Sent::Failed(Problem { code, .. }) =
-                self.until_answered(side, Request::Instruct, Wait::No, send).await
+                take_part(side, Request::Instruct, Wait::No).await
                 && matches!(code, Code::Overloaded | Code::OverloadedUntilDeadline)
                 && term.retries()
             {
                 self.context.note_reason(self.trade, code);
             }
         };
-        let instructions =
-            join_all(sides.iter().filter(|&&it| self.context.acts_for(it)).map(instruct));
-        let sides = sides.iter().map(|&side| names.party(side)).collect();
-        let coordination = Coordination { key: names.key(trade), sides };
+        // The receiver's offer also coordinates.
+        let instructs = |&&side: &&PartyId| {
+            self.context.acts_for(side) && !(trade.controls.offers && side == trade.submitter)
+        };
+        let instructions = join_all(sides.iter().filter(instructs).map(instruct));
         // No call stays open for a distant deadline. The streams show a commit, and the close asks after the rest.
         let is_distant = |it: f64| it - trade.at_ms > TRADE_LIFETIME.as_secs_f64() * 1e3;
         let wait =
             if trade.settle_by_ms.is_some_and(is_distant) { Wait::No } else { Wait::ForOutcome };
-        let send =
-            || client(trade.submitter).coordinate_with(&coordination, term, controls.netting, wait);
-        let coordination = || self.until_answered(trade.submitter, Request::Submit, wait, send);
+        let coordination = || take_part(trade.submitter, Request::Submit, wait);
         let coordination = self.context.acts_for(trade.submitter).then(coordination);
         join(instructions, OptionFuture::from(coordination)).await.1
     }
@@ -136,7 +153,7 @@ impl Sending<'_> {
         self.until_answered(submitter, Request::Submit, Wait::ForOutcome, send).await
     }
 
-    async fn until_answered<F>(
+    async fn until_answered<A: Into<Told>, F>(
         self,
         party: PartyId,
         request: Request,
@@ -144,7 +161,7 @@ impl Sending<'_> {
         send: impl Fn() -> F,
     ) -> Sent
     where
-        F: Future<Output = Result<TradeStatus, Problem>>,
+        F: Future<Output = Result<A, Problem>>,
     {
         let (mut delays, mut may_be_out) = (Delays::default(), false);
         loop {
@@ -158,13 +175,13 @@ impl Sending<'_> {
             // On the heap, so that a send which waits or sleeps does not hold the room for a call.
             let answer = timeout_at(self.until.into(), Box::pin(send())).await;
             drop(turn);
-            let answer = answer.unwrap_or_else(|_| Err(Code::Unavailable.into()));
+            let answer = answer.unwrap_or_else(|_| Err(Code::Unavailable.into())).map(A::into);
             may_be_out |=
                 note(self.context, self.trade, party, (request, self.expires_at), began, &answer)
                     != Said::TurnedAway;
             let problem = match answer {
-                Ok(status) if status.state.is_final() => {
-                    return status.state.problem().map_or(Sent::Committed, Sent::Failed);
+                Ok(told) if told.is_final() => {
+                    return told.failure.map_or(Sent::Committed, |code| Sent::Failed(code.into()));
                 }
                 // It has been answered once it was in the log, and the nodes see to the rest.
                 Ok(_) if matches!(wait, Wait::No) => return Sent::Unknown,
@@ -193,20 +210,15 @@ pub fn note(
     party: PartyId,
     (request, until): (Request, Offset),
     began: Instant,
-    answer: &Result<TradeStatus, Problem>,
+    answer: &Result<Told, Problem>,
 ) -> Said {
     if let Err(problem) = answer {
         context.note_error(problem);
     }
-    let offset = answer.as_ref().ok().map(|status| status.offset);
+    let offset = answer.as_ref().ok().and_then(|told| told.offset);
     let call = context.call(&context.host(party).any, began, offset);
-    let said = match answer.as_ref().map(|status| &status.state) {
-        Ok(TradeState::Unknown) => Said::Unknown,
-        Ok(TradeState::Pending) => Said::Pending,
-        Ok(TradeState::Refused | TradeState::Overloaded) => Said::Refused,
-        Ok(TradeState::Decided(update)) => {
-            Said::Decided(names::outcome(update.outcome), update.offset.0)
-        }
+    let said = match answer {
+        Ok(told) => told.said,
         Err(Problem { code: Code::Unavailable | Code::Internal, .. }) => Said::Lost,
         Err(_) => Said::TurnedAway,
     };

@@ -146,7 +146,7 @@ impl Share {
         let (reader, cpu_ms_before) = (self.context.clone(), own_usage().cpu_ms());
         let restarts = async move { reads::after_restarts(&reader, start.moment).await };
         *self.restarts.lock() = Some(AbortOnDropHandle::new(tokio::spawn(restarts)));
-        let open_until = self.player.run(start).await?;
+        let open_until = self.player.run(start, &self.followers).await?;
         let cpu_ms = own_usage().cpu_ms().zip(cpu_ms_before).map(|(after, before)| after - before);
         Ok(Played { head: self.context.head(), open_until, cpu_ms })
     }

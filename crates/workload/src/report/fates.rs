@@ -99,6 +99,7 @@ fn to_submitter(answers: &[Answer]) -> impl DoubleEndedIterator<Item = &Answer> 
 fn told(answers: &[Answer]) -> Status {
     let last_word = to_submitter(answers).rev().find_map(|answer| match answer.said {
         Said::Decided(outcome, _) => Some(outcome.into()),
+        Said::Settled => Some(Status::Committed),
         Said::Refused => Some(Status::Refused),
         Said::Pending | Said::Unknown | Said::TurnedAway | Said::Lost => None,
     });

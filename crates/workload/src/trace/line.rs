@@ -56,6 +56,8 @@ pub(super) struct Line<'a> {
     pub settle_from_ms: Option<f64>,
     pub priority: Option<Priority>,
     pub netting: Option<bool>,
+    pub offers: Option<bool>,
+    pub submit_at_ms: Option<f64>,
     pub optimal: Option<bool>,
     pub legs: Option<Vec<LegLine<'a>>>,
     pub r#do: Option<Text<'a>>,

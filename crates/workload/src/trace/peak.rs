@@ -81,6 +81,9 @@ pub struct Peak {
     /// Replicas of the main cash issuer's participant, p001, and of the counterparty's
     #[arg(long, default_value_t = Self::default().replicas)]
     pub replicas: u8,
+    /// How many participants have those replicas, beside the counterparty's: the issuers' first, and then the busiest
+    #[arg(long, default_value_t = Self::default().twins, value_name = "COUNT")]
+    pub twins: u16,
     /// Adds a fault, such as 20000:pause:p017:10000 or 20000:kill:busiest:60000. May be repeated
     #[arg(long = "fault", value_name = "AT_MS:DO:NODE:FOR_MS")]
     pub faults: Vec<String>,
@@ -99,6 +102,12 @@ pub struct Peak {
     /// Gives the counterparty cash of its own, so that the central bank does not pay for it
     #[arg(long, requires = "counterparty")]
     pub counterparty_cash: bool,
+    /// Has each side of the counterparty's trades make an offer, in place of an instruction
+    #[arg(long, requires = "counterparty_cash")]
+    pub offers: bool,
+    /// Has the submitter of a trade with a deadline make its calls so long after the other sides. Waits count from then
+    #[arg(long, value_name = "MS")]
+    pub apart_ms: Option<f64>,
     /// Adds that many instructions, which wait for scarce cash that comes at AT_MS, such as 50000:200000
     #[arg(long, value_name = "AT_MS:TRADES[:FOR_MS]")]
     pub wave: Option<String>,
@@ -125,12 +134,15 @@ impl Default for Peak {
             seconds: 60.0,
             seed: None,
             replicas: 1,
+            twins: 1,
             faults: Vec::new(),
             random_faults: false,
             bursts: Vec::new(),
             due: None,
             counterparty: false,
             counterparty_cash: false,
+            offers: false,
+            apart_ms: None,
             wave: None,
             netting: false,
             down: 0,
@@ -238,6 +250,14 @@ impl Peak {
             (
                 self.seconds > 0.0 && self.seconds <= 86_400.0,
                 "give --seconds above 0, up to a day.",
+            ),
+            (
+                self.apart_ms.is_none_or(|it| it > 0.0 && it <= 60_000.0),
+                "give --apart-ms above 0, up to a minute.",
+            ),
+            (
+                self.apart_ms.is_none() || self.counterparty || self.settle_within_ms.is_some(),
+                "give --counterparty or --settle-within-ms with --apart-ms.",
             ),
             (self.replicas > 0, "give at least 1 for --replicas."),
             (rate * self.seconds <= MAX_TRADES, "keep --rate times --seconds within 500 million."),

@@ -246,7 +246,7 @@ impl Reader {
             let message = "only a blind trade can have `settle_by_ms`, from 0 to a year. Add `\"blind\":true`, or correct it.";
             return Err(TraceError::new(TraceCode::Malformed, message));
         }
-        Ok(Trade {
+        let trade = Trade {
             id: label(required_text(&line.id, "id")?)?.into(),
             at_ms,
             submitter: party(&self.world, required_text(&line.submitter, "submitter")?)?,
@@ -255,7 +255,14 @@ impl Reader {
             controls: Controls::parse(line)?,
             optimal: line.optimal,
             legs: legs.iter().map(|leg| self.leg(leg)).collect::<Result<_, _>>()?,
-        })
+        };
+        if trade.controls.offers && !trade.can_be_offered() {
+            return Err(bad_leg(
+                "offers make only a delivery to the submitter, and then at most its payment in \
+                 another instrument, without a memo or a lot. Change the legs, or leave `offers` out.",
+            ));
+        }
+        Ok(trade)
     }
 
     fn leg(&self, leg: &LegLine) -> Result<Leg, TraceError> {

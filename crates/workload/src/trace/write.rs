@@ -63,6 +63,10 @@ enum Line<'a> {
         priority: Option<Priority>,
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         netting: bool,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        offers: bool,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        submit_at_ms: Option<f64>,
         #[serde(skip_serializing_if = "Option::is_none")]
         optimal: Option<bool>,
         legs: Vec<LegLine<'a>>,
@@ -157,6 +161,8 @@ impl Trace {
             settle_from_ms: trade.controls.settle_from_ms,
             priority: trade.controls.priority,
             netting: trade.controls.netting,
+            offers: trade.controls.offers,
+            submit_at_ms: trade.controls.submit_at_ms,
             optimal: trade.optimal,
             legs: trade.legs.iter().map(|leg| self.leg_line(leg)).collect(),
         }

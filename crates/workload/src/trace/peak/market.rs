@@ -1,5 +1,7 @@
 //! The consortium's members and instruments, and how popular each one is.
 
+use std::collections::BTreeSet;
+
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{LogNormal, Zipf};
@@ -82,8 +84,14 @@ impl Market {
 
         let mut world = World::default();
         for number in 1..=participants {
-            let replicas = if number == 1 { options.replicas } else { 1 };
-            world.add_participant(Participant { name: format!("p{number:03}"), replicas });
+            world.add_participant(Participant { name: format!("p{number:03}"), replicas: 1 });
+        }
+        let issuers = (0..CURRENCIES.len() as u32).chain(first_registrar..parties);
+        let mut twins = BTreeSet::new();
+        for host in issuers.chain(0..participants).map(|party| party % participants) {
+            if twins.len() < options.twins.into() && twins.insert(host) {
+                world.set_replicas(ParticipantId(host), options.replicas);
+            }
         }
         for index in 0..parties {
             let name = match CURRENCIES.get(index as usize) {

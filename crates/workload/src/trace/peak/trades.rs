@@ -35,6 +35,9 @@ const PRICE_SIGMA: f64 = 0.25;
 const FEE_SHARE: f64 = 0.001;
 /// A trade with a settlement date expires this long after it.
 const DATED_OPEN_MS: f64 = 60_000.0;
+/// Only its amounts tell a trade by offers from others. So they are multiples of this, plus the number of its deal.
+const OFFERED_UNIT: u64 = 1 << 28;
+const MEDIAN_OFFERED_UNITS: f64 = 8.0;
 const CANARY_CHARACTERS: usize = 32;
 
 #[derive(Clone)]
@@ -44,6 +47,9 @@ pub(super) struct Dealer {
     hot: Share,
     blind: Share,
     settle_within_ms: Option<f64>,
+    apart_ms: Option<f64>,
+    /// How many deals have been made by offers, if they are.
+    offered: Option<u64>,
     unpayable: Share,
     leg_counts: Vec<u8>,
     /// The rows of `LEGS_FOR_PARTIES` whose number of parties no trade has had yet.
@@ -60,6 +66,8 @@ impl Dealer {
             hot: Share::new(peak.hot),
             blind: Share::new(peak.blind),
             settle_within_ms: peak.settle_within_ms,
+            apart_ms: peak.apart_ms,
+            offered: peak.offers.then_some(0),
             unpayable: Share::new(UNPAYABLE_SHARE),
             leg_counts: Vec::new(),
             missing_sizes: LEGS_FOR_PARTIES.to_vec(),
@@ -87,6 +95,7 @@ impl Dealer {
             trade.settle_by_ms = Some(to_microsecond(from_ms + DATED_OPEN_MS));
             return (trade, None);
         }
+        self.set_apart(&mut trade);
         let doomed = self.unpayable.next(&mut self.rng).then(|| {
             let candidates: Vec<_> =
                 (0..legs).filter(|&leg| trade.legs[leg].from != CENTRAL_BANK).collect();
@@ -124,9 +133,22 @@ impl Dealer {
                 transfer(buyer, cash_agent, MAIN_CURRENCY, cost),
             ],
         ]
-        .map(|legs| (instructed(at_ms..by_ms, party, legs, &mut self.rng), doomed));
-        self.delivery = Some(delivery);
+        .map(|legs| {
+            let mut trade = instructed(at_ms..by_ms, party, legs, &mut self.rng);
+            self.offered.into_iter().for_each(|deal| make_by_offers(&mut trade, deal));
+            self.set_apart(&mut trade);
+            (trade, doomed)
+        });
+        (self.delivery, self.offered) = (Some(delivery), self.offered.map(|deals| deals + 1));
         receipt
+    }
+
+    /// Its deadline moves too.
+    fn set_apart(&self, trade: &mut Trade) {
+        if let Some((apart_ms, by_ms)) = self.apart_ms.zip(trade.settle_by_ms) {
+            trade.controls.submit_at_ms = Some(to_microsecond(trade.at_ms + apart_ms));
+            trade.settle_by_ms = Some(to_microsecond(by_ms + apart_ms));
+        }
     }
 
     fn leg_count(&mut self) -> usize {
@@ -206,6 +228,17 @@ impl Dealer {
                 return trader;
             }
         }
+    }
+}
+
+/// For a delivery and its payment.
+fn make_by_offers(trade: &mut Trade, deal: u64) {
+    (trade.submitter, trade.controls.offers) = (trade.legs[0].to, true);
+    for (leg, median) in
+        trade.legs.iter_mut().zip([MEDIAN_QUANTITY, MEDIAN_QUANTITY * MEDIAN_PRICE])
+    {
+        let units = (leg.amount as f64 / median * MEDIAN_OFFERED_UNITS).ceil() as u64;
+        (leg.amount, leg.memo) = (units * OFFERED_UNIT + deal, "".into());
     }
 }
 

@@ -29,6 +29,7 @@ fn each_control_is_written_back() {
         ("settle_from_ms", "7.5"),
         ("priority", "\"low\""),
         ("netting", "true"),
+        ("submit_at_ms", "7.5"),
     ];
     let trades = controls.map(|(field, value)| {
         (field, blind(5, "a b 1", &format!(r#""settle_by_ms":9,"{field}":{value}"#)))
@@ -47,6 +48,16 @@ fn each_control_is_written_back() {
 }
 
 #[test]
+fn only_a_delivery_to_its_submitter_can_be_offered() {
+    let offered = |legs| read(&blind(5, legs, r#""settle_by_ms":9,"offers":true"#));
+    let trace = offered("b a 1").unwrap();
+    assert_eq!(Whole::read(&written(&trace)).unwrap(), trace);
+    for legs in ["a b 1", "b a 1, a b 2", "b a 1, a c 2"] {
+        assert_eq!(offered(legs).unwrap_err().code, TraceCode::BadLeg, "{legs}");
+    }
+}
+
+#[test]
 fn a_control_that_cannot_be_meant_is_refused() {
     let fields = [
         r#""netting":true"#,
@@ -55,6 +66,9 @@ fn a_control_that_cannot_be_meant_is_refused() {
         r#""settle_by_ms":9,"priority":"urgent""#,
         r#""settle_by_ms":9,"settle_from_ms":9"#,
         r#""settle_by_ms":9,"settle_from_ms":-1"#,
+        r#""settle_by_ms":9,"submit_at_ms":4"#,
+        r#""settle_by_ms":9,"submit_at_ms":9"#,
+        r#""offers":true"#,
         r#""net_funding":1"#,
         r#""net_funding":true,"net_funding":false"#,
     ];
