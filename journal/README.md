@@ -206,7 +206,8 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [The console](the-console.md) | The console is static pages that call the JSON API with the user's token, and the demo's powers are in another process. | current |
 | [What the demo shows](what-the-demo-shows.md) | The demo takes its evidence of privacy from the nodes' disks, and not from their APIs. | current |
 | [One stream for all parties](one-stream-for-all-parties.md) | One stream serves all of a node's parties, and reads only those that the core has touched. | current |
-| [An API on several threads](an-api-on-several-threads.md) | A busy node shares its calls' work among several threads, and writes to each client once a turn. | current |
+| [An API on several threads](an-api-on-several-threads.md) | A busy node shares its calls' work among several threads, and writes to each client once a turn. | partly replaced by [calls in batches](calls-in-batches.md) |
+| [Calls in batches](calls-in-batches.md) | An exchange keeps its orders in one table, and polls them together over one snapshot. | current |
 | [Two roles in one notice](two-roles-in-one-notice.md) | A coordinator that is also a side logs one notice if its two calls arrive together. | current |
 | [Importing positions](importing-positions.md) | Opening positions are imported from a file through the public API, with the consent of their holders. | current |
 | [Rows are counted](rows-are-counted.md) | A CSV file with a cell of several lines is read only if its user gives the number of rows. | current |

@@ -11,17 +11,42 @@ use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Work};
 
 use crate::metrics::count_stop;
 use crate::service::Caller;
-use crate::shared::{Shared, not_ready};
+use crate::shared::{Shared, View, not_ready};
 use crate::shared_barriers::{Passing, stopping};
 
 /// The node as one caller's command sees it. What the command sends counts against that caller's quota.
-struct Metered<'a> {
-    shared: &'a Shared,
+pub struct Metered<'a> {
+    pub shared: &'a Shared,
+    /// Without one, each question goes to the latest snapshot.
+    view: Option<&'a View<'a>>,
     /// The node's own barriers have none.
     caller: Option<&'a Caller>,
-    /// The class of the shared barrier that the command has asked for.
-    wanted_barrier: Option<Class>,
-    has_passed_barrier: bool,
+    /// Without this, the command sends its own barriers.
+    barrier: Option<SharedBarrier>,
+}
+
+#[derive(Default)]
+struct SharedBarrier {
+    /// The class that the command has asked for.
+    wanted: Option<Class>,
+    has_passed: bool,
+}
+
+impl<'a> Metered<'a> {
+    pub fn over((shared, view): (&'a Shared, Option<&'a View<'a>>), caller: &'a Caller) -> Self {
+        Self { shared, view, caller: Some(caller), barrier: None }
+    }
+
+    /// It does not check the caller's ticket.
+    pub fn look<T>(
+        &self,
+        question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
+    ) -> Result<T, Problem> {
+        match self.view {
+            Some(view) => view.ask(question),
+            None => self.shared.ask(question),
+        }
+    }
 }
 
 impl Node for Metered<'_> {
@@ -29,7 +54,7 @@ impl Node for Metered<'_> {
         &mut self,
         question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
     ) -> Result<T, Problem> {
-        self.shared.ask(|snapshot| {
+        self.look(|snapshot| {
             self.caller.map_or(Ok(()), |it| snapshot.context().check_ticket(it.ticket))?;
             question(snapshot)
         })
@@ -48,8 +73,9 @@ impl Node for Metered<'_> {
     }
 
     fn shared_barrier(&mut self, class: Class) -> Option<bool> {
-        self.wanted_barrier = Some(class);
-        Some(self.has_passed_barrier)
+        let barrier = self.barrier.as_mut()?;
+        barrier.wanted = Some(class);
+        Some(barrier.has_passed)
     }
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {
@@ -61,21 +87,13 @@ impl Node for Metered<'_> {
 }
 
 impl Shared {
+    /// Polls a command until it has its answer.
     pub async fn run<C: Command>(
         self: &Arc<Self>,
         caller: &Caller,
         command: C,
     ) -> Result<C::Answer, Problem> {
-        self.drive(caller, &mut PendingCommand::new(command, self.uptime())).await
-    }
-
-    /// Polls a command until it has its answer.
-    pub async fn drive<C: Command>(
-        self: &Arc<Self>,
-        caller: &Caller,
-        command: &mut PendingCommand<C>,
-    ) -> Result<C::Answer, Problem> {
-        self.drive_for(Some(caller), command).await
+        self.drive_for(Some(caller), &mut PendingCommand::new(command, self.uptime())).await
     }
 
     async fn drive_for<C: Command>(
@@ -83,18 +101,19 @@ impl Shared {
         caller: Option<&Caller>,
         command: &mut PendingCommand<C>,
     ) -> Result<C::Answer, Problem> {
-        let mut node =
-            Metered { shared: self, caller, wanted_barrier: None, has_passed_barrier: false };
-        let mut barrier = None;
+        let (mut barrier, mut has_passed) = (None, false);
         let listener = self.signals.listen(vec![command.topic()]);
         loop {
-            let now = self.uptime();
-            let patience = match command.poll(&mut node, now, &mut rand::rng())? {
-                Poll::Ready(answer) => return Ok(answer),
-                Poll::Pending(patience) => patience,
+            let (patience, wanted) = {
+                let barrier = Some(SharedBarrier { wanted: None, has_passed });
+                let mut node = Metered { shared: self, view: None, caller, barrier };
+                match command.poll(&mut node, self.uptime(), &mut rand::rng())? {
+                    Poll::Ready(answer) => return Ok(answer),
+                    Poll::Pending(patience) => (patience, node.barrier.and_then(|it| it.wanted)),
+                }
             };
-            if barrier.is_none() && !node.has_passed_barrier {
-                barrier = node.wanted_barrier.map(|class| self.pass_barrier(class));
+            if barrier.is_none() && !has_passed {
+                barrier = wanted.map(|class| self.pass_barrier(class));
             }
             tokio::select! {
                 _ = tokio::time::timeout(patience, listener.wait()) => {}
@@ -102,7 +121,7 @@ impl Shared {
                     // The command may have sent something, so no other code would be true.
                     let what = "The node could not catch up with the log";
                     passed.map_err(|_| Problem::new(Code::Unavailable, what))?;
-                    (barrier, node.has_passed_barrier) = (None, true);
+                    (barrier, has_passed) = (None, true);
                 }
             }
         }

@@ -20,6 +20,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// A party's instruction, coordination or offer.
 pub type Subject = (Party, Topic);
 
+/// What a call keeps from its admission until it ends.
+pub type Admitted = Option<Arc<Deferred>>;
+
 #[derive(Clone, Default)]
 pub struct DeferredCalls(Arc<Mutex<HashMap<Subject, Weak<Deferred>>>>);
 

@@ -1,186 +1,148 @@
 //! Many calls on one stream. Each has the checks and the place that it would have had alone.
 //!
-//! While answers cannot be sent no call is read, so a client that does not listen costs no more
-//! than the places that it holds, and its budget for unsent answers. When the stream breaks, its calls are dropped.
+//! A task of its own reads the calls, and keeps them in one [table](table). So they go on although their client does
+//! not listen. While answers cannot be sent no call is read, so such a client costs no more than the places that
+//! it holds, and its budget for unsent answers. When the stream breaks, its calls are dropped.
 
-use std::collections::HashMap;
-use std::future::ready;
+mod order;
+mod table;
+
+use std::future::poll_fn;
 use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use access::Unsent;
-use api::v1::exchange_request::Call;
-use api::v1::exchange_response::Answer;
 use api::v1::{ExchangeRequest, ExchangeResponse};
-use futures::stream::{BoxStream, StreamExt, try_unfold};
-use ledger::{Code, Problem};
-use prost::Message;
-use tokio::task::{AbortHandle, JoinSet};
+use futures::FutureExt;
+use futures::stream::{self, BoxStream, StreamExt};
+use tokio::sync::mpsc;
 use tokio::time::{Sleep, sleep};
+use tokio_util::sync::PollSender;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, Streaming};
 
+use self::table::{Answered, Table};
 use crate::call_ages::CallAges;
-use crate::metrics::refused;
-use crate::pairing::Pairing;
-use crate::places::Purpose;
-use crate::service::{Caller, Service, admit_outcome};
+use crate::service::{Caller, Service};
 
 /// Admission control is told the wait of one call of a stream this often.
 const TIME_EVERY: Duration = Duration::from_millis(2);
+/// One turn reads no more calls than this, and then lets the thread's other tasks have theirs.
+const CALLS_PER_TURN: usize = 128;
+/// It asks this often whether it should run on the API's thread or on a worker.
+const PLACE_EVERY: Duration = Duration::from_millis(100);
 
 pub type Answers = BoxStream<'static, Result<ExchangeResponse, Status>>;
 
 /// The answers end once no more calls can come and all have been answered, or else with the token.
 pub fn serve(service: Service, opener: Caller, requests: Streaming<ExchangeRequest>) -> Answers {
-    let expiry = Box::pin(sleep(opener.claims.time_left()));
-    let calls = Calls { ages: CallAges::of(&opener.claims), ..Calls::default() };
-    let exchange = Exchange { service, opener, requests, expiry, calls, end: None };
-    let answers = try_unfold(Box::new(exchange), async |mut exchange| {
-        Ok(exchange.next_answer().await?.map(|answer| (answer, exchange)))
+    let (outlet, mut batches) = mpsc::channel(1);
+    let shared = service.shared.clone();
+    let mut exchange = Box::new(Exchange {
+        expiry: Box::pin(sleep(opener.claims.time_left())),
+        ages: CallAges::of(&opener.claims),
+        time_next_at: Duration::ZERO,
+        table: Table::new(service, opener),
+        requests,
+        outlet: PollSender::new(outlet),
+        end: None,
     });
-    answers.boxed()
+    let task = AbortOnDropHandle::new(tokio::spawn(async move {
+        loop {
+            exchange = match shared.workers.run(exchange.go_on()).await {
+                Ok(exchange) => exchange,
+                Err(end) => return end,
+            };
+        }
+    }));
+    // An answer is counted by itself until the stream takes it.
+    let answers = stream::poll_fn(move |context| batches.poll_recv(context));
+    let answers = answers.flat_map(stream::iter).map(|(answer, _unsent)| Ok(answer));
+    answers.chain(task.into_stream().filter_map(async |end| end.ok()?.err().map(Err))).boxed()
 }
 
 struct Exchange {
-    service: Service,
-    opener: Caller,
+    table: Table,
     requests: Streaming<ExchangeRequest>,
+    outlet: PollSender<Vec<Answered>>,
     expiry: Pin<Box<Sleep>>,
-    calls: Calls,
-    /// Set once no more calls are read.
-    end: Option<Result<(), Status>>,
-}
-
-impl Exchange {
-    async fn next_answer(&mut self) -> Result<Option<ExchangeResponse>, Status> {
-        let Self { service, opener, requests, expiry, calls, end } = self;
-        loop {
-            if matches!(end, Some(Err(_)))
-                && let Some((number, _)) = calls.unanswered.extract_if(|_, _| true).next()
-            {
-                // The stream's own error would say that the call has changed nothing.
-                let what = "The stream's token expired while this call was in progress";
-                let problem = Problem::new(Code::Unavailable, what);
-                return Ok(Some(answer(service, number, Err(problem))));
-            }
-            if let Some(end) = end.take_if(|_| calls.tasks.is_empty()) {
-                return end.map(|()| None);
-            }
-            let answer = tokio::select! {
-                biased;
-                () = &mut *expiry => {
-                    match opener.claims.check_live() {
-                        Ok(()) => expiry.set(sleep(opener.claims.time_left())),
-                        Err(expired) => {
-                            calls.tasks = JoinSet::new();
-                            *end = Some(Err(api::to_status(expired)));
-                        }
-                    }
-                    None
-                }
-                Some(done) = calls.tasks.join_next(), if !calls.pairing.is_open() => done.ok().map(|(answer, _)| answer).inspect(|answer| {
-                    calls.unanswered.remove(&answer.number);
-                }),
-                request = requests.message(), if end.is_none() => {
-                    match request.map_err(api::explain_status)? {
-                        Some(request) => calls.start(service, opener, request)?,
-                        None => {
-                            *end = Some(Ok(()));
-                            None
-                        }
-                    }
-                }
-                () = ready(()), if calls.pairing.is_open() => {
-                    calls.pairing.close();
-                    None
-                }
-            };
-            if answer.is_some() {
-                calls.pairing.close();
-                return Ok(answer);
-            }
-        }
-    }
-}
-
-#[derive(Default)]
-struct Calls {
-    /// An answer is counted by itself until the stream takes it.
-    tasks: JoinSet<(ExchangeResponse, Unsent)>,
-    unanswered: HashMap<u64, AbortHandle>,
-    pairing: Pairing,
     ages: Option<CallAges>,
     time_next_at: Duration,
+    /// Set once no more calls are read.
+    end: Option<End>,
 }
 
-impl Calls {
-    /// Returns the answer, if there is one at once. An error ends the stream.
-    fn start(
-        &mut self,
-        service: &Service,
-        opener: &Caller,
-        request: ExchangeRequest,
-    ) -> Result<Option<ExchangeResponse>, Status> {
-        let ExchangeRequest { number, brief, sent_us, patient, .. } = request;
-        if let Some(Call::Cancel(_)) = request.call {
-            self.unanswered.remove(&number).inspect(|task| task.abort());
-            return Ok(None);
+type End = Result<(), Status>;
+
+impl Exchange {
+    /// Takes turns until it is time to choose a thread again, or until the stream's end.
+    async fn go_on(mut self: Box<Self>) -> Result<Box<Self>, End> {
+        let until = self.table.uptime() + PLACE_EVERY;
+        loop {
+            poll_fn(|context| self.turn(until, context)).await?;
+            if until <= self.table.uptime() {
+                return Ok(self);
+            }
+            tokio::task::yield_now().await;
         }
-        if self.unanswered.contains_key(&number) {
-            let what = "Two unanswered calls of an exchange have the same number";
-            return Err(api::to_status(Problem::new(Code::InvalidRequest, what)));
-        }
-        let (claims, account) = (opener.claims.clone(), opener.account.clone());
-        let unsent = Unsent::new(account.clone());
-        let purpose = match &request.call {
-            Some(Call::AmendInstruction(it)) => {
-                Purpose::of_amendment(it.hold(), it.settle_by, &it.settle_by_date)
-            }
-            Some(Call::AmendOffer(it)) => {
-                Purpose::of_amendment(it.hold(), it.settle_by, &it.settle_by_date)
-            }
-            Some(Call::CancelInstruction(_) | Call::CancelOffer(_)) => Purpose::Retraction,
-            _ => Purpose::Ordinary,
-        };
-        let caller = service
-            .give_place(claims, account, unsent.clone(), purpose, || request.encoded_len())
-            .and_then(|mut it| {
-                it.ticket = api::parse_ticket(&request.ticket)?.or(opener.ticket);
-                Ok(it)
-            });
-        let mut caller = match caller {
-            Ok(caller) => caller,
-            Err(problem) => return Ok(Some(answer(service, number, Err(problem)))),
-        };
-        (caller.is_patient, caller.is_brief) = (patient, brief);
-        let half = request.call.as_ref().and_then(|call| self.pairing.half_for(call, patient));
-        let (pool, service) = (service.shared.workers.pool_if_busy(), service.clone());
-        let now = service.shared.uptime();
-        let ages = self.ages.as_mut().filter(|_| sent_us > 0 && now >= self.time_next_at);
-        let made_at = ages.map(|ages| {
-            self.time_next_at = now + TIME_EVERY;
-            ages.made_at(sent_us, now)
-        });
-        // The future is large, and spawning would otherwise copy it several times.
-        let task = Box::pin(async move {
-            made_at.inspect(|it| service.shared.note_call(*it));
-            let whole = answer(&service, number, service.take(caller, request.call, half).await);
-            match admit_outcome(&unsent, &whole) {
-                Ok(()) => (whole, unsent),
-                Err(problem) => (answer(&service, number, Err(problem)), unsent),
-            }
-        });
-        let task = match pool {
-            Some(pool) => self.tasks.spawn_on(task, pool),
-            None => self.tasks.spawn(task),
-        };
-        self.unanswered.insert(number, task);
-        Ok(None)
     }
-}
 
-fn answer(service: &Service, number: u64, result: Result<Answer, Problem>) -> ExchangeResponse {
-    let shedding = result.is_err() && service.shared.is_shedding();
-    let answer = result.unwrap_or_else(|problem| Answer::Problem(refused(problem).into()));
-    ExchangeResponse { number, answer: Some(answer), shedding }
+    /// It is pending only if it has nothing more to do, and may stay on this thread.
+    fn turn(&mut self, until: Duration, context: &mut Context) -> Poll<Result<(), End>> {
+        self.check_token(context);
+        let has_more = self.hand_over(context) && self.read(context).map_err(Err)?;
+        let has_more = self.table.go_on(context) || has_more;
+        self.hand_over(context);
+        match self.end.take_if(|_| self.table.is_empty()) {
+            Some(end) => Poll::Ready(Err(end)),
+            None if has_more || until <= self.table.uptime() => Poll::Ready(Ok(())),
+            None => Poll::Pending,
+        }
+    }
+
+    fn check_token(&mut self, context: &mut Context) {
+        while !matches!(self.end, Some(Err(_))) && self.expiry.poll_unpin(context).is_ready() {
+            let claims = &self.table.opener.claims;
+            match claims.check_live() {
+                Ok(()) => self.expiry.set(sleep(claims.time_left())),
+                Err(expired) => {
+                    self.table.give_all_up();
+                    self.end = Some(Err(api::to_status(expired)));
+                }
+            }
+        }
+    }
+
+    /// Returns whether the stream has taken all answers.
+    fn hand_over(&mut self, context: &mut Context) -> bool {
+        if !self.table.answers.is_empty() && self.outlet.poll_reserve(context).is_ready() {
+            // If the stream has gone, this task is about to be dropped.
+            let _ = self.outlet.send_item(std::mem::take(&mut self.table.answers));
+        }
+        self.table.answers.is_empty()
+    }
+
+    /// Returns whether more calls may have arrived. An error ends the stream.
+    fn read(&mut self, context: &mut Context) -> Result<bool, Status> {
+        let mut batch = Vec::new();
+        while self.end.is_none() && batch.len() < CALLS_PER_TURN {
+            match self.requests.poll_next_unpin(context) {
+                Poll::Ready(Some(request)) => batch.push(request.map_err(api::explain_status)?),
+                Poll::Ready(None) => self.end = Some(Ok(())),
+                Poll::Pending => break,
+            }
+        }
+        batch.first().inspect(|it| self.note_age(it.sent_us));
+        let is_full = batch.len() == CALLS_PER_TURN;
+        self.table.take(batch).map_err(api::to_status)?;
+        Ok(is_full)
+    }
+
+    fn note_age(&mut self, sent_us: u64) {
+        let now = self.table.uptime();
+        if let Some(ages) = self.ages.as_mut().filter(|_| sent_us > 0 && now >= self.time_next_at) {
+            self.time_next_at = now + TIME_EVERY;
+            self.table.service.shared.note_call(ages.made_at(sent_us, now));
+        }
+    }
 }

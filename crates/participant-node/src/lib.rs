@@ -3,10 +3,10 @@
 //! | thread | what it does | start at |
 //! | --- | --- | --- |
 //! | `core` | has the link and the core: reads, votes and applies. While the node is quiet, the API's thread does that too, and this one sleeps | `reader.rs`, `feed.rs`, `placement.rs` |
-//! | the API's | takes clients' calls to the ledger snapshot, and waits for the log | `server.rs`, `service.rs`, `calls.rs` |
+//! | the API's | takes clients' calls to the ledger snapshot, and waits for the log | `server.rs`, `service.rs`, `calls.rs`, `exchange.rs` |
 //! | `decider` | applies large batches, while the `core` thread keeps the link going | `feed/applier.rs` |
 //! | `helper`, several | on a busy node, open the envelopes of a batch and speculate on them ahead of the core, and assemble attempts after it | `helpers.rs` |
-//! | `api-worker` | these do the work of calls and streams while the API's thread is busy | `workers.rs` |
+//! | `api-worker` | these run exchanges and streams while the API's thread is busy | `workers.rs` |
 //! | `flusher` | sorts the latest changes into the store's write buffers | `flusher.rs` |
 //! | `told` | syncs the position up to which clients have been told of changes | `told.rs` |
 //! | `merger` | merges the store's files | `merger.rs` |
@@ -32,7 +32,6 @@ mod inspect;
 mod large_answers;
 mod merger;
 mod metrics;
-mod pairing;
 mod placement;
 mod places;
 mod reader;

@@ -33,6 +33,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use tonic::{Request, Response, Status, Streaming};
 
+pub use self::offers::OfferOrder;
+pub use self::submit::TradeOrder;
 use crate::exchange;
 use crate::large_answers::{LARGE_BYTES, Large, measured};
 use crate::metrics::refused;
@@ -270,13 +272,11 @@ impl Ledger for Service {
     }
 
     async fn instruct(&self, request: Request<v1::InstructRequest>) -> Reply<v1::TradeStatus> {
-        self.change(request, |shared, caller, body| submit::instruct(shared, caller, body, None))
-            .await
+        self.change(request, submit::instruct).await
     }
 
     async fn coordinate(&self, request: Request<v1::CoordinateRequest>) -> Reply<v1::TradeStatus> {
-        self.change(request, |shared, caller, body| submit::coordinate(shared, caller, body, None))
-            .await
+        self.change(request, submit::coordinate).await
     }
 
     type ExchangeStream = exchange::Answers;

@@ -97,6 +97,36 @@ impl Serving {
         self.failure.get_or_init(|| error);
         self.stop.cancel();
     }
+
+    fn problem_of(&self, error: CallError) -> Problem {
+        match error {
+            CallError::Problem(problem) => problem,
+            CallError::Store(StoreError::NotRestored(why)) => {
+                not_ready(&format!("the part of its backup that this call needs ({why})"))
+            }
+            CallError::Store(error) => {
+                self.fail(error);
+                not_ready("its store")
+            }
+        }
+    }
+}
+
+/// One snapshot of a node that is serving.
+pub struct View<'a> {
+    serving: &'a Serving,
+    snapshot: LedgerSnapshot<'a>,
+}
+
+impl View<'_> {
+    pub fn ask<T>(
+        &self,
+        question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
+    ) -> Result<T, Problem> {
+        let answer = question(&self.snapshot);
+        let checked = self.snapshot.context().check_directory().map_err(CallError::from);
+        checked.and(answer).map_err(|error| self.serving.problem_of(error))
+    }
 }
 
 impl Shared {
@@ -124,6 +154,11 @@ impl Shared {
 
     pub fn uptime(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    /// The moment of that uptime.
+    pub fn moment(&self, uptime: Duration) -> Instant {
+        self.started + uptime
     }
 
     pub fn set_clock(&self, position: Offset, log_time: Offset) {
@@ -206,21 +241,22 @@ impl Shared {
         &self,
         question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
     ) -> Result<T, Problem> {
-        let serving = self.serving()?;
-        let (snapshot, context) = serving.state.view();
-        let snapshot = LedgerSnapshot::new(&*snapshot, &context);
-        let answer = snapshot
-            .and_then(|snapshot| question(&snapshot.with_horizon(serving.sweeper.own_horizon())));
-        match context.check_directory().map_err(CallError::from).and(answer) {
-            Ok(answer) => Ok(answer),
-            Err(CallError::Problem(problem)) => Err(problem),
-            Err(CallError::Store(StoreError::NotRestored(why))) => {
-                Err(not_ready(&format!("the part of its backup that this call needs ({why})")))
+        self.with_view(|view| view?.ask(question))
+    }
+
+    /// For many questions to one snapshot.
+    pub fn with_view<T>(&self, work: impl FnOnce(Result<&View, Problem>) -> T) -> T {
+        let serving = match self.serving() {
+            Ok(serving) => serving,
+            Err(problem) => return work(Err(problem)),
+        };
+        let (rows, context) = serving.state.view();
+        match LedgerSnapshot::new(&*rows, &context) {
+            Ok(snapshot) => {
+                let snapshot = snapshot.with_horizon(serving.sweeper.own_horizon());
+                work(Ok(&View { serving: &serving, snapshot }))
             }
-            Err(CallError::Store(error)) => {
-                serving.fail(error);
-                Err(not_ready("its store"))
-            }
+            Err(error) => work(Err(serving.problem_of(error))),
         }
     }
 

@@ -1,14 +1,18 @@
 //! Wakes the calls that wait on a topic, and no others.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::Context;
 use std::time::Duration;
 
 use api::token::Parties;
-use hashbrown::{HashMap, HashSet};
+use futures::task::AtomicWaker;
+use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
 use ledger::{Offset, Party};
 use parking_lot::Mutex;
 use participant::Topic;
+use smallvec::SmallVec;
 use tokio::sync::Notify;
 
 /// Streams are promised a batch about once a second, even while the core is held up.
@@ -19,11 +23,14 @@ pub struct Signals {
     bells: Mutex<Bells>,
     raised_through: AtomicU64,
     beat: Notify,
+    hasher: DefaultHashBuilder,
 }
 
 #[derive(Default)]
 struct Bells {
     by_topic: HashMap<Topic, Vec<Arc<Bell>>>,
+    /// The calls of [watchers](Watcher).
+    watched: HashMap<TopicHash, SmallVec<[Watched; 2]>>,
     /// The streams of all parties, each with whether it shows the changes of instructions.
     of_all_parties: Vec<(Arc<Bell>, bool)>,
 }
@@ -42,7 +49,35 @@ pub struct Listener {
     bell: Arc<Bell>,
 }
 
+/// A collision only wakes a call in vain.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct TopicHash(u64);
+
+/// Listens for many calls at once, and is woken once for all that a batch has touched.
+pub struct Watcher {
+    signals: Arc<Signals>,
+    board: Arc<Board>,
+    unwatched: Vec<(TopicHash, u64)>,
+}
+
+/// A call, by its watcher's board and its number there.
+type Watched = (Arc<Board>, u64);
+
+#[derive(Default)]
+struct Board {
+    touched: Mutex<Vec<u64>>,
+    waker: AtomicWaker,
+}
+
 impl Signals {
+    pub fn watcher(self: &Arc<Self>) -> Watcher {
+        Watcher { signals: self.clone(), board: Arc::default(), unwatched: Vec::new() }
+    }
+
+    fn hash(&self, topic: &Topic) -> TopicHash {
+        TopicHash(self.hasher.hash_one(topic))
+    }
+
     /// Listen first and look second, and nothing can happen unnoticed in between.
     pub fn listen(self: &Arc<Self>, topics: Vec<Topic>) -> Listener {
         let (bell, bells) = (Arc::<Bell>::default(), &mut self.bells.lock().by_topic);
@@ -69,7 +104,20 @@ impl Signals {
     pub fn raise(&self, topics: &[Topic], through: Offset) {
         let due = self.note(topics);
         self.raised_through.store(through.0, Ordering::Release);
+        self.post(topics).iter().for_each(|board| board.waker.wake());
         due.iter().for_each(|bell| bell.rung.notify_one());
+    }
+
+    /// Returns the boards that were empty.
+    fn post(&self, topics: &[Topic]) -> Vec<Arc<Board>> {
+        let (watched, mut due) = (&self.bells.lock().watched, Vec::new());
+        let calls = topics.iter().filter(|_| !watched.is_empty());
+        for (board, number) in calls.filter_map(|it| watched.get(&self.hash(it))).flatten() {
+            let mut touched = board.touched.lock();
+            due.extend(touched.is_empty().then(|| board.clone()));
+            touched.push(*number);
+        }
+        due
     }
 
     /// Every listener has been told of the parties that were touched up to here.
@@ -112,6 +160,50 @@ impl Signals {
             let _ = tokio::time::timeout(LONGEST_BETWEEN_BEATS, self.beat.notified()).await;
             self.note(&[Topic::Heartbeat]).iter().for_each(|bell| bell.rung.notify_one());
         }
+    }
+}
+
+impl Watcher {
+    pub fn hash(&self, topic: &Topic) -> TopicHash {
+        self.signals.hash(topic)
+    }
+
+    /// Each call must be [unwatched](Self::unwatch) in the end.
+    pub fn watch(&mut self, calls: impl Iterator<Item = (Topic, u64)>) {
+        let calls = Vec::from_iter(calls.map(|(topic, number)| (self.hash(&topic), number)));
+        if calls.is_empty() {
+            return;
+        }
+        let watched = &mut self.signals.bells.lock().watched;
+        for (topic, number) in calls {
+            watched.entry(topic).or_default().push((self.board.clone(), number));
+        }
+    }
+
+    /// It takes effect at the next [flush](Self::flush).
+    pub fn unwatch(&mut self, topic: TopicHash, number: u64) {
+        self.unwatched.push((topic, number));
+    }
+
+    pub fn flush(&mut self) {
+        if self.unwatched.is_empty() {
+            return;
+        }
+        let watched = &mut self.signals.bells.lock().watched;
+        for (topic, number) in self.unwatched.drain(..) {
+            let calls = watched.get_mut(&topic).expect("it stays while it has a call");
+            let own = calls.iter().position(|it| it.1 == number && Arc::ptr_eq(&it.0, &self.board));
+            calls.swap_remove(own.expect("it was watched"));
+            if calls.is_empty() {
+                watched.remove(&topic);
+            }
+        }
+    }
+
+    /// Adds the calls that have been touched since the last time, and has the task woken for the next.
+    pub fn take_touched(&self, context: &Context, calls: &mut Vec<u64>) {
+        self.board.waker.register(context.waker());
+        calls.append(&mut self.board.touched.lock());
     }
 }
 

@@ -116,6 +116,15 @@ pub enum Poll<T> {
     Pending(Duration),
 }
 
+impl<T> Poll<T> {
+    pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Poll<U> {
+        match self {
+            Self::Ready(answer) => Poll::Ready(change(answer)),
+            Self::Pending(patience) => Poll::Pending(patience),
+        }
+    }
+}
+
 /// A command in progress. Its times are those of any one monotonic clock.
 pub struct PendingCommand<C> {
     command: C,

@@ -35,6 +35,43 @@ impl Exchange {
         let response = in_time(self.1.message()).await.unwrap().unwrap();
         (response.number, response.answer.unwrap())
     }
+
+    async fn together(&mut self, calls: [Call; 2]) -> [Result<v1::Status, ledger::Problem>; 2] {
+        (1..).zip(calls).for_each(|(number, call)| self.send(number, call));
+        let mut answers = [self.answer().await, self.answer().await];
+        answers.sort_by_key(|it| it.0);
+        answers.map(|(_, answer)| match answer {
+            Answer::Status(it) => Ok(it.status()),
+            Answer::Problem(it) => Err(it.into()),
+            other => panic!("{other:?}"),
+        })
+    }
+}
+
+fn instruct(party: &str, id: &str, settle_by: u64) -> Call {
+    Call::Instruct(v1::InstructRequest {
+        party: party.into(),
+        coordinator: "bank-a".into(),
+        trade_id: id.into(),
+        legs: vec![leg("bank-a", "bank-b", "EUR", 5).into()],
+        settle_by,
+        ..Default::default()
+    })
+}
+
+fn coordinate(side: &str, id: &str, settle_by: u64, wait: bool) -> Call {
+    Call::Coordinate(v1::CoordinateRequest {
+        coordinator: "bank-a".into(),
+        trade_id: id.into(),
+        sides: vec!["bank-a".into(), side.into()],
+        settle_by,
+        wait,
+        ..Default::default()
+    })
+}
+
+async fn in_an_hour(test: &TestCluster) -> u64 {
+    test.client("bank-b").await.now().await.unwrap().plus(Duration::from_secs(3600)).0
 }
 
 /// It waits for an instruction that never comes, and expires in the far future.
@@ -148,62 +185,98 @@ async fn an_instruction_is_cancelled_on_the_stream_only_by_its_own_party() {
 #[tokio::test]
 async fn a_coordinators_two_calls_share_a_notice_and_each_has_its_own_answer() {
     let test = market().await;
-    let (mut exchange, other) =
-        (Exchange::open(test.profile("bank-a")).await, test.client("bank-b").await);
-    let settle_by = other.now().await.unwrap().plus(Duration::from_secs(3600)).0;
-    let instruct = |party: &str, id: &str, settle_by| {
-        Call::Instruct(v1::InstructRequest {
-            party: party.into(),
-            coordinator: "bank-a".into(),
-            trade_id: id.into(),
-            legs: vec![leg("bank-a", "bank-b", "EUR", 5).into()],
-            settle_by,
-            ..Default::default()
-        })
-    };
-    let coordinate = |side: &str, id: &str, settle_by, wait| {
-        Call::Coordinate(v1::CoordinateRequest {
-            coordinator: "bank-a".into(),
-            trade_id: id.into(),
-            sides: vec!["bank-a".into(), side.into()],
-            settle_by,
-            wait,
-            ..Default::default()
-        })
-    };
-    let mut together = async |calls: [Call; 2]| {
-        (1..).zip(calls).for_each(|(number, call)| exchange.send(number, call));
-        let mut answers = [exchange.answer().await, exchange.answer().await];
-        answers.sort_by_key(|it| it.0);
-        answers.map(|(_, answer)| match answer {
-            Answer::Status(it) => Ok(it.status()),
-            Answer::Problem(it) => Err(ledger::Problem::from(it)),
-            other => panic!("{other:?}"),
-        })
-    };
-
+    let (mut exchange, settle_by) =
+        (Exchange::open(test.profile("bank-a")).await, in_an_hour(&test).await);
     for (id, shift) in [("instruction-first", 0), ("coordination-first", 1)] {
         let mut calls =
             [instruct("bank-a", id, settle_by), coordinate("bank-b", id, settle_by, false)];
         calls.rotate_left(shift);
-        assert_eq!(together(calls).await, [Ok(v1::Status::Pending), Ok(v1::Status::Pending)]);
+        assert_eq!(
+            exchange.together(calls).await,
+            [Ok(v1::Status::Pending), Ok(v1::Status::Pending)]
+        );
         // A repeat with another time is told when its role was filed.
         let later = settle_by + 1;
-        let repeats =
-            together([instruct("bank-a", id, later), coordinate("bank-b", id, later, false)]).await;
+        let repeats = exchange
+            .together([instruct("bank-a", id, later), coordinate("bank-b", id, later, false)])
+            .await;
         let [first, second] = repeats.map(|it| it.unwrap_err().standing_deadline.unwrap());
         assert_eq!(first, second);
 
         let others = Exchange::open(test.profile("bank-b")).await;
         others.send(1, instruct("bank-b", id, settle_by));
-        let [_, outcome] = together([
-            instruct("bank-a", id, settle_by),
-            coordinate("bank-b", id, settle_by, true),
-        ])
-        .await;
+        let [_, outcome] = exchange
+            .together([
+                instruct("bank-a", id, settle_by),
+                coordinate("bank-b", id, settle_by, true),
+            ])
+            .await;
         assert_eq!(outcome, Ok(v1::Status::Committed));
     }
     let calls = [instruct("bank-a", "t", settle_by), coordinate("nobody", "t", settle_by, false)];
-    let answers = together(calls).await.map(|it| it.map_err(|problem| problem.code));
+    let answers = exchange.together(calls).await.map(|it| it.map_err(|problem| problem.code));
     assert_eq!(answers, [Ok(v1::Status::Pending), Err(ledger::Code::UnknownParty)]);
+}
+
+#[tokio::test]
+async fn a_coordination_rides_on_no_instruction_with_other_terms() {
+    let test = market().await;
+    let (mut exchange, time) =
+        (Exchange::open(test.profile("bank-a")).await, in_an_hour(&test).await);
+    for (instructed, coordinated, later) in [("t", "t", time + 1), ("u", "v", time)] {
+        let calls =
+            [instruct("bank-a", instructed, time), coordinate("bank-b", coordinated, later, false)];
+        assert_eq!(
+            exchange.together(calls).await,
+            [Ok(v1::Status::Pending), Ok(v1::Status::Pending)]
+        );
+    }
+    // Each has kept its own time, and the instruction of `u` has taken no sides along.
+    let [other_time, other_sides] = exchange
+        .together([
+            coordinate("bank-b", "t", time + 2, false),
+            coordinate("pension-fund", "u", time, false),
+        ])
+        .await;
+    assert_eq!(other_time.unwrap_err().standing_deadline.unwrap().at.0, time + 1);
+    assert_eq!(other_sides, Ok(v1::Status::Pending));
+}
+
+#[tokio::test]
+async fn a_coordination_is_in_doubt_if_the_instruction_that_took_it_along_is() {
+    let test = market().await;
+    let (mut exchange, time) =
+        (Exchange::open(test.profile("bank-a")).await, in_an_hour(&test).await);
+    let sequencers = Vec::from_iter(test.cluster().nodes_with(cluster::Role::Sequencer));
+    sequencers.iter().for_each(|it| test.nodes.pause(&it.name).unwrap());
+    let calls = [instruct("bank-a", "t", time), coordinate("bank-b", "t", time, false)];
+    let codes = exchange.together(calls).await.map(|it| it.unwrap_err().code);
+    // On a machine so slow that the node has missed the leader by then, neither goes out.
+    assert_eq!(codes[0] == Code::Unavailable, codes[1] == Code::Unavailable, "{codes:?}");
+}
+
+#[tokio::test]
+async fn a_coordination_goes_on_when_its_instruction_is_given_up_and_that_number_is_used_again() {
+    let test = market().await;
+    let (mut exchange, time) =
+        (Exchange::open(test.profile("bank-a")).await, in_an_hour(&test).await);
+    for (id, pause) in [("at-once", Duration::ZERO), ("once-begun", Duration::from_millis(1))] {
+        exchange.send(1, instruct("bank-a", id, time));
+        exchange.send(2, coordinate("bank-b", id, time, false));
+        if !pause.is_zero() {
+            tokio::time::sleep(pause).await;
+        }
+        exchange.send(1, Call::Cancel(Cancel {}));
+        exchange.send(1, coordinate("nobody", "other", time, false));
+        let (mut is_coordinated, mut is_refused) = (false, false);
+        while !(is_coordinated && is_refused) {
+            match exchange.answer().await {
+                (2, Answer::Status(it)) => is_coordinated = it.status() == v1::Status::Pending,
+                (1, Answer::Problem(it)) => is_refused = it.code == "UNKNOWN_PARTY",
+                // The answer of a call that is given up may be on its way already.
+                (1, Answer::Status(_)) if !is_refused => {}
+                other => panic!("{other:?}"),
+            }
+        }
+    }
 }

@@ -1,19 +1,13 @@
-//! Takes each call of an exchange to the function that would have answered it had it come alone.
+//! Takes each call of an exchange that is no order to the function that would have answered it had it come alone.
 
 use api::v1::exchange_request::Call;
 use api::v1::exchange_response::Answer;
 use ledger::{Code, InstructionStatus, OfferStatus, Problem, TradeStatus};
 
-use crate::pairing::Half;
 use crate::service::{Caller, Service, instructions, offers, submit};
 
 impl Service {
-    pub async fn take(
-        &self,
-        caller: Caller,
-        call: Option<Call>,
-        half: Option<Half>,
-    ) -> Result<Answer, Problem> {
+    pub async fn take(&self, caller: Caller, call: Option<Call>) -> Result<Answer, Problem> {
         let (shared, _keeps_its_place) = (&self.shared, caller.clone());
         let (directory_size, ticket) = (shared.directory_size(), caller.ticket);
         let trade = |status: TradeStatus| Answer::Status(status.into());
@@ -25,10 +19,6 @@ impl Service {
             Some(Call::SubmitSealed(it)) => {
                 submit::submit_sealed(shared, caller, it).await.map(trade)
             }
-            Some(Call::Instruct(it)) => submit::instruct(shared, caller, it, half).await.map(trade),
-            Some(Call::Coordinate(it)) => {
-                submit::coordinate(shared, caller, it, half).await.map(trade)
-            }
             Some(Call::AmendInstruction(it)) => {
                 Box::pin(instructions::amend_instruction(shared, caller, it))
                     .await
@@ -39,16 +29,18 @@ impl Service {
                     .await
                     .map(instruction)
             }
-            Some(Call::MakeOffer(it)) => {
-                Box::pin(offers::make_offer(shared, caller, *it)).await.map(offer)
-            }
             Some(Call::AmendOffer(it)) => Box::pin(offers::amend_offer(shared, caller, it))
                 .await
                 .map(|it| Answer::Offer(it.into())),
             Some(Call::CancelOffer(it)) => {
                 Box::pin(offers::cancel_offer(shared, caller, it)).await.map(offer)
             }
-            Some(Call::Cancel(_)) | None => {
+            Some(
+                Call::Instruct(_) | Call::Coordinate(_) | Call::MakeOffer(_) | Call::Cancel(_),
+            ) => {
+                unreachable!("the exchange's table takes these itself")
+            }
+            None => {
                 let what = format!("{}, or one of its fields", api::UNKNOWN_CALL);
                 Err(Problem::new(Code::InvalidRequest, what))
             }

@@ -6,7 +6,7 @@ use api::{ReadAt, convert_all, v1};
 use ledger::{Code, Offer, OfferStatus, Party, Problem, Reference, Term};
 use participant::{ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, Tie, Topic, admission};
 
-use crate::deferred_calls::Subject;
+use crate::deferred_calls::{Admitted, Subject};
 use crate::places::Purpose;
 use crate::service::changes::{parse_tie, reach_for, reach_present};
 use crate::service::paging::{Listing, PageSizes};
@@ -15,25 +15,56 @@ use crate::shared::Shared;
 
 const PAGE_SIZES: PageSizes = PageSizes { default: 100, most: 1000 };
 
+/// A call that makes an offer, once it has been parsed.
+pub struct OfferOrder {
+    offer: Offer,
+    waits: bool,
+}
+
+impl OfferOrder {
+    pub fn parse(
+        shared: &Shared,
+        caller: &Caller,
+        body: v1::MakeOfferRequest,
+    ) -> Result<Self, Problem> {
+        caller.acting_for(&body.party)?;
+        let (waits, timeline) = (body.wait, shared.timeline()?);
+        let offer = body.parse(shared.now())?;
+        timeline.deadline("`settle_by`", offer.settle_by)?;
+        offer.controls.settle_from.map(|it| timeline.date("`settle_from`", it)).transpose()?;
+        Ok(Self { offer, waits })
+    }
+
+    pub fn topic(&self) -> Topic {
+        subject(&self.offer.terms.party, &self.offer.reference).1
+    }
+
+    pub async fn admit(
+        &mut self,
+        shared: &Arc<Shared>,
+        caller: &Caller,
+    ) -> Result<Admitted, Problem> {
+        let offer = &mut self.offer;
+        let (term, controls) =
+            dates::resolve(shared, caller, Term::SettleBy(offer.settle_by), offer.controls).await?;
+        (offer.settle_by, offer.controls) = (term.end(), controls);
+        let subject = || Some(subject(&offer.terms.party, &offer.reference));
+        shared.glance(caller.terms(), subject, |context| admission::of_offer(offer, context)).await
+    }
+
+    pub fn command(self) -> MakeOffer {
+        MakeOffer::new(self.offer, self.waits)
+    }
+}
+
 pub async fn make_offer(
     shared: &Arc<Shared>,
     caller: Caller,
     body: v1::MakeOfferRequest,
 ) -> Result<OfferStatus, Problem> {
-    caller.acting_for(&body.party)?;
-    let (waits, timeline) = (body.wait, shared.timeline()?);
-    let offer = body.parse(shared.now())?;
-    timeline.deadline("`settle_by`", offer.settle_by)?;
-    offer.controls.settle_from.map(|it| timeline.date("`settle_from`", it)).transpose()?;
-    let (term, controls) =
-        dates::resolve(shared, &caller, Term::SettleBy(offer.settle_by), offer.controls).await?;
-    let offer = Offer { settle_by: term.end(), controls, ..offer };
-    let subject = || Some(subject(&offer.terms.party, &offer.reference));
-    let outline = |context: &_| admission::of_offer(&offer, context);
-    let _deferred = shared.glance(caller.terms(), subject, outline).await?;
-    let mut status = shared.run(&caller, MakeOffer::new(offer, waits)).await?;
-    caller.withhold_progress(&mut status);
-    Ok(status)
+    let mut order = OfferOrder::parse(shared, &caller, body)?;
+    let _admitted = order.admit(shared, &caller).await?;
+    Ok(caller.without_progress(shared.run(&caller, order.command()).await?))
 }
 
 pub async fn get_offer(

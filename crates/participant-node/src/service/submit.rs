@@ -9,12 +9,11 @@ use ledger::{
 };
 use participant::snapshot::submissions::admission;
 use participant::state::schema::Role;
-use participant::{Context, PendingCommand, SubmitCommand, Topic, TradeCommand};
+use participant::{Rider, SubmitCommand, Topic, TradeCommand};
 use seal::Sealed;
-use stream::AdmissionRequest;
 
-use crate::deferred_calls::Deferred;
-use crate::pairing::{Half, Release};
+use crate::calls::Metered;
+use crate::deferred_calls::Admitted;
 use crate::service::{Caller, Taken, dates};
 use crate::shared::Shared;
 
@@ -43,8 +42,7 @@ pub async fn submit(shared: &Arc<Shared>, mut caller: Caller, body: v1::SubmitRe
     let expires_at = expiry(given, shared)?;
     let trade_command = shared
         .ask(|snapshot| snapshot.submit_with(&trade, expires_at, net_funding, &mut rand::rng()))?;
-    run(shared, caller, command(shared, trade_command, waits, given == 0)?.closing_if(closes), None)
-        .await
+    run(shared, caller, command(shared, trade_command, waits, given == 0)?.closing_if(closes)).await
 }
 
 pub async fn submit_sealed(
@@ -56,99 +54,142 @@ pub async fn submit_sealed(
     let sealed = Sealed::decode(&body.sealed)?;
     shared.glance(caller.terms(), || None, |_| admission::of_sealed(&sealed)).await?;
     let trade_command = shared.ask(|snapshot| snapshot.submit_sealed(&submitter, sealed))?;
-    run(
-        shared,
-        caller,
-        command(shared, trade_command, body.wait, false)?.closing_if(body.close_if_refused),
-        None,
-    )
-    .await
+    let command = command(shared, trade_command, body.wait, false)?;
+    run(shared, caller, command.closing_if(body.close_if_refused)).await
 }
 
 pub async fn instruct(
     shared: &Arc<Shared>,
     mut caller: Caller,
     body: v1::InstructRequest,
-    half: Option<Half>,
 ) -> Taken {
-    caller.trading_for(&body.party)?;
-    let closes = body.close_if_refused;
-    let (waits, given) = (body.wait, deadline_fields!(body));
-    let (term, until) = term(&given, shared)?;
-    let controls = match (body.settle_from, body.settle_date.as_str(), body.hold, body.priority) {
-        (0, "", false, 0) => Controls::default(),
-        (from, date, hold, priority) => {
-            api::parse_controls((from, date), hold, priority, shared.timeline()?)?
-        }
-    };
-    let controls =
-        Controls { until, net_funding: body.net_funding, netting: body.netting, ..controls };
-    let (term, controls) = dates::resolve(shared, &caller, term, controls).await?;
-    let instruction = Instruction::try_from(body)?;
-    let outline = |context: &_| admission::of_instruction(&instruction, term, context);
-    let role = (&instruction.party, &instruction.key, Role::Side);
-    let _deferred = admit(shared, &caller, role, outline).await?;
-    let term_is_default = term == DEFAULT_TERM;
-    let term = or_default(term, shared)?;
-    let mut trade_command = shared.ask(|it| it.instruct_with(instruction, term, controls))?;
-    let mut release = None;
-    if let Some(Half::Instruction(carrier)) = half
-        && let Some((rider, waiting)) = carrier.pick_up(|| caller.claims.check_live()).await?
-    {
-        trade_command.carry(rider);
-        release = Some(waiting);
-    }
-    let command = command(shared, trade_command, waits, term_is_default)?
-        .closing_if(closes || given.has_no_offset());
-    run(shared, caller, command, release).await
+    TradeOrder::instruction(shared, &mut caller, body)?.run(shared, caller).await
 }
 
 pub async fn coordinate(
     shared: &Arc<Shared>,
     mut caller: Caller,
     body: v1::CoordinateRequest,
-    half: Option<Half>,
 ) -> Taken {
-    caller.trading_for(&body.coordinator)?;
-    let closes = body.close_if_refused;
-    let (waits, given) = (body.wait, deadline_fields!(body));
-    let (term, until) = term(&given, shared)?;
-    let controls = Controls { until, netting: body.netting, ..Controls::default() };
-    let (term, controls) = dates::resolve(shared, &caller, term, controls).await?;
-    let coordination = Coordination::try_from(body)?;
-    let key = &coordination.key;
-    let outline = |context: &_| admission::of_coordination(&coordination, term, context);
-    let _deferred = admit(shared, &caller, (&key.submitter, key, Role::Submitter), outline).await?;
-    let term_is_default = term == DEFAULT_TERM;
-    let term = or_default(term, shared)?;
-    let trade_command =
-        shared.ask(|snapshot| snapshot.coordinate_under(coordination, term, controls))?;
-    // An instruction that takes it along has only its own ticket checked.
-    let may_ride = || shared.ask(|it| Ok(it.context().check_ticket(caller.ticket)?)).is_ok();
-    let rider = half.as_ref().and_then(|_| trade_command.as_rider()).filter(|_| may_ride());
-    let mut command = command(shared, trade_command, waits, term_is_default)?
-        .closing_if(closes || given.has_no_offset());
-    if let (Some(Half::Coordination(carried)), Some(rider)) = (half, rider) {
-        command = command.carried_if(carried.ride(rider, || caller.claims.check_live()).await?);
-    }
-    run(shared, caller, command, None).await
+    TradeOrder::coordination(shared, &mut caller, body)?.run(shared, caller).await
 }
 
-/// A repeat of what the log has sends nothing, so it is never turned away.
-async fn admit(
-    shared: &Arc<Shared>,
-    caller: &Caller,
-    (party, key, role): (&Party, &TradeKey, Role),
-    outline: impl FnOnce(&Context) -> Option<AdmissionRequest>,
-) -> Result<Option<Arc<Deferred>>, Problem> {
-    let subject = || Some((party.clone(), Topic::Trade(key.clone())));
-    match shared.glance(caller.terms(), subject, outline).await {
-        Err(problem)
-            if problem.retryable() && shared.ask(|it| it.has_logged(party, key, role))? =>
+/// An instruction or a coordination, once it has been parsed.
+pub struct TradeOrder {
+    given: Given,
+    term: Term,
+    controls: Controls,
+    waits: bool,
+    closes: bool,
+}
+
+enum Given {
+    Instruction(Instruction),
+    Coordination(Coordination),
+}
+
+impl TradeOrder {
+    pub fn instruction(
+        shared: &Shared,
+        caller: &mut Caller,
+        body: v1::InstructRequest,
+    ) -> Result<Self, Problem> {
+        caller.trading_for(&body.party)?;
+        let (waits, deadline) = (body.wait, deadline_fields!(body));
+        let closes = body.close_if_refused || deadline.has_no_offset();
+        let (term, until) = term(&deadline, shared)?;
+        let controls = match (body.settle_from, body.settle_date.as_str(), body.hold, body.priority)
         {
-            Ok(None)
+            (0, "", false, 0) => Controls::default(),
+            (from, date, hold, priority) => {
+                api::parse_controls((from, date), hold, priority, shared.timeline()?)?
+            }
+        };
+        let controls =
+            Controls { until, net_funding: body.net_funding, netting: body.netting, ..controls };
+        Ok(Self { given: Given::Instruction(body.try_into()?), term, controls, waits, closes })
+    }
+
+    pub fn coordination(
+        shared: &Shared,
+        caller: &mut Caller,
+        body: v1::CoordinateRequest,
+    ) -> Result<Self, Problem> {
+        caller.trading_for(&body.coordinator)?;
+        let (waits, deadline) = (body.wait, deadline_fields!(body));
+        let closes = body.close_if_refused || deadline.has_no_offset();
+        let (term, until) = term(&deadline, shared)?;
+        let controls = Controls { until, netting: body.netting, ..Controls::default() };
+        Ok(Self { given: Given::Coordination(body.try_into()?), term, controls, waits, closes })
+    }
+
+    fn role(&self) -> (&Party, &TradeKey, Role) {
+        match &self.given {
+            Given::Instruction(it) => (&it.party, &it.key, Role::Side),
+            Given::Coordination(it) => (&it.key.submitter, &it.key, Role::Submitter),
         }
-        glanced => glanced,
+    }
+
+    pub fn topic(&self) -> Topic {
+        Topic::Trade(self.role().1.clone())
+    }
+
+    /// For a coordination that could ride on its coordinator's instruction, or such an instruction. It says
+    /// whether this is the coordination, and gives the id and the settle-by time that the two must share.
+    pub fn as_partner(&self) -> Option<(bool, &TradeKey, Offset)> {
+        let (Term::SettleBy(settle_by), Until::Offset) = (self.term, self.controls.until) else {
+            return None;
+        };
+        match &self.given {
+            Given::Instruction(it) => {
+                (it.party == it.key.submitter && !self.waits).then_some((false, &it.key, settle_by))
+            }
+            Given::Coordination(it) => {
+                it.sides.contains(&it.key.submitter).then_some((true, &it.key, settle_by))
+            }
+        }
+    }
+
+    /// A repeat of what the log has sends nothing, so it is never turned away.
+    pub async fn admit(
+        &mut self,
+        shared: &Arc<Shared>,
+        caller: &Caller,
+    ) -> Result<Admitted, Problem> {
+        (self.term, self.controls) =
+            dates::resolve(shared, caller, self.term, self.controls).await?;
+        let (party, key, role) = self.role();
+        let subject = || Some((party.clone(), self.topic()));
+        let outline = |context: &_| match &self.given {
+            Given::Instruction(it) => admission::of_instruction(it, self.term, context),
+            Given::Coordination(it) => admission::of_coordination(it, self.term, context),
+        };
+        match shared.glance(caller.terms(), subject, outline).await {
+            Err(problem)
+                if problem.retryable() && shared.ask(|it| it.has_logged(party, key, role))? =>
+            {
+                Ok(Admitted::default())
+            }
+            glanced => glanced,
+        }
+    }
+
+    /// An instruction takes the `rider` along if it can.
+    pub fn command(self, node: &Metered, rider: Option<Rider>) -> Result<SubmitCommand, Problem> {
+        let (Self { given, term, controls, waits, closes }, shared) = (self, node.shared);
+        let (term_is_default, term) = (term == DEFAULT_TERM, or_default(term, shared)?);
+        let mut trade_command = node.look(|snapshot| match given {
+            Given::Instruction(it) => snapshot.instruct_with(it, term, controls),
+            Given::Coordination(it) => snapshot.coordinate_under(it, term, controls),
+        })?;
+        rider.into_iter().for_each(|it| trade_command.carry(it));
+        Ok(command(shared, trade_command, waits, term_is_default)?.closing_if(closes))
+    }
+
+    async fn run(mut self, shared: &Arc<Shared>, caller: Caller) -> Taken {
+        let _admitted = self.admit(shared, &caller).await?;
+        let command = self.command(&Metered::over((shared, None), &caller), None)?;
+        run(shared, caller, command).await
     }
 }
 
@@ -164,16 +205,8 @@ fn command(
     Ok(if has_default_expiry { command.with_default_expiry() } else { command })
 }
 
-async fn run(
-    shared: &Arc<Shared>,
-    caller: Caller,
-    command: SubmitCommand,
-    release: Option<Release>,
-) -> Taken {
-    let mut command = PendingCommand::new(command.brief_if(caller.is_brief), shared.uptime());
-    let answer = shared.drive(&caller, &mut command).await;
-    release.into_iter().for_each(|it| it.tell(command.has_sent_rider()));
-    Ok(caller.shown_trade(answer?))
+async fn run(shared: &Arc<Shared>, caller: Caller, command: SubmitCommand) -> Taken {
+    Ok(caller.shown_trade(shared.run(&caller, command.brief_if(caller.is_brief)).await?))
 }
 
 fn expiry(given: u64, shared: &Shared) -> Result<Offset, Problem> {

@@ -12,7 +12,7 @@ impl Caller {
         Ok(party)
     }
 
-    pub(super) fn shown_trade(&self, mut status: TradeStatus) -> TradeStatus {
+    pub fn shown_trade(&self, mut status: TradeStatus) -> TradeStatus {
         if self.is_brief
             && let TradeState::Decided(update) = &mut status.state
         {
@@ -35,15 +35,15 @@ impl Caller {
             status.settled_quantity = 0;
             (status.tolerance, status.min_partial, status.settled_cash) = Default::default();
         }
-        self.withhold_progress(&mut status);
-        status
+        self.without_progress(status)
     }
 
     /// This is enough for a caller that has given the terms itself.
-    pub(super) fn withhold_progress(&self, status: &mut OfferStatus) {
+    pub fn without_progress(&self, mut status: OfferStatus) -> OfferStatus {
         if self.claims.may_read(&status.terms.party).is_err() {
             (status.waiting_for, status.near_misses, status.settlements) = Default::default();
             (status.counterparty_settle_by, status.note) = Default::default();
         }
+        status
     }
 }

@@ -19,7 +19,7 @@ use crate::commands::barrier::SEND_AGAIN_AFTER;
 use crate::commands::{Command, LOOK_AGAIN, Node, PendingCommand, Step};
 use crate::snapshot::DEFAULT_EXPIRY;
 use crate::snapshot::submissions::admission::refusal;
-use crate::{LedgerSnapshot, Progress, Topic, TradeCommand};
+use crate::{LedgerSnapshot, Progress, Rider, Topic, TradeCommand};
 
 /// If an expiry of the node's choosing is earlier than it should be by more than this, the caller is
 /// told to try again.
@@ -82,11 +82,6 @@ impl SubmitCommand {
     pub fn brief_if(mut self, is_brief: bool) -> Self {
         self.trade_command.is_brief = is_brief;
         self
-    }
-
-    /// For a coordination that an instruction [may have sent](PendingCommand::has_sent_rider).
-    pub fn carried_if(self, was_carried: bool) -> Self {
-        Self { was_carried, ..self }
     }
 }
 
@@ -193,6 +188,16 @@ impl SubmitCommand {
 }
 
 impl PendingCommand<SubmitCommand> {
+    /// See [`TradeCommand::as_rider`].
+    pub fn as_rider(&self) -> Option<Rider> {
+        self.command.trade_command.as_rider()
+    }
+
+    /// For a coordination that an instruction [may have sent](Self::has_sent_rider).
+    pub fn was_carried(&mut self) {
+        self.command.was_carried = true;
+    }
+
     /// Whether the coordination that it was to [carry](TradeCommand::carry) is in the log, or may yet get there.
     pub fn has_sent_rider(&self) -> bool {
         self.command.trade_command.has_sent_rider()

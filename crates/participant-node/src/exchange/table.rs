@@ -1,0 +1,559 @@
+//! The unanswered calls of one exchange.
+//!
+//! All [orders](Order) that have arrived, been touched or run out of patience are polled in one turn, over one
+//! snapshot. They share one timer, one bell and one wait for the [`told`](crate::told) file. Any other call
+//! is rare, or has much to open, and gets a task of its own.
+//!
+//! A coordinator's instruction takes its coordination to the log if the two arrive together. Each is checked and
+//! admitted as if it had come alone. The coordination then *rides* until the instruction has been answered, and goes
+//! on as a repeat would. So it sends its own notice if it finds that the log lacks it.
+
+use std::collections::BTreeSet;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use access::Unsent;
+use api::v1::exchange_request::Call;
+use api::v1::exchange_response::Answer;
+use api::v1::{ExchangeRequest, ExchangeResponse};
+use futures::future::{self, BoxFuture, OptionFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use hashbrown::HashMap;
+use ledger::{Code, Offset, Problem, TradeKey};
+use participant::{Node, Rider};
+use prost::Message;
+use tokio::task::{self, JoinSet};
+use tokio::time::{Sleep, sleep_until};
+
+use super::order::{Order, Running};
+use crate::calls::Metered;
+use crate::deferred_calls::Admitted;
+use crate::metrics::refused;
+use crate::places::Purpose;
+use crate::service::{Caller, Service, admit_outcome};
+use crate::shared::{Shared, View};
+use crate::signals::{TopicHash, Watcher};
+
+pub type Answered = (ExchangeResponse, Unsent);
+
+pub struct Table {
+    pub service: Service,
+    pub opener: Caller,
+    /// For the stream to take.
+    pub answers: Vec<Answered>,
+    calls: HashMap<Number, Unanswered>,
+    serials: u64,
+    /// What has been admitted and has yet to begin.
+    admitted: Vec<Group>,
+    /// The calls to poll in this turn.
+    due: Vec<Number>,
+    /// When each of the others is to be polled at the latest, by the node's uptime.
+    patience: BTreeSet<(Duration, Number)>,
+    timer: Option<Pin<Box<Sleep>>>,
+    watcher: Watcher,
+    waits: FuturesUnordered<BoxFuture<'static, Event>>,
+    tasks: JoinSet<(Id, Answered)>,
+}
+
+/// The client's name for a call.
+type Number = u64;
+/// A client may use a number again as soon as it has given that call up, so each call has a serial too.
+type Id = (Number, u64);
+/// An order, and a coordination that is to ride on it. Either may have been given up.
+type Group<T = Box<Entrant>> = (Option<T>, Option<T>);
+/// An order that awaits its admission, which it can be taken out of.
+type Applicant = (Box<Entrant>, future::AbortRegistration);
+
+struct Unanswered {
+    serial: u64,
+    state: State,
+}
+
+enum State {
+    Admitting(future::AbortHandle),
+    Begun(Box<Begun>),
+    InTask(task::AbortHandle),
+}
+
+impl State {
+    fn end(self) -> Option<Box<Begun>> {
+        match self {
+            Self::Admitting(handle) => handle.abort(),
+            Self::InTask(handle) => handle.abort(),
+            Self::Begun(begun) => return Some(begun),
+        }
+        None
+    }
+}
+
+/// An order that has yet to begin.
+struct Entrant {
+    id: Id,
+    order: Order,
+    terms: Terms,
+    admitted: Result<Admitted, Problem>,
+}
+
+impl Entrant {
+    /// Whether it would ride, and what its partner must share with it. Each waits for as long as the other is
+    /// held, so they must be equally patient.
+    fn as_partner(&self) -> Option<(bool, (&TradeKey, Offset, bool))> {
+        let (rides, key, settle_by) = self.order.as_trade()?.as_partner()?;
+        Some((rides, (key, settle_by, self.terms.caller.is_patient)))
+    }
+}
+
+struct Terms {
+    caller: Caller,
+    /// See [`Shared::confirm`].
+    directory_size: usize,
+}
+
+struct Begun {
+    command: Running,
+    terms: Terms,
+    topic: TopicHash,
+    /// It has none while it rides.
+    poll_by: Option<Duration>,
+    rider: Option<Id>,
+    _admitted: Admitted,
+}
+
+enum Event {
+    Admitted(Group),
+    Told(Vec<Answered>),
+}
+
+impl Table {
+    pub fn new(service: Service, opener: Caller) -> Self {
+        let (answers, calls, serials, admitted, due, patience, timer, waits, tasks) =
+            Default::default();
+        let watcher = service.shared.signals.watcher();
+        Self {
+            service,
+            opener,
+            answers,
+            calls,
+            serials,
+            admitted,
+            due,
+            patience,
+            timer,
+            watcher,
+            waits,
+            tasks,
+        }
+    }
+
+    pub fn uptime(&self) -> Duration {
+        self.service.shared.uptime()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.calls.is_empty() && self.waits.is_empty() && self.answers.is_empty()
+    }
+
+    /// Takes calls that have arrived together. An error ends the stream.
+    pub fn take(&mut self, requests: Vec<ExchangeRequest>) -> Result<(), Problem> {
+        if requests.is_empty() {
+            return Ok(());
+        }
+        let (directory_size, mut groups) = (self.service.shared.directory_size(), Vec::new());
+        for request in requests {
+            let number = request.number;
+            if let Some(Call::Cancel(_)) = request.call {
+                self.give_up(number);
+                continue;
+            } else if self.calls.contains_key(&number) {
+                let what = "Two unanswered calls of an exchange have the same number";
+                return Err(Problem::new(Code::InvalidRequest, what));
+            }
+            self.serials += 1;
+            let id = (number, self.serials);
+            let mut terms = match self.caller_of(&request) {
+                Ok(caller) => Terms { caller, directory_size },
+                Err(problem) => {
+                    self.refuse(number, problem);
+                    continue;
+                }
+            };
+            let state = match Order::parse(&self.service.shared, &mut terms.caller, request.call) {
+                Ok(Ok(order)) => {
+                    let (handle, registration) = future::AbortHandle::new_pair();
+                    let admitted = Ok(Admitted::default());
+                    pair(
+                        &mut groups,
+                        (Entrant { id, order, terms, admitted }.into(), registration),
+                    );
+                    State::Admitting(handle)
+                }
+                Ok(Err(problem)) => {
+                    self.fail(number, terms, problem);
+                    continue;
+                }
+                Err(call) => State::InTask(self.spawn(id, terms.caller, *call)),
+            };
+            self.calls.insert(number, Unanswered { serial: id.1, state });
+        }
+        groups.into_iter().for_each(|it| self.admit(it));
+        Ok(())
+    }
+
+    fn caller_of(&self, request: &ExchangeRequest) -> Result<Caller, Problem> {
+        let purpose = match &request.call {
+            Some(Call::AmendInstruction(it)) => {
+                Purpose::of_amendment(it.hold(), it.settle_by, &it.settle_by_date)
+            }
+            Some(Call::AmendOffer(it)) => {
+                Purpose::of_amendment(it.hold(), it.settle_by, &it.settle_by_date)
+            }
+            Some(Call::CancelInstruction(_) | Call::CancelOffer(_)) => Purpose::Retraction,
+            _ => Purpose::Ordinary,
+        };
+        let (claims, account) = (self.opener.claims.clone(), self.opener.account.clone());
+        let (unsent, bytes) = (Unsent::new(account.clone()), || request.encoded_len());
+        let mut caller = self.service.give_place(claims, account, unsent, purpose, bytes)?;
+        caller.ticket = api::parse_ticket(&request.ticket)?.or(self.opener.ticket);
+        (caller.is_patient, caller.is_brief) = (request.patient, request.brief);
+        Ok(caller)
+    }
+
+    fn spawn(&mut self, id: Id, caller: Caller, call: Option<Call>) -> task::AbortHandle {
+        let (service, unsent) = (self.service.clone(), caller.unsent.clone());
+        // The future is large, and spawning would otherwise copy it several times.
+        self.tasks.spawn(Box::pin(async move {
+            let result = service.take(caller, call).await;
+            (id, answer(&service.shared, id.0, result, unsent))
+        }))
+    }
+
+    fn admit(&mut self, (first, rider): Group<Applicant>) {
+        let shared = self.service.shared.clone();
+        self.waits.push(Box::pin(async move {
+            let admit = |(mut it, registration): Applicant| {
+                let admitting = async {
+                    it.admitted = it.order.admit(&shared, &it.terms.caller).await;
+                    it
+                };
+                future::Abortable::new(admitting, registration).map(Result::ok)
+            };
+            let [first, rider] = [first, rider].map(|it| OptionFuture::from(it.map(admit)));
+            let (first, rider) = future::join(first, rider).await;
+            Event::Admitted((first.flatten(), rider.flatten()))
+        }));
+    }
+
+    /// Does all that can be done now. Returns whether that has left more to do.
+    pub fn go_on(&mut self, context: &mut Context) -> bool {
+        self.hear(context);
+        // It listens first and looks second, so that nothing can happen unnoticed in between.
+        let mut admitted = std::mem::take(&mut self.admitted);
+        let entrants = admitted.iter_mut().flat_map(|(first, rider)| [first, rider]);
+        entrants.for_each(|it| _ = it.take_if(|it| !self.has(it.id)));
+        let entrants = admitted.iter().flat_map(|(first, rider)| [first, rider]).flatten();
+        self.watcher.watch(entrants.map(|it| (it.order.topic(), it.id.0)));
+        self.watcher.take_touched(context, &mut self.due);
+        let now = self.uptime();
+        self.due.extend(self.patience.range(..=(now, Number::MAX)).map(|it| it.1));
+        if !(admitted.is_empty() && self.due.is_empty()) {
+            let shared = self.service.shared.clone();
+            let done = shared.with_view(|view| self.look(admitted, (&shared, view.ok()), now));
+            self.tell(done);
+            self.hear(context);
+        }
+        self.watcher.flush();
+        self.set_timer(context) || !self.admitted.is_empty()
+    }
+
+    /// Returns whether it has run out already.
+    fn set_timer(&mut self, context: &mut Context) -> bool {
+        let Some(&(first, _)) = self.patience.first() else {
+            self.timer = None;
+            return false;
+        };
+        let at = self.service.shared.moment(first).into();
+        let timer = self.timer.get_or_insert_with(|| Box::pin(sleep_until(at)));
+        timer.as_mut().reset(at);
+        timer.poll_unpin(context).is_ready()
+    }
+
+    fn hear(&mut self, context: &mut Context) {
+        while let Poll::Ready(Some(event)) = self.waits.poll_next_unpin(context) {
+            match event {
+                Event::Admitted(group) => self.admitted.push(group),
+                Event::Told(answers) => self.answers.extend(answers),
+            }
+        }
+        while let Poll::Ready(Some(done)) = self.tasks.poll_join_next(context) {
+            if let Some((id, answer)) = done.ok().filter(|(id, _)| self.has(*id)) {
+                self.calls.remove(&id.0);
+                self.answers.push(answer);
+            }
+        }
+    }
+
+    fn has(&self, (number, serial): Id) -> bool {
+        self.calls.get(&number).is_some_and(|it| it.serial == serial)
+    }
+
+    /// Returns the calls that have succeeded.
+    fn look(&mut self, admitted: Vec<Group>, at: At, now: Duration) -> Vec<Done> {
+        self.due.sort_unstable();
+        self.due.dedup();
+        for (first, coordination) in admitted {
+            let coordination = coordination.and_then(|it| self.begin(*it, None, at, now));
+            let rider = coordination.and_then(|it| self.offer_ride(it, at));
+            let carrier = first.and_then(|it| self.begin(*it, rider.clone(), at, now));
+            match carrier.filter(|_| rider.is_some()).and_then(|it| self.begun(it.0)) {
+                Some(carrier) => carrier.rider = coordination,
+                None => coordination.into_iter().for_each(|it| self.wake(it.0, now)),
+            }
+            carrier.into_iter().for_each(|it| self.wake(it.0, now));
+        }
+        let (mut done, mut next) = (Vec::new(), 0);
+        // A call that ends may add its rider.
+        while let Some(&number) = self.due.get(next) {
+            done.extend(self.poll(number, at, now));
+            next += 1;
+        }
+        self.due.clear();
+        done
+    }
+
+    /// Makes its command, which is not polled until it is [woken](Self::wake).
+    fn begin(
+        &mut self,
+        Entrant { id, order, terms, admitted }: Entrant,
+        rider: Option<Rider>,
+        at: At,
+        now: Duration,
+    ) -> Option<Id> {
+        let (topic, caller) = (self.watcher.hash(&order.topic()), &terms.caller);
+        // It may have waited for its partner.
+        let admitted = admitted.and_then(|it| caller.claims.check_live().map(|()| it));
+        let node = (&Metered::over(at, caller), caller);
+        match admitted.and_then(|it| Ok((order.begin(node, rider, now)?, it))) {
+            Ok((command, _admitted)) => {
+                let begun = Begun { command, terms, topic, poll_by: None, rider: None, _admitted };
+                self.calls.get_mut(&id.0)?.state = State::Begun(begun.into());
+                Some(id)
+            }
+            Err(problem) => {
+                self.calls.remove(&id.0);
+                self.watcher.unwatch(topic, id.0);
+                self.fail(id.0, terms, problem);
+                None
+            }
+        }
+    }
+
+    fn offer_ride(&mut self, coordination: Id, at: At) -> Option<Rider> {
+        let Begun { command, terms, .. } = self.begun(coordination.0)?;
+        // An instruction that takes it along has only its own ticket checked.
+        Metered::over(at, &terms.caller).ask(|_| Ok(())).ok()?;
+        command.as_trade()?.as_rider()
+    }
+
+    fn begun(&mut self, number: Number) -> Option<&mut Begun> {
+        if let State::Begun(it) = &mut self.calls.get_mut(&number)?.state { Some(it) } else { None }
+    }
+
+    fn wake(&mut self, number: Number, now: Duration) {
+        self.begun(number).into_iter().for_each(|it| it.poll_by = Some(now));
+        self.due.push(number);
+    }
+
+    fn poll(&mut self, number: Number, at: At, now: Duration) -> Option<Done> {
+        let Begun { command, terms: Terms { caller, .. }, poll_by, .. } = self.begun(number)?;
+        let before = (*poll_by)?;
+        let result = match command.poll(&mut Metered::over(at, caller), caller, now) {
+            Ok(participant::Poll::Pending(patience)) => {
+                *poll_by = Some(now + patience);
+                self.patience.remove(&(before, number));
+                self.patience.insert((now + patience, number));
+                return None;
+            }
+            Ok(participant::Poll::Ready(answer)) => Ok(answer),
+            Err(problem) => Err(problem),
+        };
+        let terms = self.give_up(number)?;
+        match result {
+            Ok(answer) => return Some((number, answer, terms.caller)),
+            Err(problem) => self.fail(number, terms, problem),
+        }
+        None
+    }
+
+    /// Takes a call out of the table, and returns its terms if it had begun.
+    fn give_up(&mut self, number: Number) -> Option<Terms> {
+        let mut begun = self.calls.remove(&number)?.state.end()?;
+        self.watcher.unwatch(begun.topic, number);
+        begun.poll_by.map(|it| self.patience.remove(&(it, number)));
+        if let Some((rider, _)) = begun.rider.filter(|it| self.has(*it)) {
+            self.release(rider, begun.command.as_trade().is_some_and(|it| it.has_sent_rider()));
+        }
+        Some(begun.terms)
+    }
+
+    /// If a rider has not gone out, its token must have outlasted the wait.
+    fn release(&mut self, rider: Number, may_have_gone: bool) -> Option<()> {
+        let Begun { command, terms, .. } = self.begun(rider)?;
+        if may_have_gone {
+            command.as_trade()?.was_carried();
+        } else if let Err(problem) = terms.caller.claims.check_live() {
+            return self.give_up(rider).map(|terms| self.fail(rider, terms, problem));
+        }
+        self.wake(rider, Duration::ZERO);
+        Some(())
+    }
+
+    /// For a stream whose token has expired. Its own error would say that these calls have changed nothing.
+    pub fn give_all_up(&mut self) {
+        let what = "The stream's token expired while this call was in progress";
+        for number in self.abandon() {
+            self.refuse(number, Problem::new(Code::Unavailable, what));
+        }
+    }
+
+    fn abandon(&mut self) -> Vec<Number> {
+        let numbers = Vec::from_iter(self.calls.keys().copied());
+        for &number in &numbers {
+            self.begun(number).into_iter().for_each(|it| it.rider = None);
+            self.give_up(number);
+        }
+        numbers
+    }
+
+    fn refuse(&mut self, number: Number, problem: Problem) {
+        let unsent = Unsent::new(self.opener.account.clone());
+        self.answers.push(answer(&self.service.shared, number, Err(problem), unsent));
+    }
+
+    fn fail(&mut self, number: Number, Terms { caller, directory_size }: Terms, problem: Problem) {
+        let shared = self.service.shared.clone();
+        self.waits.push(Box::pin(async move {
+            let problem = Box::pin(shared.confirm(problem, directory_size, caller.ticket)).await;
+            let told = shared.tell(Err(problem)).await;
+            Event::Told(vec![answer(&shared, number, told, caller.unsent.clone())])
+        }));
+    }
+
+    fn tell(&mut self, done: Vec<Done>) {
+        if done.is_empty() {
+            return;
+        }
+        let shared = self.service.shared.clone();
+        self.waits.push(Box::pin(async move {
+            let told = shared.tell(Ok(())).await;
+            let each = |(number, it, caller): Done| {
+                answer(&shared, number, told.clone().map(|()| it), caller.unsent)
+            };
+            Event::Told(done.into_iter().map(each).collect())
+        }));
+    }
+}
+
+impl Drop for Table {
+    fn drop(&mut self) {
+        self.abandon();
+        self.watcher.flush();
+    }
+}
+
+type At<'a> = (&'a Shared, Option<&'a View<'a>>);
+
+type Done = (Number, Answer, Caller);
+
+/// Adds an order to the group of its partner, or else to a new one.
+fn pair(groups: &mut Vec<Group<Applicant>>, new: Applicant) {
+    let Some((rides, own)) = new.0.as_partner() else { return groups.push((Some(new), None)) };
+    let partner = groups.iter_mut().rev().find(|group| match group {
+        (Some((other, _)), None) | (None, Some((other, _))) => {
+            other.as_partner() == Some((!rides, own))
+        }
+        _ => false,
+    });
+    match (partner, rides) {
+        (Some(group), true) => group.1 = Some(new),
+        (Some(group), false) => group.0 = Some(new),
+        (None, true) => groups.push((None, Some(new))),
+        (None, false) => groups.push((Some(new), None)),
+    }
+}
+
+fn answer(
+    shared: &Shared,
+    number: Number,
+    result: Result<Answer, Problem>,
+    unsent: Unsent,
+) -> Answered {
+    let respond = |result: Result<Answer, Problem>| {
+        let shedding = result.is_err() && shared.is_shedding();
+        let answer = result.unwrap_or_else(|problem| Answer::Problem(refused(problem).into()));
+        ExchangeResponse { number, answer: Some(answer), shedding }
+    };
+    let whole = respond(result);
+    (
+        admit_outcome(&unsent, &whole).map_or_else(|problem| respond(Err(problem)), |()| whole),
+        unsent,
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::sync::Arc;
+
+    use api::token::{Claims, Parties, Revocations, id_of};
+    use api::v1::{CoordinateRequest, InstructRequest};
+
+    use super::*;
+
+    /// Bug 1395. The node does not serve, so a call that went on would be told that instead.
+    #[tokio::test]
+    async fn neither_call_goes_on_if_its_token_is_revoked_while_it_waits_for_the_other() {
+        let health = tokio::sync::watch::Sender::new(shell::Health::waiting("a test"));
+        let (service, revocations) =
+            (Service::new(Shared::new(health).into()), Revocations::default());
+        let claims = Claims::new(Parties::All, Parties::All, Duration::from_secs(3600));
+        let claims = Arc::new(revocations.watch("token", claims));
+        let account = access::Account::default();
+        let unsent = Unsent::new(account.clone());
+        let opener = service.give_place(claims, account, unsent, Purpose::Ordinary, || 0).unwrap();
+        let mut table = Table::new(service, opener);
+
+        let [party, coordinator, trade_id] = ["a", "a", "t"].map(String::from);
+        let (sides, settle_by) = (vec![party.clone()], u64::MAX);
+        let coordination = CoordinateRequest {
+            coordinator: coordinator.clone(),
+            trade_id: trade_id.clone(),
+            sides,
+            settle_by,
+            ..Default::default()
+        };
+        let instruction =
+            InstructRequest { party, coordinator, trade_id, settle_by, ..Default::default() };
+        let calls = (1..).zip([Call::Coordinate(coordination), Call::Instruct(instruction)]);
+        let request =
+            |(number, call)| ExchangeRequest { number, call: Some(call), ..Default::default() };
+        table.take(calls.map(request).collect()).unwrap();
+        table.hear(&mut Context::from_waker(std::task::Waker::noop()));
+        let [(Some(first), Some(rider))] = &mut table.admitted[..] else { panic!("no pair") };
+        (first.admitted, rider.admitted) = (Ok(Admitted::default()), Ok(Admitted::default()));
+
+        revocations.add_listed(&id_of("token").to_string()).unwrap();
+        poll_fn(|context| {
+            table.go_on(context);
+            if table.answers.len() == 2 { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        for (response, _) in &table.answers {
+            assert!(
+                matches!(&response.answer, Some(Answer::Problem(it)) if it.code == "UNAUTHENTICATED"),
+                "{response:?}"
+            );
+        }
+    }
+}
