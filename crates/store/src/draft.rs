@@ -8,23 +8,24 @@ use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
-use hashbrown::HashTable;
+use crate::overlay::Change;
+use crate::{Measure, prefetch};
 
-use crate::{Measure, Overlay};
-
-/// Whose write of a key is seen.
+/// Whose write of a key is seen. Any other value is the number of a draft.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Writer {
+pub(crate) struct Writer(pub u32);
+
+impl Writer {
     /// The key is as the snapshot has it.
-    Nobody,
-    Owner,
-    Draft(u32),
+    pub const NOBODY: Self = Self(u32::MAX);
+    pub const OWNER: Self = Self(u32::MAX - 1);
 }
 
 /// What some work has read and written, over the transaction's snapshot and perhaps over earlier drafts.
 pub struct Draft {
-    pub(crate) number: u32,
-    pub(crate) changes: Overlay,
+    pub(crate) writer: Writer,
+    pub(crate) changes: Vec<Change>,
+    pub(crate) bytes: Vec<u8>,
     pub(crate) reads: Reads,
     pub(crate) earlier: Option<Arc<Self>>,
 }
@@ -34,6 +35,22 @@ impl Draft {
     pub fn lineage(&self) -> impl Iterator<Item = &Self> {
         iter::successors(Some(self), |it| it.earlier.as_deref())
     }
+
+    /// Fetches what adopting it will read.
+    pub fn prefetch(&self) {
+        prefetch(&self.reads.rows[..]);
+        prefetch(&self.reads.comparisons[..]);
+        prefetch(&self.reads.keys[..]);
+        prefetch(&self.changes[..]);
+        prefetch(&self.bytes[..]);
+    }
+
+    /// The value that it gives a key, if it changes it.
+    pub(crate) fn find(&self, key: &[u8], hash: u64) -> Option<Option<&[u8]>> {
+        let change =
+            self.changes.iter().find(|it| it.hash == hash && it.key(&self.bytes) == key)?;
+        Some(change.value(&self.bytes))
+    }
 }
 
 #[derive(Default)]
@@ -42,8 +59,8 @@ pub(crate) struct Reads {
     pub comparisons: Vec<Comparison>,
     /// The keys of those comparisons.
     pub keys: Vec<u8>,
-    /// A scan cannot be validated.
-    pub has_scanned: bool,
+    /// A scan cannot be validated, and nor can a row whose writes are deferred.
+    pub are_unchecked: bool,
 }
 
 /// A call of [`Read::has_at_least`](crate::Read::has_at_least), and its answer.
@@ -53,24 +70,6 @@ pub(crate) struct Comparison {
     pub measure: Measure,
     pub least: u128,
     pub answer: bool,
-}
-
-/// Who has last written each key of a transaction.
-#[derive(Default)]
-pub(crate) struct Writers(HashTable<(u64, Writer)>);
-
-impl Writers {
-    pub fn with_capacity(keys: usize) -> Self {
-        Self(HashTable::with_capacity(keys))
-    }
-
-    pub fn note(&mut self, hash: u64, writer: Writer) {
-        self.0.entry(hash, |it| it.0 == hash, |it| it.0).insert((hash, writer));
-    }
-
-    pub fn is_current(&self, &(hash, seen): &(u64, Writer)) -> bool {
-        seen == self.0.find(hash, |it| it.0 == hash).map_or(Writer::Nobody, |it| it.1)
-    }
 }
 
 #[cfg(test)]
@@ -89,6 +88,29 @@ mod tests {
             _ => db.get(&[from]).unwrap().map_or(1, |it| it[0] + 1),
         };
         db.put(&[to], &[value]);
+    }
+
+    #[test]
+    fn a_deferred_table_is_read_where_it_is_written_and_spoils_a_draft_unless_it_is_read_early() {
+        let store = MemoryStore::default();
+        let [mut late, mut owner, mut helper] =
+            [(); 3].map(|()| Transaction::new(store.snapshot()));
+        let tables = crate::Tags::of(&[1]);
+        late.put(&[1], b"whole");
+        owner.expect_drafts();
+        owner.defer(tables, Box::new(late));
+        helper.defer(tables, store.snapshot());
+        let mut is_adopted = |owner: &mut Transaction, read: fn(&Transaction)| {
+            helper.begin_draft(None);
+            read(&helper);
+            owner.adopt(&helper.end_draft(0))
+        };
+        assert!(!is_adopted(&mut owner, |db| drop(db.get(&[1]))));
+        assert!(is_adopted(&mut owner, |db| drop(db.get_early(&[1]))));
+        owner.put_stand_in(&[1], b"part");
+        assert!(!is_adopted(&mut owner, |db| drop(db.get_early(&[1]))));
+        assert_eq!(owner.get(&[1]).unwrap().as_deref(), Some(&b"whole"[..]));
+        assert_eq!(owner.get_early(&[1]).unwrap().as_deref(), Some(&b"part"[..]));
     }
 
     proptest! {

@@ -9,6 +9,7 @@ mod draft;
 pub mod lsm;
 mod memory;
 mod overlay;
+mod prefetch;
 pub mod progress;
 mod staged;
 mod transaction;
@@ -22,7 +23,8 @@ pub use disk::{Disk, Folder, MemoryDisk, is_unreadable};
 pub use draft::Draft;
 pub use lsm::LsmStore;
 pub use memory::MemoryStore;
-pub use overlay::Overlay;
+pub use overlay::{Overlay, Tags};
+pub use prefetch::prefetch;
 pub use staged::StagedStore;
 pub use transaction::Transaction;
 
@@ -81,9 +83,14 @@ fn reaches(row: Option<Cow<[u8]>>, measure: Measure, least: u128) -> Result<bool
 pub trait Read {
     fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError>;
 
-    /// Whether the row has at `least` so much. A [`Draft`] that asks only this outlasts most changes to the row.
+    /// The same, without waiting for any [deferred](Transaction::defer) write. So it may be a stand-in, or out of date.
+    fn get_early(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
+        self.get(key)
+    }
+
+    /// Whether the [early](Self::get_early) row has at `least` so much. A [`Draft`] that asks only this outlasts most changes to the row.
     fn has_at_least(&self, key: &[u8], measure: Measure, least: u128) -> Result<bool, StoreError> {
-        reaches(self.get(key)?, measure, least)
+        reaches(self.get_early(key)?, measure, least)
     }
 
     /// The rows in a range, in ascending order of key.
@@ -103,6 +110,10 @@ pub trait Read {
 impl<R: Read + ?Sized> Read for Arc<R> {
     fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
         R::get(self, key)
+    }
+
+    fn get_early(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
+        R::get_early(self, key)
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {

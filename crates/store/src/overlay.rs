@@ -15,7 +15,9 @@ use hashbrown::hash_table::Entry;
 use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
 use parking_lot::Mutex;
 
-use crate::{Read, Rows, StoreError};
+use crate::draft::Writer;
+use crate::prefetch::{fetching_ahead, prefetch};
+use crate::{Rows, StoreError};
 
 /// Seeded at random, because members choose some of the keys. No result depends on the seed.
 static HASHER: LazyLock<DefaultHashBuilder> = LazyLock::new(DefaultHashBuilder::default);
@@ -26,13 +28,29 @@ pub(crate) fn hash(key: &[u8]) -> u64 {
 
 /// The first bytes of some keys. Most lookups are of tables that few writes touch, and this spares them.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Tags([u64; 4]);
+pub struct Tags([u64; 4]);
 
 impl Tags {
-    pub fn add(&mut self, key: &[u8]) {
+    pub const fn of(mut tags: &[u8]) -> Self {
+        let mut bits = [0; 4];
+        while let [tag, rest @ ..] = tags {
+            bits[*tag as usize / 64] |= 1 << (*tag % 64);
+            tags = rest;
+        }
+        Self(bits)
+    }
+
+    /// Whether a key in the range may begin with one of them.
+    pub fn meet(&self, keys: &Range<Vec<u8>>) -> bool {
+        let last = tag(&keys.end).saturating_sub(u8::from(keys.end.len() == 1));
+        (tag(&keys.start)..=last).any(|it| self.may_have(&[it]))
+    }
+
+    pub(crate) fn add(&mut self, key: &[u8]) {
         self.0[usize::from(tag(key) / 64)] |= 1 << (tag(key) % 64);
     }
 
+    #[inline]
     pub fn may_have(&self, key: &[u8]) -> bool {
         self.0[usize::from(tag(key) / 64)] & 1 << (tag(key) % 64) != 0
     }
@@ -43,10 +61,10 @@ pub(crate) fn tag(key: &[u8]) -> u8 {
 }
 
 /// Keys that differ in this sort as it does, so most comparisons need not fetch their bytes.
-fn prefix(key: &[u8]) -> u128 {
-    let (mut bytes, length) = ([0; 16], key.len().min(16));
-    bytes[..length].copy_from_slice(&key[..length]);
-    u128::from_be_bytes(bytes)
+fn prefix(key: &[u8]) -> [u128; 2] {
+    let (mut bytes, length) = ([[0; 16]; 2], key.len().min(32));
+    bytes.as_flattened_mut()[..length].copy_from_slice(&key[..length]);
+    bytes.map(u128::from_be_bytes)
 }
 
 #[derive(Default)]
@@ -60,11 +78,13 @@ pub struct Overlay {
 }
 
 #[derive(Clone, Copy)]
-struct Change {
-    hash: u64,
+pub(crate) struct Change {
+    pub hash: u64,
     start: usize,
     key_bytes: u32,
     value_bytes: u32,
+    /// In a transaction that expects drafts, who has made it. While layers are merged, which of them has it.
+    writer: Writer,
     /// The first byte of its key, by which a scan passes over most changes.
     tag: u8,
     is_deletion: bool,
@@ -77,11 +97,15 @@ impl Change {
         self.key_bytes as usize + self.value_bytes as usize
     }
 
-    fn key<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
+    fn bytes_among<'a>(&self, layers: &'a [Arc<Overlay>]) -> &'a [u8] {
+        &layers[self.writer.0 as usize].bytes
+    }
+
+    pub fn key<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
         &bytes[self.start..][..self.key_bytes as usize]
     }
 
-    fn value<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
+    pub fn value<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
         let start = self.start + self.key_bytes as usize;
         (!self.is_deletion).then(|| &bytes[start..][..self.value_bytes as usize])
     }
@@ -95,39 +119,46 @@ impl Overlay {
         small
     }
 
-    /// The last change to each key in some overlays, oldest first. Each comes with its overlay, and whether it is new.
-    fn net<'a>(
-        layers: impl Iterator<Item = &'a Self> + Clone,
-    ) -> HashTable<(&'a Change, &'a Self, bool)> {
-        let mut latest = HashTable::with_capacity(layers.clone().map(Self::count).sum());
-        for (layer, change) in layers.flat_map(|it| iter::repeat(it).zip(&it.changes)) {
-            let is_same = |(it, of, _): &(&Change, &Self, bool)| {
-                it.hash == change.hash && it.key(&of.bytes) == change.key(&layer.bytes)
-            };
-            let entry = latest.entry(change.hash, is_same, |it| it.0.hash);
-            entry.and_modify(|it| *it = (change, layer, it.2)).or_insert((
-                change,
-                layer,
-                change.is_new,
-            ));
+    /// The last change to each key in some overlays, oldest first. Its bytes are still in the one that it names as its writer.
+    fn net(layers: &[Arc<Self>]) -> HashTable<Change> {
+        let mut net = HashTable::<Change>::with_capacity(layers.iter().map(|it| it.count()).sum());
+        let key = |it: &Change| it.key(it.bytes_among(layers));
+        // Only a key that comes twice is read, and which will is known before its bytes are needed.
+        let mut repeats = Vec::new();
+        for (number, layer) in layers.iter().enumerate().rev() {
+            for change in &layer.changes {
+                let change = Change { writer: Writer(number as u32), ..*change };
+                match net.entry(change.hash, |it| it.hash == change.hash, |it| it.hash) {
+                    Entry::Occupied(later) => repeats.push((*later.get(), change)),
+                    Entry::Vacant(entry) => _ = entry.insert(change),
+                }
+            }
         }
-        latest.retain(|(change, _, is_new)| !(*is_new && change.is_deletion));
-        latest
+        let fetch =
+            |(later, it): &(Change, Change)| [later, it].map(key).into_iter().for_each(prefetch);
+        for (_, change) in fetching_ahead(repeats.iter(), fetch) {
+            let is_same = |it: &Change| it.hash == change.hash && key(it) == key(change);
+            let entry = net.entry(change.hash, is_same, |it| it.hash);
+            entry.and_modify(|later| later.is_new = change.is_new).or_insert(*change);
+        }
+        net.retain(|it| !(it.is_new && it.is_deletion));
+        net
     }
 
     /// The net effect of some overlays, oldest first, without the space of the values that were replaced.
-    pub(crate) fn merged<'a>(layers: impl Iterator<Item = &'a Self> + Clone) -> Self {
-        let latest = Self::net(layers);
-        let bytes = latest.iter().map(|(it, ..)| it.length());
-        let mut merged = Self::default();
-        merged.reserve(latest.len(), bytes.sum());
-        for (change, Self { bytes, .. }, is_new) in latest {
-            let copy = Change { start: merged.bytes.len(), is_new, ..*change };
-            merged.changes.insert_unique(copy.hash, copy, |it| it.hash);
-            merged.tags.add(&[copy.tag]);
-            merged.bytes.extend_from_slice(&bytes[change.start..][..change.length()]);
+    pub(crate) fn merged(layers: &[Arc<Self>]) -> Self {
+        let (mut changes, mut tags) = (Self::net(layers), Tags::default());
+        let mut bytes = Vec::with_capacity(changes.iter().map(Change::length).sum());
+        let row = |it: &Change| &it.bytes_among(layers)[it.start..][..it.length()];
+        for change in fetching_ahead(changes.iter(), |it| prefetch(row(it))) {
+            bytes.extend_from_slice(row(change));
+            tags.add(&[change.tag]);
         }
-        merged
+        let mut start = 0;
+        for change in &mut changes {
+            (change.start, start) = (start, start + change.length());
+        }
+        Self { tags, bytes, changes, indexes: Mutex::default() }
     }
 
     pub(crate) fn reserve(&mut self, changes: usize, bytes: usize) {
@@ -145,21 +176,37 @@ impl Overlay {
         self.changes.len()
     }
 
-    pub(crate) fn capacity(&self) -> usize {
-        self.changes.capacity()
+    /// Whether the last write of every key with that hash is this writer's.
+    pub(crate) fn was_written_by(&self, hash: u64, writer: Writer) -> bool {
+        let mut writers = self.changes.iter_hash(hash).filter(|it| it.hash == hash);
+        writers.next().map_or(Writer::NOBODY, |it| it.writer) == writer
+            && writers.all(|it| it.writer == writer)
     }
 
-    pub(crate) fn hashes(&self) -> impl Iterator<Item = u64> {
-        self.changes.iter().map(|it| it.hash)
+    /// Leaves it empty, with the room that it had.
+    pub(crate) fn take_flat(&mut self) -> (Vec<Change>, Vec<u8>) {
+        let flat = (self.changes.drain().collect(), self.bytes.clone());
+        self.bytes.clear();
+        self.indexes.get_mut().clear();
+        self.tags = Tags::default();
+        flat
     }
 
-    pub(crate) fn set(&mut self, hash: u64, key: &[u8], value: Option<&[u8]>, is_new: bool) {
+    /// A row that comes and goes leaves no trace, unless it has a `writer`.
+    pub(crate) fn set(
+        &mut self,
+        (hash, key): (u64, &[u8]),
+        value: Option<&[u8]>,
+        is_new: bool,
+        writer: Writer,
+    ) {
         let length = |bytes: &[u8]| u32::try_from(bytes.len()).expect("no row comes near 4 GiB");
         let change = Change {
             hash,
             start: self.bytes.len(),
             key_bytes: length(key),
             value_bytes: value.map_or(0, length),
+            writer,
             tag: tag(key),
             is_deletion: value.is_none(),
             is_new,
@@ -167,7 +214,9 @@ impl Overlay {
         self.indexes.get_mut().clear();
         let is_same = |it: &Change| it.hash == hash && it.key(&self.bytes) == key;
         match self.changes.entry(hash, is_same, |it| it.hash) {
-            Entry::Occupied(entry) if entry.get().is_new && value.is_none() => {
+            Entry::Occupied(entry)
+                if entry.get().is_new && value.is_none() && writer == Writer::NOBODY =>
+            {
                 entry.remove();
                 return;
             }
@@ -189,22 +238,30 @@ impl Overlay {
 
     /// Takes in changes that were made after its own.
     pub(crate) fn absorb(&mut self, later: &Self) {
-        for change in &later.changes {
-            let (key, value) = (change.key(&later.bytes), change.value(&later.bytes));
-            self.set(change.hash, key, value, change.is_new);
+        self.absorb_flat(later.changes.iter(), &later.bytes, Writer::NOBODY);
+    }
+
+    pub(crate) fn absorb_flat<'a>(
+        &mut self,
+        changes: impl Iterator<Item = &'a Change>,
+        bytes: &[u8],
+        writer: Writer,
+    ) {
+        for change in changes {
+            self.set((change.hash, change.key(bytes)), change.value(bytes), change.is_new, writer);
         }
     }
 
     /// What must be written to the store beneath some overlays, in the order of the keys.
-    pub(crate) fn sorted<'a>(
-        layers: impl Iterator<Item = &'a Self> + Clone,
-    ) -> Vec<crate::Change<'a>> {
-        let mut changes =
-            Vec::from_iter(Self::net(layers).into_iter().map(|(it, Self { bytes, .. }, _)| {
-                (prefix(it.key(bytes)), it.key(bytes), it.value(bytes))
-            }));
-        changes.sort_unstable_by_key(|(prefix, key, _)| (*prefix, *key));
-        changes.into_iter().map(|(_, key, value)| (key, value)).collect()
+    pub(crate) fn sorted(layers: &[Arc<Self>]) -> Vec<crate::Change<'_>> {
+        let (net, key) = (Self::net(layers), |it: &Change| it.key(it.bytes_among(layers)));
+        let all = fetching_ahead(net.iter(), |it| prefetch(key(it)));
+        let mut changes = Vec::from_iter(all.map(|it| (prefix(key(it)), it)));
+        changes.sort_unstable_by(|one, other| {
+            one.0.cmp(&other.0).then_with(|| key(one.1).cmp(key(other.1)))
+        });
+        let sorted = fetching_ahead(changes.iter(), |it| prefetch(it.1));
+        sorted.map(|(_, it)| (key(it), it.value(it.bytes_among(layers)))).collect()
     }
 
     /// The value that it gives a key, if it changes it.
@@ -217,14 +274,14 @@ impl Overlay {
     }
 
     /// The row as it is with `overlays`, newest first, over `beneath`.
-    pub(crate) fn get<'a>(
+    pub fn get<'a>(
         mut overlays: impl Iterator<Item = &'a Self>,
-        beneath: &'a dyn Read,
+        beneath: impl FnOnce(&[u8]) -> Result<Option<Cow<'a, [u8]>>, StoreError>,
         key: &[u8],
     ) -> Result<Option<Cow<'a, [u8]>>, StoreError> {
         let hash = hash(key);
         let changed = overlays.find_map(|overlay| overlay.find(key, hash));
-        changed.map_or_else(|| beneath.get(key), |value| Ok(value.map(Cow::Borrowed)))
+        changed.map_or_else(|| beneath(key), |value| Ok(value.map(Cow::Borrowed)))
     }
 
     /// `beneath` is the scan of the same keys without this overlay.
@@ -235,7 +292,7 @@ impl Overlay {
     }
 
     /// The same, for an overlay that is scanned many times between two writes. It sorts a table only once.
-    pub(crate) fn scan_staged<'a>(&'a self, beneath: Rows<'a>, keys: &Range<Vec<u8>>) -> Rows<'a> {
+    pub fn scan_staged<'a>(&'a self, beneath: Rows<'a>, keys: &Range<Vec<u8>>) -> Rows<'a> {
         let mut indexes = self.indexes.lock();
         let index = indexes.entry(tag(&keys.start)..=tag(&keys.end));
         let index = index.or_insert_with_key(|tags| self.in_order(tags, |_| true).into()).clone();

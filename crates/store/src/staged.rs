@@ -86,7 +86,7 @@ impl StagedStore {
     }
 
     /// Without what is staged, and so cheap to scan.
-    pub fn flushed(&self) -> Box<dyn Read> {
+    pub fn flushed(&self) -> Box<dyn Read + Send> {
         Box::new(Snapshot {
             overlays: Arc::default(),
             flushed: lock(&self.current).flushed.clone(),
@@ -108,6 +108,11 @@ impl StagedStore {
         overlays.push(Arc::new(newest));
     }
 
+    /// Stages the parts of one transaction, oldest first, which others may go on reading.
+    pub fn stage_shared(&self, parts: impl IntoIterator<Item = Arc<Overlay>>) {
+        Arc::make_mut(&mut lock(&self.current).overlays).extend(parts);
+    }
+
     /// How many of the newest layers are due to be merged.
     pub fn layers_due(&self) -> usize {
         lock(&self.current).layers_due()
@@ -119,7 +124,7 @@ impl StagedStore {
         let before = lock(&self.current).clone();
         let (kept, due) = before.overlays.split_at(before.overlays.len() - before.layers_due());
         if due.len() > 1 {
-            let merged = Overlay::merged(due.iter().map(Arc::as_ref));
+            let merged = Overlay::merged(due);
             let mut current = lock(&self.current);
             // A flush may have ended meanwhile, but none has begun.
             let first = kept.len() - before.in_flush + current.in_flush;
@@ -144,12 +149,13 @@ impl StagedStore {
         if due.is_empty() {
             return Ok(());
         }
-        let (mut changes, mut added) =
-            (Overlay::sorted(due.iter().map(Arc::as_ref)), Changes::new());
+        let (mut changes, mut added) = (Overlay::sorted(&due), Changes::new());
         amend(&changes, &mut added);
+        let first_added = added.keys().next();
+        let in_place =
+            changes.partition_point(|it| first_added.is_none_or(|first| it.0 < first.as_slice()));
         changes.extend(added.iter().map(|(key, value)| (&key[..], value.as_deref())));
-        // All but the last few are in order already, which this sort notices.
-        changes.sort_by_key(|(key, _)| *key);
+        changes[in_place..].sort_by_key(|(key, _)| *key);
         self.disk.write_sorted(&changes).inspect_err(|_| {
             let _merging = lock(&self.merging);
             lock(&self.current).in_flush = 0;
@@ -172,7 +178,7 @@ impl Read for Snapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
         Overlay::get(
             self.overlays.iter().rev().map(Arc::as_ref),
-            &**self.flushed.borrow_dependent(),
+            |key| self.flushed.borrow_dependent().get(key),
             key,
         )
     }

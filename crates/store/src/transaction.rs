@@ -5,15 +5,17 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::draft::{Comparison, Reads, Writer, Writers};
+use crate::draft::{Comparison, Reads, Writer};
 use crate::overlay::hash;
-use crate::{Draft, Measure, Overlay, Read, Rows, ScanLimits, StoreError, reaches};
+use crate::{Draft, Measure, Overlay, Read, Rows, ScanLimits, StoreError, Tags, reaches};
 
 pub struct Transaction<'a> {
     base: Box<dyn Read + Send + 'a>,
     changes: Overlay,
-    /// It has these once it [expects drafts](Self::expect_drafts).
-    writers: Option<Writers>,
+    /// Its own writes are signed once it [expects drafts](Self::expect_drafts).
+    signature: Writer,
+    /// The tables whose writes are [deferred](Self::defer), and where they are read.
+    deferred: Option<(Tags, Box<dyn Read + Send + 'a>)>,
     /// It has these while it makes a draft.
     reads: Option<RefCell<Reads>>,
     /// The draft over which it makes that one.
@@ -24,7 +26,18 @@ type Found<'a> = Result<Option<Cow<'a, [u8]>>, StoreError>;
 
 impl<'a> Transaction<'a> {
     pub fn new(base: Box<dyn Read + Send + 'a>) -> Self {
-        Self { base, changes: Overlay::small(), writers: None, reads: None, earlier: None }
+        let (changes, signature) = (Overlay::small(), Writer::NOBODY);
+        Self { base, changes, signature, deferred: None, reads: None, earlier: None }
+    }
+
+    /// Another transaction writes these tables, and will be laid over this one. `rows` has them as it will leave them.
+    pub fn defer(&mut self, tables: Tags, rows: Box<dyn Read + Send + 'a>) {
+        self.deferred = Some((tables, rows));
+    }
+
+    /// What an [early](Read::get_early) read finds in place of a row whose write is deferred.
+    pub fn put_stand_in(&mut self, key: &[u8], value: &[u8]) {
+        self.changes.set((hash(key), key), Some(value), false, self.signature);
     }
 
     /// Makes room for about this many more changes.
@@ -39,7 +52,10 @@ impl<'a> Transaction<'a> {
     /// For a key that is known to have no row. If it is deleted before the next flush, the disk
     /// never hears of it.
     pub fn insert(&mut self, key: &[u8], value: &[u8]) {
-        assert!(!matches!(self.find(key, hash(key)).1, Ok(Some(_))), "there is such a row");
+        assert!(
+            !matches!(self.find(key, hash(key), |base| base.get(key)).1, Ok(Some(_))),
+            "there is such a row"
+        );
         self.set(key, Some(value), true);
     }
 
@@ -54,80 +70,100 @@ impl<'a> Transaction<'a> {
     /// It forgets its changes, and notes its reads from here on. They see the `earlier` draft.
     pub fn begin_draft(&mut self, earlier: Option<Arc<Draft>>) {
         let reads = Reads { rows: Vec::with_capacity(24), ..Reads::default() };
-        (self.changes, self.reads, self.earlier) =
-            (Overlay::default(), Some(reads.into()), earlier);
-        self.changes.reserve(7, 1024);
+        self.changes.take_flat();
+        (self.reads, self.earlier) = (Some(reads.into()), earlier);
     }
 
     /// No two drafts for one transaction may have the same `number`.
     pub fn end_draft(&mut self, number: u32) -> Draft {
         let reads = self.reads.take().expect("a draft has begun").into_inner();
-        Draft {
-            number,
-            changes: std::mem::take(&mut self.changes),
-            reads,
-            earlier: self.earlier.take(),
-        }
+        let (changes, bytes) = self.changes.take_flat();
+        Draft { writer: Writer(number), changes, bytes, reads, earlier: self.earlier.take() }
     }
 
     /// Call it before the first write.
     pub fn expect_drafts(&mut self) {
         assert_eq!(self.changes.count(), 0, "every write must have its writer");
-        self.writers = Some(Writers::with_capacity(self.changes.capacity()));
+        self.signature = Writer::OWNER;
     }
 
     /// Makes the draft's writes, unless something that it has read has changed. The draft must have been
     /// made over the same snapshot.
-    pub fn adopt(&mut self, Draft { number, changes, reads, .. }: &Draft) -> bool {
-        let Some(writers) = &self.writers else { return false };
+    pub fn adopt(&mut self, Draft { writer, changes, bytes, reads, .. }: &Draft) -> bool {
+        let is_current = |&(hash, seen): &(u64, Writer)| self.changes.was_written_by(hash, seen);
         let still_holds = |it: &Comparison| {
-            writers.is_current(&it.seen)
+            is_current(&it.seen)
                 || self.has_at_least(&reads.keys[it.key.clone()], it.measure, it.least)
                     == Ok(it.answer)
         };
-        let is_sound = !reads.has_scanned
-            && reads.rows.iter().all(|it| writers.is_current(it))
+        let is_sound = self.signature == Writer::OWNER
+            && !reads.are_unchecked
+            && reads.rows.iter().all(is_current)
             && reads.comparisons.iter().all(still_holds);
-        if is_sound && let Some(writers) = &mut self.writers {
-            changes.hashes().for_each(|hash| writers.note(hash, Writer::Draft(*number)));
-            self.changes.absorb(changes);
+        if is_sound {
+            self.changes.absorb_flat(changes.iter(), bytes, *writer);
         }
         is_sound
     }
 
     fn set(&mut self, key: &[u8], value: Option<&[u8]>, is_new: bool) {
-        let hash = hash(key);
-        self.writers.iter_mut().for_each(|it| it.note(hash, Writer::Owner));
-        self.changes.set(hash, key, value, is_new);
+        let is_own = self.deferred_rows(|it| it.may_have(key)).is_none() || self.reads.is_some();
+        assert!(is_own, "a table has one writer");
+        self.changes.set((hash(key), key), value, is_new, self.signature);
     }
 
-    fn find(&self, key: &[u8], hash: u64) -> (Writer, Found<'_>) {
+    fn deferred_rows(&self, are_needed: impl Fn(&Tags) -> bool) -> Option<&dyn Read> {
+        let (_, rows) = self.deferred.as_ref().filter(|(tables, _)| are_needed(tables))?;
+        self.reads.iter().for_each(|it| it.borrow_mut().are_unchecked = true);
+        Some(&**rows)
+    }
+
+    fn read<'s>(
+        &'s self,
+        key: &[u8],
+        beneath: impl FnOnce(&'s dyn Read) -> Found<'s>,
+    ) -> Found<'s> {
+        let hash = hash(key);
+        let (writer, row) = self.find(key, hash, beneath);
+        if let Some(reads) = self.reads.as_ref().filter(|_| writer != Writer::OWNER) {
+            reads.borrow_mut().rows.push((hash, writer));
+        }
+        row
+    }
+
+    fn find<'s>(
+        &'s self,
+        key: &[u8],
+        hash: u64,
+        beneath: impl FnOnce(&'s dyn Read) -> Found<'s>,
+    ) -> (Writer, Found<'s>) {
         let drafts = self.earlier.iter().flat_map(|it| it.lineage());
-        let mut drafted =
-            drafts.filter_map(|it| Some((Writer::Draft(it.number), it.changes.find(key, hash)?)));
-        match self.changes.find(key, hash).map(|it| (Writer::Owner, it)).or_else(|| drafted.next())
+        let mut drafted = drafts.filter_map(|it| Some((it.writer, it.find(key, hash)?)));
+        match self.changes.find(key, hash).map(|it| (Writer::OWNER, it)).or_else(|| drafted.next())
         {
             Some((writer, value)) => (writer, Ok(value.map(Cow::Borrowed))),
-            None => (Writer::Nobody, self.base.get(key)),
+            None => (Writer::NOBODY, beneath(&*self.base)),
         }
     }
 }
 
 impl Read for Transaction<'_> {
     fn get(&self, key: &[u8]) -> Found<'_> {
-        let hash = hash(key);
-        let (writer, row) = self.find(key, hash);
-        if let Some(reads) = self.reads.as_ref().filter(|_| writer != Writer::Owner) {
-            reads.borrow_mut().rows.push((hash, writer));
+        match self.deferred_rows(|it| it.may_have(key)) {
+            Some(rows) => rows.get(key),
+            None => self.read(key, |base| base.get(key)),
         }
-        row
+    }
+
+    fn get_early(&self, key: &[u8]) -> Found<'_> {
+        self.read(key, |base| base.get_early(key))
     }
 
     fn has_at_least(&self, key: &[u8], measure: Measure, least: u128) -> Result<bool, StoreError> {
         let hash = hash(key);
-        let (writer, row) = self.find(key, hash);
+        let (writer, row) = self.find(key, hash, |base| base.get_early(key));
         let answer = reaches(row?, measure, least)?;
-        if let Some(reads) = self.reads.as_ref().filter(|_| writer != Writer::Owner) {
+        if let Some(reads) = self.reads.as_ref().filter(|_| writer != Writer::OWNER) {
             let Reads { comparisons, keys, .. } = &mut *reads.borrow_mut();
             keys.extend_from_slice(key);
             let key = keys.len() - key.len()..keys.len();
@@ -137,7 +173,10 @@ impl Read for Transaction<'_> {
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
-        self.reads.iter().for_each(|it| it.borrow_mut().has_scanned = true);
+        if let Some(rows) = self.deferred_rows(|it| it.may_have(&keys.start)) {
+            return rows.scan(keys);
+        }
+        self.reads.iter().for_each(|it| it.borrow_mut().are_unchecked = true);
         self.changes.scan(self.base.scan(keys.clone()), &keys)
     }
 

@@ -6,6 +6,7 @@ use hashbrown::HashTable;
 
 use crate::Change;
 use crate::overlay::{Tags, hash};
+use crate::prefetch::{fetching_ahead, prefetch};
 
 pub struct Buffer {
     /// Each change's key, and then its value.
@@ -27,7 +28,9 @@ impl Buffer {
     pub fn new(changes: &[Change]) -> Self {
         debug_assert!(changes.is_sorted_by(|one, next| one.0 < next.0));
         let bytes = changes.iter().map(|(key, value)| key.len() + value.map_or(0, <[u8]>::len));
-        Self::collect(changes.len(), bytes.sum(), changes.iter().copied())
+        let fetch =
+            |(key, value): Change| [key, value.unwrap_or_default()].into_iter().for_each(prefetch);
+        Self::collect(changes.len(), bytes.sum(), fetching_ahead(changes.iter().copied(), fetch))
     }
 
     /// Where both have a key, `newer` wins.
