@@ -19,7 +19,7 @@ use store::{LsmStore, MemoryDisk, Store, StoreError};
 use stream::{Batch, Position};
 use tokio::runtime::{Builder, Runtime};
 
-use self::Stage::{Decide, Flush, FollowUp, LookAhead, MergeFiles, MergeLayers, Schedule};
+use self::Stage::{Book, Decide, Flush, FollowUp, LookAhead, MergeFiles, MergeLayers, Schedule};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -47,6 +47,7 @@ struct Options {
 enum Stage {
     LookAhead,
     Decide,
+    Book,
     Schedule,
     FollowUp,
     MergeLayers,
@@ -55,7 +56,7 @@ enum Stage {
 }
 
 /// The processor time of each stage, in nanoseconds.
-static SPENT: [AtomicU64; 7] = [const { AtomicU64::new(0) }; 7];
+static SPENT: [AtomicU64; 8] = [const { AtomicU64::new(0) }; 8];
 
 fn time<T>(stage: Stage, work: impl FnOnce() -> T) -> T {
     let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
@@ -109,6 +110,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     core.on_head(Default::default());
 
     let (helpers, flusher) = (Pool::new(options.helpers)?, Pool::new(options.helpers.min(1))?);
+    let bookkeeper = Pool::new(options.helpers.min(1))?;
     let (began, mut outcomes, mut adopted) = (Instant::now(), 0, 0);
     for deliveries in stream.chunks(options.batch) {
         let offset = deliveries[deliveries.len() - 1].timestamp;
@@ -117,6 +119,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             through: Position { offset, ..Position::default() },
         };
         if !options.quiet {
+            core.book_later();
             let work = time(Decide, || core.look_ahead(&batch));
             for work in std::iter::repeat_n(work, options.helpers.clamp(1, 6)) {
                 helpers.run(|| time(LookAhead, || work.run()));
@@ -125,6 +128,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         let effects =
             time(Decide, || core.on_batch(&batch, &|_, _| Err(VotesUnread::Interrupted)))?;
         (outcomes, adopted) = (outcomes + effects.outcomes.len(), adopted + effects.adopted);
+        if let Some(unbooked) = effects.unbooked {
+            bookkeeper
+                .run(|| drop(time(Book, || unbooked.finish()).expect("memory does not fail")));
+        }
         if !options.quiet {
             for set in time(Schedule, || core.hand_out_follow_ups())? {
                 helpers.run(|| time(FollowUp, || set.run(&mut rand::rng(), |_, _| Ok(()))));
@@ -134,6 +141,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (state, store) = (core.state().clone(), store.clone());
         flusher.run(move || tidy(&state, &store).expect("a disk in memory does not fail"));
     }
+    drop(bookkeeper);
     let elapsed = began.elapsed();
     drop((helpers, flusher));
 
@@ -146,7 +154,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         stream.len(),
         &hash.finalize().to_hex()[..16]
     );
-    for stage in [LookAhead, Decide, Schedule, FollowUp, MergeLayers, Flush, MergeFiles] {
+    for stage in [LookAhead, Decide, Book, Schedule, FollowUp, MergeLayers, Flush, MergeFiles] {
         print!(
             "{stage:?} {:.1}, ",
             SPENT[stage as usize].load(Relaxed) as f64 / 1e3 / outcomes as f64

@@ -17,7 +17,7 @@ use stream::{Batch, Event, Start, StreamError};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-pub use self::applier::Applier;
+pub use self::applier::{Applier, Threads};
 use crate::metrics::METRICS;
 use crate::placement::{Loop, Place};
 use crate::reader::Stop;

@@ -1,5 +1,4 @@
-//! A pool of threads that take work off a busy core: they open its envelopes, assemble its attempts, and wake
-//! the calls that wait for it.
+//! A pool of threads that take work off a busy core: they open its envelopes, and assemble its attempts.
 //!
 //! A thread starts only when there is work for it, and ends when it has had none for a while. So a
 //! quiet node has none. The core bounds the work that it has out.
@@ -23,9 +22,9 @@ pub fn pool() -> io::Result<Runtime> {
     Builder::new_current_thread().max_blocking_threads(threads).thread_name("helper").build()
 }
 
-/// One thread of the same kind, on which the core applies large batches.
-pub fn decider() -> io::Result<Runtime> {
-    Builder::new_current_thread().max_blocking_threads(1).thread_name("decider").build()
+/// One thread of the same kind, for a stage that takes batches in order.
+pub fn single(name: &str) -> io::Result<Runtime> {
+    Builder::new_current_thread().max_blocking_threads(1).thread_name(name).build()
 }
 
 type Job = Box<dyn FnOnce() + Send>;

@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::backups::keep_backing_up;
-use crate::feed::{Applier, Feed};
+use crate::feed::{Applier, Feed, Threads};
 use crate::flusher::Flusher;
 use crate::merger::keep_merging;
 use crate::reconciliation::Reconciliation;
@@ -194,7 +194,8 @@ fn run_threads(
         |error| Stop::Wait(format!("the process's limit on open files to be raised ({error})"));
     let this_thread = Builder::new_current_thread().enable_all().build().map_err(lacks_files)?;
     let helpers = helpers::pool().map_err(lacks_files)?;
-    let decider = helpers::decider().map_err(lacks_files)?;
+    let decider = helpers::single("decider").map_err(lacks_files)?;
+    let bookkeeper = helpers::single("bookkeeper").map_err(lacks_files)?;
     let (link, mut driver) = link::open(
         config.sequencers.clone(),
         config.nearest_sequencer,
@@ -248,7 +249,10 @@ fn run_threads(
             Applier::new(
                 config.clone(),
                 core,
-                helpers.handle().clone(),
+                Threads {
+                    helpers: helpers.handle().clone(),
+                    bookkeeper: bookkeeper.handle().clone(),
+                },
                 serving.clone(),
                 shared.clone(),
             ),
@@ -264,7 +268,7 @@ fn run_threads(
         let result = this_thread.block_on(turns).or_else(failure).map_or(Ok(()), Err);
         shared.set_serving(None);
         serving.stop.cancel();
-        drop(decider);
+        drop((decider, bookkeeper));
         // It may be looking up a name, which cannot be interrupted.
         this_thread.shutdown_background();
         result.and_then(|()| Ok(serving.state.flush().and_then(|()| store.sync())?))

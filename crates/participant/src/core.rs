@@ -55,12 +55,15 @@ use self::recovery::retransmit::{Question, Retransmitter};
 pub use self::recovery::theft::{OwnVotes, Theft, VotesUnread};
 use self::speculation::Watched;
 pub(crate) use self::step::Step;
+use self::trade::backlog::Backlog;
+pub use self::trade::backlog::Unbooked;
 pub use self::trade::look_ahead::LookAhead;
 use self::trade::look_ahead::Results;
 use crate::legacy::missed::{Journal, Retraction};
 use crate::scheduler::FollowUps;
 use crate::state::directory::StoredDirectory;
 use crate::state::schema::{HIGH_NEEDS, LAST_THEFT, OfferKey, POSITION, read_roster};
+use crate::state::unfinished::LATE_TABLES;
 use crate::{Context, Pruning, State, Statement, Topic};
 
 /// Longer than between the empty batches that a quiet member gets.
@@ -107,6 +110,16 @@ pub struct Effects {
     pub rewinds: bool,
     /// For how many deliveries the core has taken over a helper's work.
     pub adopted: usize,
+    /// After [`Participant::book_later`]. Clients see the batch only once this is finished.
+    pub unbooked: Option<Unbooked>,
+}
+
+impl Effects {
+    /// For a caller that has no other thread to do it.
+    pub fn finish_books(mut self) -> Result<Self, Fault> {
+        self.touched.extend(self.unbooked.take().map_or(Ok(Vec::new()), Unbooked::finish)?);
+        Ok(self)
+    }
 }
 
 pub struct Participant {
@@ -127,6 +140,7 @@ pub struct Participant {
     pruning: Option<Pruning>,
     /// For the next batch.
     ahead: Option<Arc<Results>>,
+    books_later: bool,
     /// What is left of those of the last batch.
     spent: Option<Arc<Results>>,
     mode: Mode,
@@ -198,6 +212,7 @@ impl Participant {
             has_caught_up: false,
             pruning: None,
             ahead: None,
+            books_later: false,
             spent: None,
             mode: Mode::Applying,
             findings,
@@ -330,14 +345,33 @@ impl Participant {
         work
     }
 
+    /// Call it just before [`Self::on_batch`], to have that leave the writing of its books to another thread, if it can.
+    pub fn book_later(&mut self) {
+        self.books_later = true;
+    }
+
     pub fn on_batch(&mut self, batch: &Batch, own_votes: OwnVotes) -> Result<Effects, Fault> {
         let (ahead, mut questions) = (self.ahead.take(), Vec::new());
+        let books_later = std::mem::take(&mut self.books_later)
+            && self.context.is_live()
+            && !(batch.deliveries.is_empty() || batch.is_governed() || self.is_reading_ahead());
+        self.state.make_way(books_later)?;
         if let Some(effects) = self.seek_key_fate(batch)? {
             return Ok(effects);
         }
         let mut effects = Effects::default();
         if !self.is_reading_ahead() {
-            effects = self.apply(batch, ahead.as_deref(), own_votes, &mut questions)?;
+            let backlog = books_later.then(|| {
+                let (bookkeeper, context) = (self.funds.bookkeeper.clone(), self.context.clone());
+                Backlog::new(
+                    &self.state,
+                    bookkeeper,
+                    context,
+                    ahead.clone(),
+                    batch.deliveries.len(),
+                )
+            });
+            effects = self.apply(batch, (ahead.as_deref(), backlog), own_votes, &mut questions)?;
             self.spent = ahead.inspect(|it| it.close());
         }
         self.seek_and_share_legs(batch, questions, &mut effects)?;
@@ -348,14 +382,17 @@ impl Participant {
     fn apply(
         &mut self,
         batch: &Batch,
-        ahead: Option<&Results>,
+        (ahead, backlog): (Option<&Results>, Option<Backlog>),
         own_votes: OwnVotes,
         questions: &mut Vec<Question>,
     ) -> Result<Effects, Fault> {
         let own_votes = &recovery::theft::reading_ahead(own_votes, batch.through.offset);
         let flag = &Cell::new(false);
+        let mut db = Transaction::new(self.state.snapshot());
+        backlog.iter().for_each(|it| db.defer(LATE_TABLES, Box::new(it.clone())));
         let mut step = Step {
-            db: Transaction::new(self.state.snapshot()),
+            db,
+            backlog: backlog.as_ref(),
             flushed: Watched(self.state.flushed(), flag),
             context: &mut self.context,
             funds: Watched(&mut self.funds, flag),
@@ -389,15 +426,19 @@ impl Participant {
         if let Some(epochs) = self.new_epochs.take() {
             crate::state::schema::write_epochs(&mut step.db, &epochs);
         }
-        let (changes, effects) = step.finish(batch);
+        let (changes, mut effects) = step.finish(batch);
         let undecided =
             self.funds.pending_requests.iter().next().map(|it| Offset(it.requested_at.0 - 1));
-        self.state.stage(
-            changes,
-            &self.context,
-            batch.through.offset,
-            undecided.unwrap_or(batch.through.offset),
-        );
+        let (through, context) = (batch.through.offset, &self.context);
+        let decided_through = undecided.unwrap_or(through);
+        if let Some(backlog) = backlog {
+            let rest = backlog.clone();
+            let parts = (changes, move || rest.close());
+            let batch = self.state.stage_later(parts, context, through, decided_through);
+            effects.unbooked = Some(Unbooked { batch, backlog });
+        } else {
+            self.state.stage(changes, context, through, decided_through);
+        }
         if StoredDirectory::can_release(&self.context.directory) {
             let mut stored = self.context.stored_directory();
             stored.release();

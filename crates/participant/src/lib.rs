@@ -66,4 +66,6 @@ pub use state::{GROWING_TABLES, State};
 pub use sweep::{Pruning, Sweep, pruned_keys};
 pub use topic::Topic;
 
-pub use crate::core::{Effects, Fault, LookAhead, OwnVotes, Participant, Theft, VotesUnread};
+pub use crate::core::{
+    Effects, Fault, LookAhead, OwnVotes, Participant, Theft, Unbooked, VotesUnread,
+};

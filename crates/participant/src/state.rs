@@ -3,8 +3,8 @@
 //! The log is the node's write-ahead log, so nothing waits for a flush. A crash loses what came
 //! after the last sync of its disk, and the node reads that from the log again.
 //!
-//! **Invariant:** the rows and the registry that [`State::view`] gives are of the same batch. It holds
-//! because a batch changes both under one lock.
+//! **Invariant:** the rows and the registry that [`State::view`] gives agree. It holds because a
+//! batch that changes the registry is never left [unfinished], and changes both under one lock.
 
 pub(crate) mod announcements;
 pub(crate) mod book;
@@ -28,12 +28,15 @@ pub mod schema;
 pub(crate) mod small_map;
 pub(crate) mod standing;
 pub(crate) mod table;
+pub(crate) mod unfinished;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use base::Bound;
 use ledger::Offset;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use store::{Overlay, Read, StagedStore, Store, StoreError, progress};
 
 use crate::Context;
@@ -42,6 +45,10 @@ use crate::state::schema::{
     CHANGES, CONTRACTS, INSTRUCTION_RECORDS, OFFER_CHANGES, OFFER_LINKS, OFFERS, POSITION,
     REFERENCES, TRADES, UNDO, UPDATES,
 };
+use crate::state::unfinished::{Latest, Unfinished};
+
+/// Beyond this many, the core finishes the oldest batch itself.
+const MAX_UNFINISHED: Bound = Bound::window(4, 1);
 
 /// The first bytes of the keys of the tables that grow with every trade, with those that no vote reads
 /// last. A restore fetches the small tables before them, since every vote reads those.
@@ -63,7 +70,9 @@ pub struct State {
     store: Arc<StagedStore>,
     /// It is there from when the core has opened the store.
     context: RwLock<Option<Arc<Context>>>,
-    decided_through: AtomicU64,
+    /// Oldest first. It is locked while a snapshot is taken, so no later batch is staged meanwhile.
+    unfinished: Mutex<VecDeque<Arc<Unfinished>>>,
+    decided_through: Arc<AtomicU64>,
     changed_at: AtomicU64,
 }
 
@@ -72,9 +81,57 @@ impl State {
         Self {
             store: StagedStore::new(disk).into(),
             context: RwLock::default(),
-            decided_through: 0.into(),
+            unfinished: Mutex::default(),
+            decided_through: Arc::default(),
             changed_at: 0.into(),
         }
+    }
+
+    /// Leaves no more than that many batches unfinished.
+    fn finish_all_but(&self, most: usize) -> Result<(), StoreError> {
+        let due = self.unfinished.lock().iter().nth_back(most).cloned();
+        due.map_or(Ok(()), |it| it.finish().map(drop))?;
+        drop(self.still_unfinished());
+        Ok(())
+    }
+
+    /// Call it before a batch, with whether that is to be [left unfinished](Self::stage_later).
+    pub(crate) fn make_way(&self, is_left: bool) -> Result<(), StoreError> {
+        self.finish_all_but(if is_left { MAX_UNFINISHED.get() - 1 } else { 0 })
+    }
+
+    fn still_unfinished(&self) -> MutexGuard<'_, VecDeque<Arc<Unfinished>>> {
+        let mut unfinished = self.unfinished.lock();
+        while unfinished.front().is_some_and(|it| it.is_staged()) {
+            unfinished.pop_front();
+        }
+        unfinished
+    }
+
+    pub(crate) fn last_unfinished(&self) -> Option<Arc<Unfinished>> {
+        self.still_unfinished().back().cloned()
+    }
+
+    /// For a batch that leaves the registry as it is. `late` must finish the batch before.
+    pub(crate) fn stage_later(
+        &self,
+        (early, late): (Overlay, impl FnOnce() -> Result<Overlay, StoreError> + Send + 'static),
+        context: &Context,
+        through: Offset,
+        decided_through: Offset,
+    ) -> Arc<Unfinished> {
+        self.changed_at.store(through.0, Ordering::Relaxed);
+        self.set_context(context);
+        let (early, store) = (Arc::new(early), self.store.clone());
+        let decided = self.decided_through.clone();
+        let batch = Arc::new(Unfinished::new(early.clone(), move || {
+            let late = Arc::new(late()?);
+            store.stage_shared([early, late.clone()]);
+            decided.store(decided_through.0, Ordering::Release);
+            Ok(late)
+        }));
+        self.unfinished.lock().push_back(batch.clone());
+        batch
     }
 
     pub(crate) fn stage(
@@ -105,9 +162,14 @@ impl State {
         Offset(self.changed_at.load(Ordering::Relaxed))
     }
 
-    /// As of the last whole batch.
+    /// As of the last batch that was decided. A read may have to finish that.
     pub fn snapshot(&self) -> Box<dyn Read + Send + Sync> {
-        self.store.snapshot()
+        let unfinished = self.still_unfinished();
+        let staged = self.store.snapshot();
+        if unfinished.is_empty() {
+            return staged;
+        }
+        Box::new(Latest { unfinished: unfinished.iter().cloned().collect(), staged })
     }
 
     /// It does not keep the store open, since a context may outlive its node's reading of the log.
@@ -129,14 +191,14 @@ impl State {
         self.context.read().clone().expect("the core sets it when it opens the store")
     }
 
-    /// The rows and the context as of the last whole batch, which is what a [`LedgerSnapshot`](crate::LedgerSnapshot) needs.
+    /// The rows and the context as of the last finished batch, which is what a [`LedgerSnapshot`](crate::LedgerSnapshot) needs.
     pub fn view(&self) -> (Box<dyn Read + Send>, Arc<Context>) {
         let context = self.context.read();
-        (self.snapshot(), context.clone().expect("the core sets it when it opens the store"))
+        (self.store.snapshot(), context.clone().expect("the core sets it when it opens the store"))
     }
 
     /// As of the last flush.
-    pub(crate) fn flushed(&self) -> Box<dyn Read> {
+    pub(crate) fn flushed(&self) -> Box<dyn Read + Send> {
         self.store.flushed()
     }
 
@@ -155,6 +217,7 @@ impl State {
 
     /// One write to the store, which notes for the backups how far it reaches.
     pub fn flush(&self) -> Result<(), StoreError> {
+        self.finish_all_but(0)?;
         self.store.flush(|changes, added| {
             let position = POSITION.among(changes, &()).expect("every batch stages it").1;
             // The mere passing of time is not worth a backup.

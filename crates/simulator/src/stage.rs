@@ -654,7 +654,8 @@ impl Node {
         let mut read = || loop {
             let batch = batch_after(core.position().offset);
             core.look_ahead(&batch).run();
-            let effects = core.on_batch(&batch, own_votes)?;
+            core.book_later();
+            let effects = core.on_batch(&batch, own_votes)?.finish_books()?;
             answers.extend(effects.votes.into_iter().chain(effects.notices));
             if effects.rewinds {
                 core.on_head(batch.through.offset);

@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use harbourline_simulator::stage::{
@@ -10,7 +10,7 @@ use harbourline_simulator::stage::{
 };
 use ledger::InstructionState::{Expired, Settled};
 use ledger::{Amendment, Amount, Controls, Coordination, Instruction, Offset, Priority, Term};
-use participant::{FollowUps, LookAhead, Participant, PendingCommand, SubmitCommand};
+use participant::{FollowUps, LookAhead, Participant, PendingCommand, SubmitCommand, Unbooked};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use seal::{Change, Subject};
@@ -156,7 +156,7 @@ fn assert_helpers_change_nothing(stage: &Stage, one_in: usize) {
     // A single helper is done before the core begins, so the core finds all its work. Several race it.
     let mut replay = |node, batch_size, helpers| {
         let (me, mut core) = (member(node), open(node, MemoryStore::default()));
-        let (log, mut touched) = (stage.log.iter(), Vec::new());
+        let (log, mut touched, mut unbooked) = (stage.log.iter(), Vec::new(), Vec::new());
         let slice = log.filter_map(|it| it.submission.delivery_to(me, it.sender, it.timestamp));
         for deliveries in Vec::from_iter(slice).chunks(batch_size) {
             let offset = deliveries.last().unwrap().timestamp;
@@ -164,7 +164,18 @@ fn assert_helpers_change_nothing(stage: &Stage, one_in: usize) {
             let batch = Batch { deliveries: deliveries.to_vec(), through };
             let mut work = (helpers > 0).then(|| core.look_ahead(&batch));
             work.take_if(|_| helpers == 1).into_iter().for_each(LookAhead::run);
+            if helpers > 0 && !offset.0.is_multiple_of(7) {
+                core.book_later();
+            }
+            let (unbooked_touched, is_late) = (Mutex::new(&mut touched), offset.0 % 5 > 0);
             let effects = std::thread::scope(|threads| {
+                // The bookkeeper races the next batch, or falls behind until the core does its work.
+                for batch in unbooked.extract_if(.., |_| !is_late) {
+                    let touched = &unbooked_touched;
+                    threads.spawn(move || {
+                        touched.lock().unwrap().extend(Unbooked::finish(batch).unwrap())
+                    });
+                }
                 for work in work.into_iter().cycle().take(helpers) {
                     threads.spawn(|| work.run());
                 }
@@ -174,9 +185,12 @@ fn assert_helpers_change_nothing(stage: &Stage, one_in: usize) {
                 (prepared, adopted) = (prepared + deliveries.len(), adopted + effects.adopted);
             }
             touched.extend(effects.touched);
+            unbooked.extend(effects.unbooked);
             core.state().merge_layers();
         }
         core.state().flush().unwrap();
+        touched.extend(unbooked.into_iter().flat_map(|it| it.finish().unwrap()));
+        touched.sort();
         (rows(&*core.state().snapshot()), touched)
     };
     for node in ["a", "b", "c", "mint"] {

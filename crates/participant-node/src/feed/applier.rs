@@ -3,13 +3,15 @@
 
 use std::sync::Arc;
 use std::time::Duration;
+use std::vec::IntoIter;
 
 use backup::Need;
 use futures::FutureExt;
 use ledger::Offset;
 use parking_lot::Mutex;
 use participant::{
-    CommitOffsets, Fault, LookAhead, OwnVotes, Participant, Retraction, Theft, VotesUnread,
+    CommitOffsets, Fault, FollowUps, LookAhead, OwnVotes, Participant, Retraction, Theft, Unbooked,
+    VotesUnread,
 };
 use shell::Alarm;
 use store::Store;
@@ -27,6 +29,8 @@ use crate::{Config, retractions};
 
 /// A busy node has a batch of this many opened by helpers. A smaller one is done before they wake.
 const WORTH_LOOKING_AHEAD: usize = 16;
+/// From this many on, the bookkeeper's thread writes its books. Each such batch is two layers of the store.
+const WORTH_BOOKING_LATER: usize = 48;
 /// One helper is woken for each so many deliveries, up to the number that keeps ahead of the core.
 const DELIVERIES_PER_OPENER: usize = 32;
 const MAX_OPENERS: usize = 6;
@@ -36,13 +40,19 @@ const MAX_SENDERS: usize = 3;
 /// begins again, on the core's own thread.
 const PATIENCE_ON_API_THREAD: Duration = Duration::from_secs(2);
 
+/// Those that take work off a busy core.
+pub struct Threads {
+    pub helpers: Handle,
+    pub bookkeeper: Handle,
+}
+
 pub struct Applier {
     config: Config,
     pub core: Participant,
-    helpers: Handle,
+    threads: Threads,
     /// It bounds the batches that wait for a helper, since each holds a snapshot.
     openers: Arc<Semaphore>,
-    /// They tell the calls and streams of each batch, once its rows can be read.
+    /// They finish each batch, and then tell the calls and streams of it.
     announcements: Arc<SerialQueue>,
     serving: Arc<Serving>,
     shared: Arc<Shared>,
@@ -56,7 +66,7 @@ impl Applier {
     pub fn new(
         config: Config,
         core: Participant,
-        helpers: Handle,
+        threads: Threads,
         serving: Arc<Serving>,
         shared: Arc<Shared>,
     ) -> Self {
@@ -65,7 +75,7 @@ impl Applier {
             openers: Semaphore::new(2 * MAX_OPENERS).into(),
             config,
             core,
-            helpers,
+            threads,
             serving,
             shared,
             is_connected: false,
@@ -103,13 +113,16 @@ impl Applier {
             core.on_keys(keys)?;
         }
         let is_busy = place == Place::OwnThread && batch.deliveries.len() >= WORTH_LOOKING_AHEAD;
-        let helpers = is_busy.then_some(&self.helpers);
-        if let Some(helpers) = helpers {
+        let threads = is_busy.then_some(&self.threads);
+        if let Some(Threads { helpers, .. }) = threads {
             let work = core.look_ahead(batch);
             let wanted = batch.deliveries.len().div_ceil(DELIVERIES_PER_OPENER).min(MAX_OPENERS);
             wake_openers(work, wanted, helpers, &self.openers);
+            if batch.deliveries.len() >= WORTH_BOOKING_LATER {
+                core.book_later();
+            }
         }
-        let later = (helpers, &self.announcements);
+        let later = (threads, &self.announcements);
         let own_votes = |after, through| read_own_votes(after, through, serving, place);
         let rewinds = apply(core, batch, &own_votes, serving, &self.shared, later)?;
         if is_governed {
@@ -178,6 +191,22 @@ fn wake_openers(work: LookAhead, count: usize, helpers: &Handle, openers: &Arc<S
     }
 }
 
+fn wake_senders(
+    sets: Arc<Mutex<IntoIter<FollowUps>>>,
+    count: usize,
+    helpers: &Handle,
+    serving: Arc<Serving>,
+) {
+    if count > 0 {
+        let others = helpers.clone();
+        helpers.spawn_blocking(move || {
+            wake_senders(sets.clone(), count - 1, &others, serving.clone());
+            let sets = std::iter::from_fn(|| sets.lock().next());
+            sets.for_each(|it| it.run(&mut rand::rng(), offer_to(&serving)))
+        });
+    }
+}
+
 /// The core waits for this as it would for its disk, so the asking is done on another thread.
 fn read_own_votes(
     after: Offset,
@@ -207,7 +236,7 @@ fn apply(
     own_votes: OwnVotes,
     serving: &Arc<Serving>,
     shared: &Shared,
-    (helpers, announcements): (Option<&Handle>, &Arc<SerialQueue>),
+    (threads, announcements): (Option<&Threads>, &Arc<SerialQueue>),
 ) -> Result<bool, Fault> {
     let had_caught_up = core.has_caught_up();
     if !core.is_pruning()
@@ -237,7 +266,11 @@ fn apply(
         let _ = serving.link.send(vote);
     }
     core.on_congestion(serving.link.congestion());
-    let follow_ups = if helpers.is_some() { core.hand_out_follow_ups()? } else { Vec::new() };
+    let follow_ups = if threads.is_some() { core.hand_out_follow_ups()? } else { Vec::new() };
+    if let Some(Threads { helpers, .. }) = threads {
+        let count = follow_ups.len().min(MAX_SENDERS);
+        wake_senders(Arc::new(follow_ups.into_iter().into()), count, helpers, serving.clone());
+    }
     core.follow_up(&mut rand::rng(), offer_to(serving))?;
     for (sender, statement) in effects.statements {
         serving.reconciliation.deliver(sender, statement);
@@ -253,18 +286,11 @@ fn apply(
     }
     let (signals, mut touched, through) =
         (shared.signals.clone(), effects.touched, core.position().offset);
-    let senders = helpers.map(|it| (it.clone(), serving.clone()));
-    // Waking a thread is dear, so a busy core wakes one, and that one wakes the others.
-    announcements.push(helpers, move || {
-        let threads = follow_ups.len().min(MAX_SENDERS);
-        let sets = Arc::new(Mutex::new(follow_ups.into_iter()));
-        for (helpers, serving) in senders.into_iter().cycle().take(threads) {
-            let sets = sets.clone();
-            let sets = std::iter::from_fn(move || sets.lock().next());
-            helpers.spawn_blocking(move || {
-                sets.for_each(|it| it.run(&mut rand::rng(), offer_to(&serving)))
-            });
-        }
+    let unbooked = effects.unbooked;
+    announcements.push(threads.map(|it| &it.bookkeeper), move || {
+        // The core meets a failure with its next batch.
+        let Ok(booked) = unbooked.map_or(Ok(Vec::new()), Unbooked::finish) else { return };
+        touched.extend(booked);
         touched.sort_unstable();
         touched.dedup();
         signals.raise(&touched, through);

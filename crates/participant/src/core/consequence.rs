@@ -9,8 +9,9 @@ use store::StoreError;
 
 use crate::core::Step;
 use crate::core::memory::Instructions;
+use crate::core::trade::bookkeeper::Entry;
 use crate::state::schema::{
-    CHANGES, Expiry, InstructionKey, InstructionRecord, Rank, Resource, Shortfall, WaitKey,
+    Expiry, InstructionKey, InstructionRecord, Rank, Resource, Shortfall, WaitKey,
 };
 
 pub enum Consequence {
@@ -40,8 +41,9 @@ pub enum Consequence {
 /// What a helper has left for the core to do.
 #[derive(Default)]
 pub struct Postponed {
-    consequences: Vec<Consequence>,
-    changes: Vec<(Party, InstructionChange)>,
+    pub(super) consequences: Vec<Consequence>,
+    /// These go straight to the bookkeeper.
+    pub(super) changes: Vec<(Party, InstructionChange)>,
     for_netting: Vec<(InstructionKey, InstructionRecord, bool, Offset)>,
 }
 
@@ -63,10 +65,7 @@ impl Step<'_> {
             postponed.changes.push((party.clone(), change.clone()));
             return Ok(());
         }
-        let number = self.funds.cache.change_counts.get(&self.db, party)?.unwrap_or_default();
-        self.funds.cache.change_counts.set(&mut self.db, party, Some(number + 1));
-        CHANGES.put(&mut self.db, &(party.clone(), number), change);
-        Ok(())
+        self.book(Entry::Changed(party.clone(), change.clone()))
     }
 
     /// Shows a record to the search for batches. `others_are_ready` is as in its assessment.
@@ -95,7 +94,7 @@ impl Step<'_> {
         for (case, life, others_are_ready, now) in &postponed.for_netting {
             self.show_to_netting(case, life, *others_are_ready, *now)?;
         }
-        postponed.changes.iter().try_for_each(|(party, change)| self.add_change(party, change))
+        Ok(())
     }
 
     fn bring_about(&mut self, consequence: &Consequence) {

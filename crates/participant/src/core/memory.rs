@@ -2,25 +2,30 @@
 //!
 //! **Invariant:** all of it can be made again from the rows, so a node that restarts votes as one that did not.
 
-use ledger::Offset;
+use std::sync::Arc;
+
+use ledger::{MandateTerms, Offset};
+use parking_lot::Mutex;
 use store::{Read, StoreError};
 
 use crate::core::instruction::expiries::{self, Expiries};
 use crate::core::instruction::reminders::Reminders;
 use crate::core::offer::outbox::AdviceOutbox;
+use crate::core::trade::bookkeeper::Bookkeeper;
+use crate::core::trade::books::Books;
 use crate::core::trade::pending_requests::PendingRequests;
-use crate::core::trade::queues::Queues;
 use crate::core::trade::reserve::queue_up;
 use crate::scheduler::Scheduler;
-use crate::state::cache::Cache;
-use crate::state::schema::{PENDING_REQUESTS, RETIMING, oldest_possible};
+use crate::state::cache::Cached;
+use crate::state::schema::{MANDATES, MandateKey, PENDING_REQUESTS, RETIMING, oldest_possible};
 
 /// The requests in flight, what they have reserved, and the accounts that they draw on.
-#[derive(Default)]
 pub struct Funds {
     pub pending_requests: PendingRequests,
-    pub queues: Queues,
-    pub cache: Cache,
+    pub books: Books,
+    pub mandates: Cached<MandateKey, MandateTerms>,
+    /// A [backlog](crate::core::trade::backlog) borrows it.
+    pub bookkeeper: Arc<Mutex<Bookkeeper>>,
 }
 
 /// When instructions end, and what they have yet to send.
@@ -40,12 +45,20 @@ pub struct Offers {
 
 impl Funds {
     pub fn load(db: &dyn Read, position: Offset) -> Result<Self, StoreError> {
-        let (mut pending_requests, mut cache) = (PendingRequests::default(), Cache::default());
+        let mut pending_requests = PendingRequests::default();
         for row in PENDING_REQUESTS.resume(db, &(), Some(&oldest_possible(db, position)?)) {
             pending_requests.insert(row?.1.into());
         }
-        let queues = queue_up(&pending_requests, db, &mut cache)?;
-        Ok(Self { pending_requests, queues, cache })
+        let books = queue_up(&pending_requests, db)?;
+        Ok(Self { pending_requests, books, ..Self::default() })
+    }
+}
+
+impl Default for Funds {
+    fn default() -> Self {
+        let (pending_requests, books, bookkeeper) = Default::default();
+        // A cash issuer has a mandate for each pair of parties that trade.
+        Self { pending_requests, books, mandates: Cached::of(MANDATES, 4), bookkeeper }
     }
 }
 

@@ -14,14 +14,15 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::FlatSet;
-use ledger::{Outcome, Party};
-use store::{Draft, Read, StoreError, Transaction};
+use ledger::{InstructionChange, Outcome, Party};
+use store::{Draft, Read, StoreError, Transaction, prefetch};
 
 use crate::core::consequence::Postponed;
+use crate::core::trade::bookkeeper::Entry;
 use crate::core::trade::confirm::Judgement;
 use crate::core::{Effects, Step, VotesUnread};
 use crate::state::schema::InstructionKey;
+use crate::state::unfinished::LATE_TABLES;
 use crate::{Context, Topic};
 
 /// A reference to some of the core's memory, which raises a flag when it is followed.
@@ -46,18 +47,36 @@ impl<P: DerefMut> DerefMut for Watched<'_, P> {
 /// What the work has returned.
 pub enum Conclusion {
     Filed,
-    Judged(Judgement),
-    /// These parties here are to get an update.
-    Closed(FlatSet<Party>),
+    /// One that `is_cleared` has also passed the checks [between consent and funds](Step::clear), and draws on no total.
+    Judged {
+        judgement: Judgement,
+        is_cleared: bool,
+    },
 }
 
 pub struct Speculation {
+    /// Of its delivery.
+    index: u32,
     pub draft: Arc<Draft>,
     pub conclusion: Conclusion,
     postponed: Postponed,
     touched: Vec<Topic>,
     outcomes: Vec<(Outcome, Duration)>,
     changed_instructions: BTreeSet<InstructionKey>,
+}
+
+impl Speculation {
+    /// The changes that it has made to instructions, and the topics that it has touched.
+    pub fn tidings(&self) -> (&[(Party, InstructionChange)], &[Topic]) {
+        (&self.postponed.changes, &self.touched)
+    }
+
+    /// Fetches what adopting it will read, but for the contents of its draft.
+    pub fn prefetch(&self) {
+        prefetch(&*self.draft);
+        prefetch(&self.postponed.consequences[..]);
+        prefetch(&self.outcomes[..]);
+    }
 }
 
 /// Lends out a step on which to [speculate](Step::speculate).
@@ -67,8 +86,11 @@ pub fn with_scratch_step(
     work: impl FnOnce(&mut Step),
 ) {
     let flag = &Cell::new(false);
+    let mut drafts = Transaction::new(Box::new(db.clone()));
+    drafts.defer(LATE_TABLES, Box::new(db.clone()));
     work(&mut Step {
-        db: Transaction::new(Box::new(db.clone())),
+        db: drafts,
+        backlog: None,
         flushed: Watched(Box::new(db.clone()), flag),
         context: &mut context.clone(),
         funds: Watched(&mut Default::default(), flag),
@@ -101,8 +123,17 @@ impl<'a> Step<'a> {
         self.db.begin_draft(earlier);
         self.postponed = Some(Postponed::default());
         let (conclusion, draft) = (work(self), self.db.end_draft(index));
-        let Effects { touched, outcomes, votes, thefts, statements, notices, rewinds, adopted: _ } =
-            take(&mut self.effects);
+        let Effects {
+            touched,
+            outcomes,
+            votes,
+            thefts,
+            statements,
+            notices,
+            rewinds,
+            adopted: _,
+            unbooked: _,
+        } = take(&mut self.effects);
         let has_strayed = [
             self.funds.1.take(),
             !self.context.decides_as(context),
@@ -119,6 +150,7 @@ impl<'a> Step<'a> {
         }
         let (conclusion, postponed) = conclusion.ok().zip(self.postponed.take())?;
         Some(Speculation {
+            index,
             draft: draft.into(),
             conclusion,
             postponed,
@@ -139,7 +171,7 @@ impl<'a> Step<'a> {
             return Ok(None);
         }
         self.make_up_for(&done.postponed)?;
-        self.effects.touched.extend_from_slice(&done.touched);
+        self.book(Entry::Adopted(done.index as usize))?;
         self.effects.outcomes.extend_from_slice(&done.outcomes);
         self.changed_instructions.extend(done.changed_instructions.iter().cloned());
         self.effects.adopted += 1;

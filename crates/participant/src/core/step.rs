@@ -3,7 +3,7 @@
 //! | what the log brings | where it goes |
 //! | --- | --- |
 //! | a request | `confirm.rs`, and from there `authority.rs`, `mandates.rs`, `needs.rs` and `reserve.rs` |
-//! | a verdict, or a deadline without one | `apply.rs`, and `theft.rs` if the node did not approve a commit |
+//! | a verdict, or a deadline without one | `apply.rs` and from there `bookkeeper.rs`, and `theft.rs` if the node did not approve a commit |
 //! | a notice that is copied to its sender | `mandates.rs` |
 //! | any other notice | `notices.rs`, and from there `instruction/life_cycle.rs`, `contributions.rs`, `allegements.rs` and `reminders.rs` |
 //! | a notice about an offer | `offer/life_cycle.rs`, and from there `advices.rs` and `parts.rs` |
@@ -30,6 +30,7 @@ use crate::core::recovery::missing_legs::Gap;
 use crate::core::recovery::mode::Findings;
 use crate::core::recovery::retransmit::Question;
 use crate::core::speculation::{Speculation, Watched};
+use crate::core::trade::backlog::Backlog;
 use crate::core::trade::look_ahead::{Opened, Results};
 use crate::state::schema::{InstructionKey, LAST_DELIVERY, LocalVerdict, POSITION, Resource};
 use crate::{Context, overload};
@@ -41,6 +42,8 @@ pub struct Step<'a> {
     pub db: Transaction<'static>,
     /// The disk alone, without what is staged in front of it.
     pub flushed: Watched<'a, Box<dyn Read>>,
+    /// With this, the books are written later.
+    pub backlog: Option<&'a Backlog>,
     pub context: &'a mut Context,
     pub funds: Watched<'a, &'a mut Funds>,
     pub instructions: Watched<'a, &'a mut Instructions>,
@@ -96,6 +99,7 @@ impl Step<'_> {
         if let Some(last) = batch.deliveries.last() {
             LAST_DELIVERY.put(&mut self.db, &(), &last.timestamp);
         }
+        self.funds.books.trim();
         POSITION.put(&mut self.db, &(), &(self.context.me(), batch.through));
         (self.db.into_changes(), self.effects)
     }
@@ -155,7 +159,7 @@ impl Step<'_> {
                 (pending.requested_at, pending.local_verdict == LocalVerdict::Waiting);
             self.expire(|at| at < alarm)?;
             if is_waiting {
-                self.stop_waiting(requested_at);
+                self.stop_waiting(requested_at)?;
             } else {
                 self.time_out(requested_at, alarm)?;
             }

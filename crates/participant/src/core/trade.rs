@@ -2,7 +2,10 @@
 
 pub(crate) mod apply;
 pub(crate) mod authority;
+pub(crate) mod backlog;
 pub mod batch;
+pub(crate) mod bookkeeper;
+pub(crate) mod books;
 pub(crate) mod confirm;
 pub(crate) mod invariants;
 pub(crate) mod look_ahead;

@@ -19,7 +19,7 @@ impl Step<'_> {
         let (resource, own) = (bid.resource, bid.place.priority);
         let collected = Collected::of(&self.db, self.context, resource, now)?;
         let taken = collected.kept_from(&[&Standing::at(&bid.place)])?
-            + self.funds.queues.granted(resource);
+            + self.funds.books.queue(resource).granted();
         let free = resource.stored_supply(&self.db)?.saturating_sub(taken);
         let rivals = [Priority::Normal, Priority::Unspecified, Priority::Low]
             .into_iter()

@@ -14,8 +14,8 @@ use crate::Notice;
 use crate::core::Step;
 use crate::core::offer::life_cycle::offer_key;
 use crate::state::schema::{
-    CHANGES, DEFERRALS, Deferral, INSTRUCTION_RECORDS, InstructionKey, LOST_HISTORIES,
-    OFFER_CHANGES, OFFER_COUNTS, OFFERS,
+    CHANGE_COUNTS, CHANGES, DEFERRALS, Deferral, INSTRUCTION_RECORDS, InstructionKey,
+    LOST_HISTORIES, OFFER_CHANGES, OFFER_COUNTS, OFFERS,
 };
 use crate::state::table::{Row, Table};
 
@@ -129,7 +129,7 @@ impl Step<'_> {
         {
             (life.state, life.is_cancelling) = (state, true);
             INSTRUCTION_RECORDS.put(&mut self.db, &case, &life);
-            let count = self.funds.cache.change_counts.get(&self.db, party)?.unwrap_or_default();
+            let count = CHANGE_COUNTS.get(&self.db, party)?.unwrap_or_default();
             if let Some((place, end)) = later_change(&self.db, party, key, count, at)? {
                 CHANGES.put(&mut self.db, &place, &InstructionChange { state, ..end });
             }

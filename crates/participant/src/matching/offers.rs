@@ -38,7 +38,7 @@ pub fn deliverable(
 ) -> Result<u64, StoreError> {
     let Offer { terms, controls, .. } = &record.offer;
     let account = terms.account();
-    let held = HOLDINGS.get(db, &account)?.map_or(0, |it| it.pooled.amount);
+    let held = HOLDINGS.get_early(db, &account)?.map_or(0, |it| it.pooled.amount);
     let life =
         record.trade_key().map(|key| INSTRUCTION_RECORDS.get(db, &(terms.party.clone(), key)));
     let mut standing =

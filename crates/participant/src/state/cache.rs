@@ -8,38 +8,12 @@ use std::hash::Hash;
 
 use base::Bound;
 use hashbrown::HashMap;
-use ledger::{Account, MandateTerms, Party};
 use store::{Read, StoreError, Transaction};
 
-use crate::state::contract_prefetch::ContractPrefetch;
-use crate::state::schema::{
-    CHANGE_COUNTS, HOLDINGS, Holding, LATEST_UPDATES, MANDATES, MandateKey, UpdatePlace,
-};
 use crate::state::table::{Key, Row, Table};
 
 /// A table remembers at least this many of the rows in recent use, and at most twice as many.
 const REMEMBERED: Bound = Bound::cache(14_000, 1);
-
-pub struct Cache {
-    pub holdings: Cached<Account, Holding>,
-    pub mandates: Cached<MandateKey, MandateTerms>,
-    pub latest_updates: Cached<Party, UpdatePlace>,
-    pub change_counts: Cached<Party, u64>,
-    pub contract_prefetch: ContractPrefetch,
-}
-
-impl Default for Cache {
-    fn default() -> Self {
-        Self {
-            holdings: Cached::new(HOLDINGS, REMEMBERED.get()),
-            // A cash issuer has one for each pair of parties that trade.
-            mandates: Cached::new(MANDATES, 4 * REMEMBERED.get()),
-            latest_updates: Cached::new(LATEST_UPDATES, REMEMBERED.get()),
-            change_counts: Cached::new(CHANGE_COUNTS, REMEMBERED.get()),
-            contract_prefetch: ContractPrefetch::default(),
-        }
-    }
-}
 
 pub struct Cached<K, V> {
     table: Table<K, V>,
@@ -50,6 +24,11 @@ pub struct Cached<K, V> {
 }
 
 impl<K: Key + Clone + Eq + Hash, V: Copy + Row> Cached<K, V> {
+    /// It remembers so many `times` the usual number of rows.
+    pub fn of(table: Table<K, V>, times: usize) -> Self {
+        Self::new(table, times * REMEMBERED.get())
+    }
+
     fn new(table: Table<K, V>, generation_size: usize) -> Self {
         Self { table, generation_size, recent: HashMap::new(), older: HashMap::new() }
     }

@@ -33,6 +33,10 @@ impl<K: Ord, V> SmallMap<K, V> {
         self.0.iter()
     }
 
+    pub fn as_slice(&self) -> &[(K, V)] {
+        &self.0
+    }
+
     fn place(&self, key: &K) -> Result<usize, usize> {
         self.0.binary_search_by(|(it, _)| it.cmp(key))
     }

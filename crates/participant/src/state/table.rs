@@ -41,6 +41,17 @@ impl<K: Key, V: Row> Table<K, V> {
         value.map(|value| decode(&value).map_err(|_| self.damaged())).transpose()
     }
 
+    /// See [`Read::get_early`].
+    pub fn get_early(&self, db: &dyn Read, key: &K) -> Result<Option<V>, StoreError> {
+        let value = self.with_key(key, |key| db.get_early(key))?;
+        value.map(|value| decode(&value).map_err(|_| self.damaged())).transpose()
+    }
+
+    /// See [`Transaction::put_stand_in`].
+    pub fn put_stand_in(&self, transaction: &mut Transaction, key: &K, value: &V) {
+        self.with_key(key, |key| with_encoded(value, |value| transaction.put_stand_in(key, value)));
+    }
+
     /// See [`Read::has_at_least`].
     pub fn has_at_least(
         &self,

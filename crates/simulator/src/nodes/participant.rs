@@ -692,8 +692,11 @@ impl ParticipantNode {
         if is_busy {
             core.look_ahead(batch).run();
         }
+        if (batch.through.offset.0 / 6 + u64::from(self.node.replica)).is_multiple_of(2) {
+            core.book_later();
+        }
         let (was_held, before) = (core.missing_legs().is_some(), core.position().offset);
-        let applied = has_keys.and_then(|()| core.on_batch(batch, &own_votes));
+        let applied = has_keys.and_then(|()| core.on_batch(batch, &own_votes)?.finish_books());
         drop(own_votes);
         let effects = match applied {
             Ok(effects) => effects,

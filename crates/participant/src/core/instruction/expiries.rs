@@ -58,6 +58,10 @@ impl<const CACHED: usize> TimerQueue<CACHED> {
         db: &dyn Read,
         has_passed: impl Fn(Offset) -> bool,
     ) -> Result<Option<Expiry>, StoreError> {
+        // Most timers are cleared before their time, and looking for the next would be in vain.
+        if !self.lower_bound().is_some_and(|(end, ..)| has_passed(*end)) {
+            return Ok(None);
+        }
         let scan = |from| EXPIRIES.resume(db, &(), Some(&from)).map(|row| Ok(row?.0));
         let least = self.head.first(scan)?.filter(|(end, ..)| has_passed(*end));
         let Some(least) = least.cloned() else { return Ok(None) };

@@ -63,11 +63,12 @@ impl Step<'_> {
             self.count_earlier_claims(resource, now)?;
             high_needs::NORMAL.catch_up(&mut self.db, resource, now)?;
         }
-        let supply = resource.supply(&self.db, &mut self.funds.cache)?;
+        let supply = self.funds.books.supply(&self.db, resource)?;
         let collected = Collected::of(&self.db, self.context, resource, now)?;
-        let taken = self.funds.queues.granted(resource) + need;
+        let taken = self.funds.books.queue(resource).granted() + need;
         let is_spare = |kept| {
-            Ok(kept == 0 || kept + taken <= supply && !self.funds.queues.has_waiters(resource))
+            Ok(kept == 0
+                || kept + taken <= supply && !self.funds.books.queue(resource).has_waiters())
         };
         if collected.lets_spend(spenders, is_spare)? {
             return Ok(false);
@@ -89,9 +90,9 @@ impl Step<'_> {
         let collected = Collected::of(&self.db, self.context, resource, now)?;
         let mut sum = collected.kept_from(spenders)?;
         if sum == 0 {
-            return Ok(self.funds.queues.granted(resource));
+            return Ok(self.funds.books.queue(resource).granted());
         }
-        for (requested_at, reserved) in self.funds.queues.needs(resource) {
+        for (requested_at, reserved) in self.funds.books.queue(resource).needs() {
             if supply < sum {
                 break;
             }

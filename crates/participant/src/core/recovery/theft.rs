@@ -18,6 +18,8 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
+use std::sync::Arc;
+
 use commit::{Decision, LeafSet, Reason, SealedVerdict, Tagged, Vote};
 use ledger::{Code, Offset, Outcome, TradeKey};
 use seal::{Authority, Excerpt, Header};
@@ -26,11 +28,10 @@ use stream::{Delivery, MemberId};
 
 use crate::CommitOffsets;
 use crate::core::recovery::missing_legs::Gap;
-use crate::core::trade::apply::{Committed, Cover};
+use crate::core::trade::apply::Cover;
+use crate::core::trade::bookkeeper::{Entry, Trades};
 use crate::core::{Fault, Step, Topic};
-use crate::state::schema::{
-    ERAS, LAST_THEFT, LocalTrade, PENDING_REQUESTS, PendingRequest, TRADES, TradeRecord,
-};
+use crate::state::schema::{ERAS, LAST_THEFT, LocalTrade, PendingRequest, TRADES, TradeRecord};
 
 /// Gives what the log has from this member to the mediator, later than the first offset and not than
 /// the second. It is asked only about a commit that the node did not approve, and may block.
@@ -159,7 +160,7 @@ impl Step<'_> {
         let places = Vec::from_iter(gap.found.iter().filter_map(|it| it.batch.clone()));
         let trades = Vec::from_iter(gap.found.into_iter().map(|it| recovered_trade(it, shown)));
         if !trades.is_empty() {
-            self.commit_unreserved((&trades, &places), false, &gap.verdict, at)?;
+            self.commit_unreserved(Trades::Recovered(trades, places), false, &gap.verdict, at)?;
         }
         self.end_batch(pending, at)
     }
@@ -215,11 +216,12 @@ impl Step<'_> {
     /// For a pending request that has ended with a commit, but without its reservations or its id.
     pub(crate) fn commit_unreserved(
         &mut self,
-        committed @ (trades, _): Committed,
+        committed: Trades,
         has_drawn: bool,
         verdict: &SealedVerdict,
         at: Offset,
     ) -> Result<(), StoreError> {
+        let (trades, _) = committed.get();
         for trade in trades.iter().filter(|it| !has_drawn && it.authority == Authority::Mandates) {
             self.count_undrawn(trade, verdict.requested_at)?;
         }
@@ -233,18 +235,18 @@ impl Step<'_> {
     }
 
     /// Or the abort of one that is still in flight would be shown in place of the commit.
-    pub(crate) fn take_id_from_rivals(&mut self, key: &TradeKey) {
+    pub(crate) fn take_id_from_rivals(&mut self, key: &TradeKey) -> Result<(), StoreError> {
         let rivals = self
             .funds
             .pending_requests
             .iter()
             .filter(|it| it.trade.as_ref().is_some_and(|it| it.key == *key));
         for requested_at in Vec::from_iter(rivals.map(|it| it.requested_at)) {
-            let mut rival = self.funds.pending_requests.remove(requested_at);
+            let mut rival = Arc::unwrap_or_clone(self.funds.pending_requests.remove(requested_at));
             rival.stray = rival.trade.take();
-            PENDING_REQUESTS.put(&mut self.db, &requested_at, &rival);
-            self.funds.pending_requests.insert(rival);
+            self.keep_pending(rival.into(), Entry::Revised)?;
         }
+        Ok(())
     }
 }
 

@@ -1,44 +1,26 @@
 //! Step 5 of the commit: make an outcome so, at the timestamp that decided it.
 
-use std::slice;
+use std::sync::Arc;
 
 use base::FlatSet;
 use base::version::Feature;
 use commit::{Decision, Reason, SealedVerdict};
-use ledger::{
-    Account, Amount, Code, ContractId, Leg, LegKind, LotName, MAX_ATTEMPTS, Offset, Outcome, Party,
-    TradeKey,
-};
-use seal::{Authority, BatchPlace};
+use ledger::{Account, Code, ContractId, MAX_ATTEMPTS, Offset, Outcome, Party, Posting, TradeKey};
+use seal::Authority;
 use store::StoreError;
 use stream::Delivery;
 
-use crate::core::speculation::Conclusion;
-use crate::core::trade::invariants::{NetChange, assert_sound};
+use crate::core::trade::bookkeeper::{Commit, Entry, LotMoves, Trades};
+use crate::core::trade::books::Payment;
 use crate::core::trade::look_ahead::Opened;
-use crate::core::trade::needs::{Movement, labels, movements};
+use crate::core::trade::needs::{Posted, labels, movements, postings};
 use crate::core::{Fault, Step, Topic};
 use crate::state::pool::Taken;
 use crate::state::schema::{
-    FIRST_USES, HOLDERS, Holding, INSTRUCTION_RECORDS, LAST_BATCH, LOT_LABELS, LOTS, LegsDigest,
-    LocalTrade, LocalVerdict, Lot, Move, Number, PENDING_REQUESTS, PendingRequest, Proof, Resource,
-    StoredUpdate, TRADES, TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
+    HOLDINGS, INSTRUCTION_RECORDS, LAST_BATCH, LOT_LABELS, LOTS, LegsDigest, LocalTrade,
+    LocalVerdict, Lot, Move, Number, PendingRequest, Resource, TRADES, Total, TradeRecord,
+    UpdatePlace,
 };
-
-/// What became of the contracts that this node stores, each with the place of its leg in the request.
-type Moves = Vec<(u8, Move)>;
-
-/// This node's part of each trade of a request, and their places if the request is a batch.
-pub type Committed<'a> = (&'a [LocalTrade], &'a [BatchPlace]);
-
-/// What a trade's updates hold beside its outcome.
-#[derive(Default)]
-struct Details<'a> {
-    moves: &'a [(u8, Move)],
-    proof: Option<Proof>,
-    /// Only the submitter is shown legs: see `unsolicited.rs`.
-    omits_legs: bool,
-}
 
 /// Whether this node had set aside all that a commit takes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,11 +40,11 @@ impl Step<'_> {
             return Ok(());
         };
         let read = match self.opened {
-            Some(Opened::Verdict(tagged, decision)) => Some((tagged, decision)),
+            Some(Opened::Verdict(tagged, decision, _)) => Some((tagged, decision)),
             _ => pending.read_verdict(verdict, delivery, self.context),
         };
         let Some((tagged, decision)) = read else { return Ok(()) };
-        let (pending, speculation) = (self.land(verdict.requested_at), self.speculation.take());
+        let (pending, speculation) = (self.land(verdict.requested_at)?, self.speculation.take());
         let (requested_at, at) = (pending.requested_at, delivery.timestamp);
         if let Some(gap) = self.check_own_approval(&pending, decision, tagged, verdict, delivery)? {
             self.commit_unseen(&pending, gap)?;
@@ -70,16 +52,23 @@ impl Step<'_> {
         }
         self.settle_draws(&pending, decision == Decision::Commit)?;
         let is_reserved = pending.local_verdict == LocalVerdict::Approved;
+        let shown = || Trades::Shown(pending.clone());
         match (decision, &pending.trade) {
-            (Decision::Commit, Some(trade)) if is_reserved => {
+            (Decision::Commit, Some(_)) if is_reserved => {
                 self.speculation = speculation;
-                self.commit((slice::from_ref(trade), &[]), verdict, at, Cover::Reserved)?;
+                let opened = self.opened.take();
+                let posted = match &opened {
+                    Some(Opened::Verdict(.., posted)) => posted.as_deref(),
+                    _ => None,
+                };
+                self.commit(shown(), posted, verdict, at, Cover::Reserved)?;
+                self.opened = opened;
             }
             (Decision::Commit, None) if is_reserved && pending.batch.is_some() => {
-                self.commit_without_ids(pending.shown(), verdict, at, Cover::Reserved)?;
+                self.commit_without_ids(shown(), verdict, at, Cover::Reserved)?;
             }
             (Decision::Commit, _) => {
-                self.commit_unreserved(pending.shown(), !pending.draws.is_empty(), verdict, at)?;
+                self.commit_unreserved(shown(), !pending.draws.is_empty(), verdict, at)?;
             }
             (Decision::Abort(reason), Some(trade)) => {
                 self.abort(trade, pending.local_verdict, code(reason, trade), requested_at, at)?;
@@ -96,7 +85,7 @@ impl Step<'_> {
         requested_at: Offset,
         deadline: Offset,
     ) -> Result<(), StoreError> {
-        let pending = self.land(requested_at);
+        let pending = self.land(requested_at)?;
         self.settle_draws(&pending, false)?;
         self.end_batch(&pending, deadline)?;
         let Some(trade) = &pending.trade else { return self.abort_stray(&pending, deadline) };
@@ -112,24 +101,24 @@ impl Step<'_> {
     }
 
     /// Ends a pending request, and with it its reservations.
-    fn land(&mut self, requested_at: Offset) -> Box<PendingRequest> {
-        PENDING_REQUESTS.delete(&mut self.db, &requested_at);
-        let mut pending = self.funds.pending_requests.remove(requested_at);
-        self.unreserve(&mut pending);
-        pending
+    fn land(&mut self, requested_at: Offset) -> Result<Arc<PendingRequest>, StoreError> {
+        let pending = self.funds.pending_requests.remove(requested_at);
+        self.unreserve(&pending);
+        self.book(Entry::Landed(pending.clone())).map(|()| pending)
     }
 
     /// Commits trades that have not taken their ids: those of a batch, or those that stolen keys approved.
     pub(crate) fn commit_without_ids(
         &mut self,
-        committed @ (trades, places): Committed,
+        committed: Trades,
         verdict: &SealedVerdict,
         at: Offset,
         cover: Cover,
     ) -> Result<(), StoreError> {
+        let (trades, places) = committed.get();
         let earlier = trades.iter().map(|trade| TRADES.get(&self.db, &trade.key));
         let earlier = earlier.collect::<Result<Vec<_>, _>>()?;
-        self.commit(committed, verdict, at, cover)?;
+        self.commit(committed.clone(), None, verdict, at, cover)?;
         for (LocalTrade { key, .. }, earlier) in trades.iter().zip(earlier) {
             if !places.is_empty() {
                 LAST_BATCH.delete(&mut self.db, key);
@@ -140,84 +129,72 @@ impl Step<'_> {
             if matches!(earlier.decided, Some((Outcome::Committed, _))) {
                 TRADES.put(&mut self.db, key, &earlier);
             }
-            self.take_id_from_rivals(key);
+            self.take_id_from_rivals(key)?;
         }
         Ok(())
     }
 
-    /// Each account changes once, by all its legs in the request. How it was funded plays no part here,
-    /// since a hostile submitter could tell its owner's node and its issuer's different things.
+    /// Changes the balances and closes the ids, and leaves the rest to the bookkeeper. A helper may have `posted` it.
     fn commit(
         &mut self,
-        (trades, places): Committed,
+        committed: Trades,
+        posted: Option<&[Posted]>,
         verdict: &SealedVerdict,
         at: Offset,
         cover: Cover,
     ) -> Result<(), StoreError> {
-        let (mut moves, mut change) = (Moves::new(), NetChange::default());
+        let trades = committed.get().0;
+        let posted = match posted {
+            Some(posted) => posted,
+            None => &postings(trades, self.context),
+        };
+        let (mut lots, mut balances) = (Vec::new(), 0);
         let mut may_take_grants = cover == Cover::Unreserved;
-        for (account, movement) in movements(trades, self.context) {
-            let before = self.funds.cache.holdings.get(&self.db, &account)?.unwrap_or_else(|| {
-                HOLDERS.put(&mut self.db, &(account.instrument.clone(), account.name()), &());
-                Holding::default()
-            });
-            let mut holding = Holding { changed_at: at, ..before };
-            let owed = movement.paid().min(before.pooled.amount);
-            let short = movement.paid() - owed;
-            let nets = short > 0 && self.context.protocol().allows(Feature::Netting);
-            let netted = if nets { short.min(movement.credited()) } else { 0 };
-            if cover == Cover::Reserved && netted < short {
+        for Posted { account, paid, credited, has_lots } in posted {
+            let mut lots_left = None;
+            if *has_lots {
+                let held = self.funds.books.open(&self.db, account)?.lots;
+                let moved = self.move_lots(account, trades, cover, held, at)?;
+                // Even a commit that this node approved may replace a lot that another has reserved.
+                may_take_grants |= moved.surplus != 0;
+                lots_left = Some(moved.left);
+                lots.push(moved);
+            }
+            let book = self.funds.books.open(&self.db, account)?;
+            let Payment { owed, netted, unpaid } =
+                Payment::new(book.pooled, *paid, *credited, self.context);
+            if cover == Cover::Reserved && unpaid > 0 {
                 return Err(StoreError::Damaged("reserved funds are gone".into()));
             }
-            self.move_pooled(&account, &movement, (owed, netted), &mut holding, &mut moves)?;
-            let (consumed_lots, surplus) =
-                self.move_lots(&account, &movement, cover, &mut holding, &mut moves)?;
-            let surplus = surplus + (short - netted).cast_signed();
-            if surplus != 0 {
-                change.excuse(&account.instrument, surplus);
-                // Even a commit that this node approved may replace a lot that another has reserved.
-                may_take_grants = true;
+            book.pooled = book.pooled - owed + credited - netted;
+            (book.lots, book.exists) = (lots_left.unwrap_or(book.lots), true);
+            let is_covered = cover == Cover::Unreserved || book.funds.granted() <= book.pooled;
+            assert!(is_covered, "reservations never exceed a holding");
+            balances += book.pooled;
+            if self.backlog.is_some() {
+                HOLDINGS.put_stand_in(&mut self.db, account, &book.stand_in());
             }
-            self.funds.cache.holdings.set(&mut self.db, &account, Some(holding));
-            if before.changed_at == Offset::ZERO
-                && holding.end() == 0
-                && self.context.protocol().allows(Feature::FirstUses)
-            {
-                FIRST_USES.put(&mut self.db, &account, &at);
-            } else if Offset::ZERO < before.changed_at
-                && before.end() == 0
-                && self.context.is_live()
-                && FIRST_USES.get(&self.db, &account)?.is_none()
-            {
-                // It has had only lots, from before format 6. This is the earliest use that is still known.
-                FIRST_USES.put(&mut self.db, &account, &before.changed_at);
+            self.changed.extend(book.funds.has_waiters().then(|| Resource::Funds(account.clone())));
+            self.changed.extend(book.room.has_waiters().then(|| Resource::Room(account.clone())));
+            if *credited > 0 || *has_lots {
+                let legs = trades.iter().flat_map(LocalTrade::legs);
+                let legs = legs.filter(|it| it.account(Posting::Credit).as_ref() == Some(account));
+                self.instructions.scheduler.waitlists.on_credit(account, legs);
             }
-            let mut legs = movement.sends.iter().chain(&movement.receives);
-            if holding.end() == before.end() || legs.any(|(_, leg)| leg.lot.is_some()) {
-                let undo = Undo { front: before.front, lots: before.lots, consumed_lots };
-                UNDO.put(&mut self.db, &(account.clone(), at), &undo);
-            }
-            self.instructions
-                .scheduler
-                .waitlists
-                .on_credit(&account, movement.receives.iter().map(|(_, leg)| *leg));
-            change.add(&account.instrument, &before, &holding);
-            let resources = [Resource::Funds(account.clone()), Resource::Room(account)];
-            let reserved =
-                if cover == Cover::Reserved { self.funds.queues.granted(&resources[0]) } else { 0 };
-            assert_sound(&before, &holding, reserved);
-            self.changed
-                .extend(resources.into_iter().filter(|it| self.funds.queues.has_waiters(it)));
         }
-        change.assert_conserves(trades, self.context);
-        for label in labels(trades, self.context) {
-            LOT_LABELS.put(&mut self.db, &label, &());
+        if !lots.is_empty() {
+            labels(trades, self.context)
+                .iter()
+                .for_each(|it| LOT_LABELS.put(&mut self.db, it, &()));
         }
-        for (index, trade) in trades.iter().enumerate() {
-            let place = places.get(index).cloned();
-            let proof = Proof::new(trade.authority, &trade.tree_proof, place, verdict);
-            let details = Details { moves: &moves, proof: Some(proof), omits_legs: false };
-            self.publish(trade, Outcome::Committed, details, verdict.requested_at, at)?;
+        let (place, signature) = (UpdatePlace::first(at, verdict.requested_at), verdict.signature);
+        let commit = Commit { trades: committed.clone(), signature, place, lots, balances };
+        self.book(Entry::Committed(commit))?;
+        for trade in trades {
+            if self.adopt()?.is_none() {
+                let parties = trade.hosted_parties(self.context);
+                self.close_id(trade, &parties, Outcome::Committed, verdict.requested_at, at)?;
+            }
         }
         if may_take_grants { self.requeue() } else { Ok(()) }
     }
@@ -240,8 +217,10 @@ impl Step<'_> {
                 && !self.funds.pending_requests.is_held_by_batch(&trade.key);
         if !trade.waits() || is_last && !self.has_coordination_ended(&trade.key, at)? {
             let omits_legs = !self.may_keep_legs(trade, local_verdict, at)?;
-            let details = Details { omits_legs, ..Details::default() };
-            return self.publish(trade, outcome, details, requested_at, at);
+            let place = UpdatePlace::first(at, requested_at);
+            self.book(Entry::Aborted { trade: trade.clone().into(), outcome, place, omits_legs })?;
+            let parties = trade.hosted_parties(self.context);
+            return self.close_id(trade, &parties, outcome, requested_at, at);
         }
         let (parties, attempts) = (Vec::new(), trade.attempt);
         let record = TradeRecord {
@@ -270,67 +249,18 @@ impl Step<'_> {
         Ok(life.and_then(|it| it.fate(at)).is_some_and(ledger::InstructionState::is_final))
     }
 
-    /// The account's contracts pay `owed`, and its credits pay `netted`, in the order of their legs.
-    fn move_pooled(
-        &mut self,
-        account: &Account,
-        movement: &Movement,
-        (owed, mut netted): (u128, u128),
-        holding: &mut Holding,
-        moves: &mut Moves,
-    ) -> Result<(), StoreError> {
-        let (offset, front_found) = (holding.changed_at, holding.front);
-        let id = |leg, serial| ContractId { offset, leg, serial };
-        let by_amount = |(_, leg): &&(u8, &Leg)| leg.lot.is_none();
-        let mut outputs = Vec::from_iter(movement.receives.iter().filter(by_amount).filter_map(
-            |(index, leg)| {
-                if netted > 0 {
-                    let used = leg.amount.get().min(u64::try_from(netted).unwrap_or(u64::MAX));
-                    netted -= u128::from(used);
-                    let rest = Amount::new(leg.amount.get() - used).ok()?;
-                    return Some((id(*index, 0), 1, rest, Move::ReceivedRest(rest)));
-                }
-                let count = if let LegKind::Issue { contracts } = leg.kind { contracts } else { 1 };
-                Some((id(*index, 0), count, leg.amount, Move::Received))
-            },
-        ));
-        if let Some((first_paying_leg, _)) =
-            movement.sends.iter().find(by_amount).filter(|_| owed > 0)
-        {
-            let (taken, change) = self.funds.cache.contract_prefetch.consume(
-                &self.db,
-                &*self.flushed,
-                account,
-                holding,
-                owed,
-            )?;
-            moves.push((*first_paying_leg, Move::paid(taken, offset)));
-            outputs.extend(change.map(|it| (id(*first_paying_leg, 1), 1, it, Move::Change(it))));
-        }
-        outputs.sort_by_key(|(first, ..)| *first);
-        for (first, count, amount, output) in outputs {
-            self.funds.cache.contract_prefetch.append(
-                &mut self.db,
-                account,
-                holding,
-                front_found,
-                (first, count, amount),
-            );
-            moves.push((first.leg, output));
-        }
-        Ok(())
-    }
-
-    /// Returns the lots that were consumed, and the [surplus](NetChange::excuse).
+    /// `left` begins as what the account has.
     fn move_lots(
         &mut self,
         account: &Account,
-        movement: &Movement,
+        trades: &[LocalTrade],
         cover: Cover,
-        holding: &mut Holding,
-        moves: &mut Moves,
-    ) -> Result<(Vec<(LotName, Lot)>, i128), StoreError> {
-        let (mut consumed, mut surplus) = (Vec::new(), 0);
+        mut left: Total,
+        at: Offset,
+    ) -> Result<LotMoves, StoreError> {
+        let mut movements = movements(trades, self.context);
+        let movement = movements.or_default(account.clone());
+        let (mut moves, mut consumed, mut surplus) = (Vec::new(), Vec::new(), 0);
         for (index, leg) in &movement.sends {
             let Some(name) = leg.lot.clone() else { continue };
             let key = (account.clone(), name);
@@ -342,64 +272,32 @@ impl Step<'_> {
                 continue;
             };
             LOTS.delete(&mut self.db, &key);
-            holding.lots.amount -= u128::from(lot.amount);
-            holding.lots.contracts -= 1;
+            left.amount -= u128::from(lot.amount);
+            left.contracts -= 1;
             let taken = Taken { first: lot.id, last: lot.id, count: 1, amount: lot.amount.get() };
-            moves.push((*index, Move::paid(taken, holding.changed_at)));
+            moves.push((*index, Move::paid(taken, at)));
             consumed.push((key.1, lot));
         }
         for (index, leg) in &movement.receives {
             let Some(name) = leg.lot_received() else { continue };
-            let id = ContractId { offset: holding.changed_at, leg: *index, serial: 0 };
+            let id = ContractId { offset: at, leg: *index, serial: 0 };
             let (key, lot) = ((account.clone(), name), Lot { id, amount: leg.amount });
             // A name can recur only once stolen keys have overruled this node, so no other looks.
             if self.last_theft.is_some()
                 && let Some(old) = LOTS.get(&self.db, &key)?
             {
-                holding.lots.amount -= u128::from(old.amount);
-                holding.lots.contracts -= 1;
+                left.amount -= u128::from(old.amount);
+                left.contracts -= 1;
                 surplus -= i128::from(old.amount.get());
-                moves.push((*index, Move::displaced(&old, holding.changed_at)));
+                moves.push((*index, Move::displaced(&old, at)));
                 consumed.push((key.1.clone(), old));
             }
-            holding.lots.amount += u128::from(lot.amount);
-            holding.lots.contracts += 1;
+            left.amount += u128::from(lot.amount);
+            left.contracts += 1;
             moves.push((*index, Move::Received));
             LOTS.put(&mut self.db, &key, &lot);
         }
-        Ok((consumed, surplus))
-    }
-
-    /// Gives each party its own update. Sharing a node shows a party nothing of its neighbours.
-    fn publish(
-        &mut self,
-        trade: &LocalTrade,
-        outcome: Outcome,
-        Details { moves, mut proof, omits_legs }: Details,
-        requested_at: Offset,
-        at: Offset,
-    ) -> Result<(), StoreError> {
-        let parties = match self.speculation.map(|it| &it.conclusion) {
-            Some(Conclusion::Closed(parties)) => parties,
-            _ => &trade.hosted_parties(self.context),
-        };
-        for party in parties {
-            let previous = self.funds.cache.latest_updates.get(&self.db, party)?;
-            let place = UpdatePlace::first(at, requested_at).after(previous);
-            self.funds.cache.latest_updates.set(&mut self.db, party, Some(place));
-            let key = (party.clone(), place);
-            let mut entry = StoredUpdate::new(&key, previous, trade, outcome, moves, self.context);
-            if omits_legs && *party != trade.key.submitter {
-                entry.omit_legs();
-            }
-            entry.proof = proof.take();
-            UPDATES.put(&mut self.db, &key, &entry);
-            self.effects.touched.push(Topic::Updates(party.clone()));
-        }
-        match self.adopt()? {
-            Some(_) => Ok(()),
-            None => self.close_id(trade, parties, outcome, requested_at, at),
-        }
+        Ok(LotMoves { account: account.clone(), left, moves, consumed, surplus })
     }
 
     /// Gives the id its outcome, and ends the instructions under it.

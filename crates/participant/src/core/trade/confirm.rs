@@ -4,12 +4,13 @@
 //! trace, and nothing is reserved or said about funds until the parties are known to have agreed.
 
 use std::slice;
+use std::sync::Arc;
 
 use base::FlatSet;
 use commit::{Reason, Root, TradeSecret, Vouched};
 use ledger::{Offset, Party};
 use seal::{Authority, SideTags};
-use store::StoreError;
+use store::{StoreError, prefetch};
 use stream::Delivery;
 
 use crate::Context;
@@ -17,10 +18,11 @@ use crate::core::Step;
 use crate::core::instruction::life_cycle::Claims;
 use crate::core::speculation::Conclusion;
 use crate::core::trade::batch::OpenedBatch;
+use crate::core::trade::bookkeeper::Entry;
 use crate::core::trade::look_ahead::Opened;
-use crate::core::trade::needs::needs;
+use crate::core::trade::needs::{NeedElsewhere, needs, needs_elsewhere};
 use crate::state::schema::{
-    LocalTrade, LocalVerdict, Needs, PENDING_REQUESTS, PendingRequest, TRADES, TradeRecord,
+    Draw, LocalTrade, LocalVerdict, Needs, PendingRequest, TRADES, TradeRecord,
 };
 
 /// Why a check did not pass.
@@ -107,9 +109,16 @@ pub struct OpenedTrade {
     conditions: Conditions,
     is_from_submitter: bool,
     needs: Needs,
+    needs_elsewhere: Vec<NeedElsewhere>,
 }
 
 impl OpenedTrade {
+    /// Fetches what reserving it will read.
+    pub fn prefetch(&self) {
+        prefetch(self.needs.as_slice());
+        prefetch(&self.needs_elsewhere[..]);
+    }
+
     fn new(part: &Vouched, context: &Context) -> Result<Self, Reason> {
         let Context { keyring, directory, .. } = context;
         let view = seal::open(part.sealed, keyring, directory)?;
@@ -121,6 +130,7 @@ impl OpenedTrade {
             is_from_submitter: directory.is_hosted_by(&trade.key.submitter, part.sealed.sender)
                 && part.check(root, keyring).is_ok(),
             needs: needs(slice::from_ref(&trade), is_funded_net, context),
+            needs_elsewhere: needs_elsewhere(&trade, context),
             conditions,
             trade,
         })
@@ -155,7 +165,7 @@ impl OpenedTrade {
 impl Step<'_> {
     /// The vote follows from the pending request's local verdict, and goes out at the end of the batch.
     pub(crate) fn on_request(&mut self, request: &Delivery) -> Result<(), StoreError> {
-        let mut pending = Box::new(PendingRequest {
+        let mut shared = Arc::new(PendingRequest {
             requested_at: request.timestamp,
             deadline: self.context.keyring.roster().deadline(request.timestamp),
             tree: None,
@@ -166,14 +176,13 @@ impl Step<'_> {
             draws: Vec::new(),
             batch: None,
         });
-        pending.local_verdict = match self.check(request, &mut pending) {
+        let pending = Arc::get_mut(&mut shared).expect("it is new");
+        pending.local_verdict = match self.check(request, pending) {
             Ok(local_verdict) => local_verdict,
             Err(CheckError::Reject(reason)) => LocalVerdict::Rejected(reason),
             Err(CheckError::Store(error)) => return Err(error),
         };
-        PENDING_REQUESTS.insert(&mut self.db, &pending.requested_at, &pending);
-        self.funds.pending_requests.insert(pending);
-        Ok(())
+        self.keep_pending(shared, Entry::Requested)
     }
 
     /// Fills in `pending` as far as the checks pass.
@@ -192,24 +201,34 @@ impl Step<'_> {
         };
         let is_held = self.funds.pending_requests.is_held_by_batch(&opened.trade.key);
         let adopted = if is_held { None } else { self.adopt()? };
-        let judgement = match adopted {
-            Some(Conclusion::Judged(judgement)) => *judgement,
-            _ => self.judge_request(&mut opened, is_held, request)?,
+        let (judgement, is_cleared) = match adopted {
+            Some(Conclusion::Judged { judgement, is_cleared }) => (*judgement, *is_cleared),
+            _ => (self.judge_request(&mut opened, is_held, request)?, false),
         };
         pending.tree = Some(opened.tree);
         let place = if judgement.has_taken_id { &mut pending.trade } else { &mut pending.stray };
         let trade = place.insert(opened.trade);
         judgement.consent?;
-        let draws = match trade.authority {
-            Authority::Mandates => self.check_mandates(trade, request.timestamp)?,
-            Authority::Instructions => Vec::new(),
-        };
-        self.check_accounts(trade)?;
-        let local_verdict = self.reserve(request.timestamp, Some(trade), &opened.needs)?;
+        let draws = if is_cleared { Vec::new() } else { self.clear(trade, request.timestamp)? };
+        let trade = Some((&*trade, &opened.needs_elsewhere[..]));
+        let local_verdict = self.reserve(request.timestamp, trade, &opened.needs)?;
         self.draw(&draws)?;
         pending.draws = draws;
         pending.needs = opened.needs;
         Ok(local_verdict)
+    }
+
+    /// The checks between consent and funds. It returns what the trade must draw on its mandates.
+    pub(crate) fn clear(
+        &mut self,
+        trade: &LocalTrade,
+        at: Offset,
+    ) -> Result<Vec<Draw>, CheckError> {
+        let draws = match trade.authority {
+            Authority::Mandates => self.check_mandates(trade, at)?,
+            Authority::Instructions => Vec::new(),
+        };
+        self.check_accounts(trade).map(|()| draws)
     }
 
     /// These checks read only the rows of the request's own id. They fill in which attempt it is.

@@ -40,10 +40,8 @@ impl NetChange {
     }
 }
 
-/// `reserved` is what the pending requests that are still undecided have been granted of the account's funds.
-pub fn assert_sound(before: &Holding, after: &Holding, reserved: u128) {
+pub fn assert_sound(before: &Holding, after: &Holding) {
     assert!(before.changed_at <= after.changed_at, "commits are applied in the log's order");
-    assert!(reserved <= after.pooled.amount, "reservations never exceed a holding");
     for total in [after.pooled, after.lots] {
         let is_possible = u128::from(total.contracts) <= total.amount
             && (total.contracts > 0 || total.amount == 0);

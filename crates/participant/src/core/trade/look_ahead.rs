@@ -6,6 +6,7 @@
 //! The core never waits: what is not ready, it does itself.
 
 use std::hash::BuildHasher;
+use std::slice;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::sync::{Arc, OnceLock};
@@ -15,8 +16,7 @@ use commit::{Decision, Message, Tagged};
 use hashbrown::DefaultHashBuilder;
 use ledger::{Offset, Outcome, TradeKey};
 use parking_lot::Mutex;
-use seal::Authority;
-use store::{Read, StoreError};
+use store::{Read, StoreError, prefetch};
 use stream::{Batch, Delivery};
 
 use crate::Context;
@@ -24,16 +24,20 @@ use crate::core::Step;
 use crate::core::notices::OpenedNotices;
 use crate::core::speculation::{Conclusion, Speculation, with_scratch_step};
 use crate::core::trade::confirm::OpenedRequest;
-use crate::state::schema::{LocalTrade, PENDING_REQUESTS};
+use crate::core::trade::needs::{Posted, postings};
+use crate::state::schema::{LocalTrade, PENDING_REQUESTS, PendingRequest};
 
 /// A thread claims this many deliveries at a time.
 const CHUNK: usize = 4;
 /// A speculation reads through the earlier ones of its trade, so one batch has only so many of those.
 const MAX_LINEAGE: usize = 8;
+/// The core follows a helper's pointers one at a time, each so many deliveries before the next.
+const FETCH_AHEAD: usize = 2;
 
 pub enum Opened {
     Request(Box<OpenedRequest>),
-    Verdict(Tagged, Decision),
+    /// A commit of one trade comes with its postings.
+    Verdict(Tagged, Decision, Option<Vec<Posted>>),
     Notices(OpenedNotices),
 }
 
@@ -74,19 +78,17 @@ struct Task {
 }
 
 impl Task {
-    fn open(index: usize, delivery: &Delivery, db: &dyn Read, context: &Context) -> Option<Self> {
-        let mut committed = None;
+    fn open(index: usize, ahead: &Results, db: &dyn Read) -> Option<Self> {
+        let (delivery, context, mut committed) = (&ahead.deliveries[index], &ahead.context, None);
         let opened = match decode(&delivery.common).ok()? {
             Message::Request => Opened::Request(OpenedRequest::new(delivery, context).ok()?.into()),
             Message::Verdict(verdict) => {
-                let pending = PENDING_REQUESTS.get(db, &verdict.requested_at).ok()??;
+                let pending = ahead.pending(verdict.requested_at, db)?;
                 let (tagged, decision) = pending.read_verdict(&verdict, delivery, context)?;
-                // Closing the id of a trade under mandates is one write, which costs less than a draft.
-                let is_worth_it = |it: &LocalTrade| {
-                    decision == Decision::Commit && it.authority == Authority::Instructions
-                };
-                committed = pending.trade.filter(is_worth_it).map(|it| (it, verdict.requested_at));
-                Opened::Verdict(tagged, decision)
+                let trade = pending.trade.filter(|_| decision == Decision::Commit);
+                let posted = trade.as_ref().map(|it| postings(slice::from_ref(it), context));
+                committed = trade.map(|it| (it, verdict.requested_at));
+                Opened::Verdict(tagged, decision, posted)
             }
             Message::Notice if !delivery.is_copied() => {
                 Opened::Notices(OpenedNotices::new(delivery, context))
@@ -114,11 +116,13 @@ impl Task {
         } else if let Opened::Request(request) = &mut self.opened
             && let OpenedRequest::Trade(trade) = &mut **request
         {
-            return step.judge_request(trade, false, delivery).map(Conclusion::Judged);
+            let judgement = step.judge_request(trade, false, delivery)?;
+            let draws = step.clear(&trade.trade, delivery.timestamp);
+            let is_cleared = draws.is_ok_and(|it| it.is_empty());
+            return Ok(Conclusion::Judged { judgement, is_cleared });
         } else if let Some((trade, requested_at)) = &self.committed {
             let parties = trade.hosted_parties(step.context);
             step.close_id(trade, &parties, Outcome::Committed, *requested_at, delivery.timestamp)?;
-            return Ok(Conclusion::Closed(parties));
         }
         Ok(Conclusion::Filed)
     }
@@ -156,11 +160,43 @@ impl Results {
             self.next.store(self.slots.len(), Relaxed);
             return (None, None);
         }
+        self.fetch_after(index);
         // While a helper is at work on this one, the core prepares later ones.
         if slot.get().is_none() && self.next.fetch_max(index + 1, Relaxed) > index {
             self.prepare_while(|| slot.get().is_none());
         }
         slot.get().map_or((None, None), |it| (it.opened.lock().take(), it.speculation.as_ref()))
+    }
+
+    fn fetch_after(&self, index: usize) {
+        let prepared = |steps: usize| self.slots.get(index + steps * FETCH_AHEAD)?.get();
+        self.prefetch_slot(index + 3 * FETCH_AHEAD);
+        if let Some(Prepared { opened, speculation }) = prepared(2) {
+            prefetch(&self.deliveries[index + 2 * FETCH_AHEAD].common[..]);
+            speculation.iter().for_each(Speculation::prefetch);
+            match &*opened.lock() {
+                Some(Opened::Request(request)) => prefetch(&**request),
+                Some(Opened::Verdict(.., Some(posted))) => prefetch(&posted[..]),
+                _ => {}
+            }
+        }
+        if let Some(Prepared { opened, speculation }) = prepared(1) {
+            speculation.iter().for_each(|it| it.draft.prefetch());
+            if let Some(Opened::Request(request)) = &*opened.lock()
+                && let OpenedRequest::Trade(trade) = &**request
+            {
+                trade.prefetch();
+            }
+        }
+    }
+
+    pub fn prefetch_slot(&self, index: usize) {
+        self.slots.get(index).into_iter().for_each(prefetch);
+    }
+
+    pub fn adopted(&self, index: usize) -> &Speculation {
+        let prepared = self.slots[index].get().and_then(|it| it.speculation.as_ref());
+        prepared.expect("the core has adopted it")
     }
 
     /// Keeps what the core has done with, for a helper to free.
@@ -198,8 +234,17 @@ impl Results {
         });
     }
 
+    /// A request of an earlier batch. All that a helper uses of its row stays as it was first written.
+    fn pending(&self, requested_at: Offset, db: &dyn Read) -> Option<PendingRequest> {
+        if self.deliveries[0].timestamp <= requested_at {
+            return None;
+        }
+        let early = PENDING_REQUESTS.get_early(db, &requested_at).ok()?;
+        early.or_else(|| PENDING_REQUESTS.get(db, &requested_at).ok()?)
+    }
+
     fn open(&self, index: usize, db: &dyn Read) -> Option<Task> {
-        let task = Task::open(index, &self.deliveries[index], db, &self.context);
+        let task = Task::open(index, self, db);
         match task.as_ref().and_then(Task::trade) {
             Some(trade) => self.trades[index].store(self.hasher.hash_one(trade) as u32, Relaxed),
             None => {

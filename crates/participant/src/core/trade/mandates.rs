@@ -28,8 +28,8 @@ use crate::core::{Step, Topic};
 use crate::notice::tag_of_share;
 use crate::state::change_log::{self, Changeable};
 use crate::state::schema::{
-    BUDGETS, Budget, Direction, Draw, LAST_MANDATE_CHANGE, LocalTrade, MANDATE_CHANGES, MandateKey,
-    PendingRequest, UNTOLD_REVOCATIONS,
+    BUDGETS, Budget, Direction, Draw, LAST_MANDATE_CHANGE, LocalTrade, MANDATE_CHANGES, MANDATES,
+    MandateKey, PendingRequest, UNTOLD_REVOCATIONS,
 };
 use crate::state::small_map::SmallMap;
 use crate::{Context, Notice, freeze};
@@ -72,8 +72,8 @@ impl Step<'_> {
         for Revocation { grantee, instruments } in revoke {
             for instrument in instruments {
                 let key = (grantor.clone(), grantee.clone(), instrument.clone());
-                if self.funds.cache.mandates.get(&self.db, &key)?.is_some() {
-                    self.funds.cache.mandates.set(&mut self.db, &key, None);
+                if self.funds.mandates.get(&self.db, &key)?.is_some() {
+                    self.funds.mandates.set(&mut self.db, &key, None);
                     self.owe_revocation(key);
                 }
             }
@@ -117,7 +117,7 @@ impl Step<'_> {
         new: MandateTerms,
         now: Offset,
     ) -> Result<bool, StoreError> {
-        let old = self.funds.cache.mandates.get(&self.db, key)?;
+        let old = self.funds.mandates.get(&self.db, key)?;
         if !self.context.is_live() {
             return self.needed_fresh_budget(key, old, new);
         }
@@ -131,13 +131,7 @@ impl Step<'_> {
     pub(crate) fn clear_ended_counts(&mut self, now: Offset) -> Result<(), StoreError> {
         let budgets: Vec<_> = BUDGETS.with_prefix(&self.db, &()).collect::<Result<_, _>>()?;
         for (key, _) in budgets {
-            if self
-                .funds
-                .cache
-                .mandates
-                .get(&self.db, &key)?
-                .is_some_and(|it| it.total_limit.is_none())
-            {
+            if self.funds.mandates.get(&self.db, &key)?.is_some_and(|it| it.total_limit.is_none()) {
                 BUDGETS.put(&mut self.db, &key, &Budget { since: now, ..Budget::default() });
             }
         }
@@ -187,7 +181,7 @@ impl Step<'_> {
                     let subject = Changeable::mandate(grantor, grantee, instrument);
                     freeze::note_given(&mut self.db, subject, now);
                 }
-                self.funds.cache.mandates.set(&mut self.db, &key, terms);
+                self.funds.mandates.set(&mut self.db, &key, terms);
                 let untold = (recipient, key);
                 if recipient != self.context.me()
                     && UNTOLD_REVOCATIONS.get(&self.db, &untold)?.is_some()
@@ -208,7 +202,11 @@ impl Step<'_> {
     ) -> Result<Vec<Draw>, CheckError> {
         let (mut draws, mut is_contended) = (Vec::new(), false);
         for (key, rights, sums) in asked(trade, self.context) {
-            let terms = self.funds.cache.mandates.get(&self.db, &key)?;
+            // A helper must keep to the rows.
+            let terms = match self.postponed {
+                Some(_) => MANDATES.get(&self.db, &key)?,
+                None => self.funds.mandates.get(&self.db, &key)?,
+            };
             let is_frozen = freeze::has_mandate(&self.db, self.context, &key)?;
             let terms = terms.filter(|it| !is_frozen && it.cover(rights, sums[0].max(sums[1]), at));
             let Some(total_limit) = terms.ok_or(Reason::NoMandate)?.total_limit else { continue };

@@ -7,6 +7,7 @@
 //! effect together or not at all, so no balance ever counts on a credit that may still abort.
 
 use ledger::{Account, Instrument, Leg, LotLabel, Party, Posting};
+use seal::Authority;
 
 use crate::Context;
 use crate::state::schema::{LocalTrade, Needs, Resource};
@@ -40,6 +41,50 @@ impl Movement<'_> {
         let gain = self.received().saturating_sub(sum(&self.sends));
         names.chain((gain > 0).then(|| (Resource::Room(account.clone()), gain)))
     }
+}
+
+/// A [`Movement`] as mere sums, which a helper can work out for the core.
+pub struct Posted {
+    pub account: Account,
+    pub paid: u128,
+    pub credited: u128,
+    pub has_lots: bool,
+}
+
+pub fn postings(trades: &[LocalTrade], context: &Context) -> Vec<Posted> {
+    let posted = |(account, it): (Account, Movement)| {
+        let has_lots = it.sends.iter().chain(&it.receives).any(|(_, leg)| leg.lot.is_some());
+        Posted { account, paid: it.paid(), credited: it.credited(), has_lots }
+    };
+    movements(trades, context).into_iter().map(posted).collect()
+}
+
+/// What a receiver on another node needs for a trade under mandates, with all that its account receives.
+pub struct NeedElsewhere {
+    pub resource: Resource,
+    pub need: u128,
+    pub received: u128,
+}
+
+pub fn needs_elsewhere(trade: &LocalTrade, context: &Context) -> Vec<NeedElsewhere> {
+    let (trades, mut needs) = (std::slice::from_ref(trade), Vec::new());
+    let has_any =
+        |leg: &Leg| !context.hosts(&leg.receiver) && context.stores(&leg.receiver, &leg.instrument);
+    if trade.authority != Authority::Mandates || !trade.legs().any(has_any) {
+        return needs;
+    }
+    for (account, movement) in movements(trades, context) {
+        if !context.hosts(&account.owner) {
+            let received = movement.received();
+            let of_account = movement.receivers_needs(&account);
+            needs.extend(of_account.map(|(resource, need)| NeedElsewhere {
+                resource,
+                need,
+                received,
+            }));
+        }
+    }
+    needs
 }
 
 fn sum<'a>(legs: impl IntoIterator<Item = &'a (u8, &'a Leg)>) -> u128 {

@@ -1,6 +1,7 @@
 //! The requests in flight, by their timestamps and by when time alone will change them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use ledger::{Offset, TradeKey};
 
@@ -8,8 +9,8 @@ use crate::state::schema::PendingRequest;
 
 #[derive(Default)]
 pub struct PendingRequests {
-    /// Boxed, or each landing would move its neighbours, at nearly a kilobyte each.
-    by_request: BTreeMap<Offset, Box<PendingRequest>>,
+    /// The bookkeeper shares each until it has written it.
+    by_request: BTreeMap<Offset, Arc<PendingRequest>>,
     alarms: BTreeSet<(Offset, Offset)>,
     /// Those that have changed since their votes were last handed to the link.
     unsent: BTreeSet<Offset>,
@@ -17,14 +18,14 @@ pub struct PendingRequests {
 }
 
 impl PendingRequests {
-    pub fn insert(&mut self, pending: Box<PendingRequest>) {
+    pub fn insert(&mut self, pending: Arc<PendingRequest>) {
         self.alarms.insert(pending.alarm());
         self.unsent.insert(pending.requested_at);
         self.held_by_batches.extend(pending.held().iter().map(|it| it.key.clone()));
         self.by_request.insert(pending.requested_at, pending);
     }
 
-    pub fn remove(&mut self, requested_at: Offset) -> Box<PendingRequest> {
+    pub fn remove(&mut self, requested_at: Offset) -> Arc<PendingRequest> {
         let pending = self.by_request.remove(&requested_at).expect("the caller has just seen it");
         self.alarms.remove(&pending.alarm());
         self.unsent.remove(&requested_at);
@@ -35,12 +36,12 @@ impl PendingRequests {
     }
 
     pub fn get(&self, requested_at: Offset) -> Option<&PendingRequest> {
-        self.by_request.get(&requested_at).map(Box::as_ref)
+        self.by_request.get(&requested_at).map(Arc::as_ref)
     }
 
     /// In the order of their timestamps.
     pub fn iter(&self) -> impl Iterator<Item = &PendingRequest> {
-        self.by_request.values().map(Box::as_ref)
+        self.by_request.values().map(Arc::as_ref)
     }
 
     pub fn is_held_by_batch(&self, key: &TradeKey) -> bool {

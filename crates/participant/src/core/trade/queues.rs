@@ -1,4 +1,4 @@
-//! For each resource, the pending requests that need some of it, in the order of their timestamps.
+//! For one resource, the pending requests that need some of it, in the order of their timestamps.
 //!
 //! **Invariant:** a pending request is *granted* a resource exactly when the committed supply covers its
 //! need and those of all before it. A commit takes as much from the queue as from the supply, so a
@@ -7,24 +7,17 @@
 //! A pending request that is not yet granted waits only for earlier ones, at every node alike. So there is
 //! no cycle of waits, as in Calvin.
 //!
-//! Needs and supplies count only up to their resource's [cap](Resource::capped). A need beyond that is
+//! Needs and supplies count only up to their resource's [cap](crate::state::schema::Resource::capped). A need beyond that is
 //! granted alone, and the caller must see for itself that the supply covers it.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
-use hashbrown::HashMap;
-use hashbrown::hash_map::EntryRef;
 use ledger::Offset;
 
-use crate::state::schema::Resource;
-
-/// Never iterated.
 #[derive(Default)]
-pub struct Queues(HashMap<Resource, Queue>);
-
-#[derive(Default)]
-struct Queue {
-    needs: BTreeMap<Offset, u128>,
+pub struct Queue {
+    /// Most leave near the front.
+    needs: VecDeque<(Offset, u128)>,
     /// The sum of the needs that are granted.
     granted: u128,
     /// The supply at the last look.
@@ -33,71 +26,75 @@ struct Queue {
     blocked_from: Option<Offset>,
 }
 
-impl Queues {
-    /// Pending requests join in the order of their timestamps. Returns whether this one is granted.
-    pub fn join(&mut self, resource: &Resource, pending: Offset, need: u128, supply: u128) -> bool {
-        let (need, supply) = (resource.capped(need), resource.capped(supply));
-        let queue = self.0.entry(resource.clone()).or_default();
-        queue.needs.insert(pending, need);
-        if queue.blocked_from.is_none() && queue.granted + need <= supply {
-            queue.granted += need;
+impl Queue {
+    pub const EMPTY: Self =
+        Self { needs: VecDeque::new(), granted: 0, supply: 0, blocked_from: None };
+
+    /// Returns whether it is granted.
+    pub fn join(&mut self, pending: Offset, need: u128, supply: u128) -> bool {
+        assert!(
+            self.needs.back().is_none_or(|(last, _)| *last < pending),
+            "requests join in order"
+        );
+        self.needs.push_back((pending, need));
+        if self.blocked_from.is_none() && self.granted + need <= supply {
+            self.granted += need;
         } else {
-            queue.blocked_from.get_or_insert(pending);
+            self.blocked_from.get_or_insert(pending);
         }
-        queue.supply = supply;
-        queue.blocked_from.is_none()
+        self.supply = supply;
+        self.blocked_from.is_none()
     }
 
-    /// Returns whether any pending request is waiting. Those move up at the next [`Queues::review`].
-    pub fn leave(&mut self, resource: &Resource, pending: Offset) -> bool {
-        let EntryRef::Occupied(mut entry) = self.0.entry_ref(resource) else {
-            unreachable!("a flight leaves only what it has joined");
-        };
-        let queue = entry.get_mut();
-        let need = queue.needs.remove(&pending).expect("a flight leaves only once");
-        if queue.blocked_from.is_none_or(|blocked| pending < blocked) {
-            queue.granted -= need;
+    pub fn leave(&mut self, pending: Offset) {
+        let is_first = self.needs.front().is_some_and(|(first, _)| *first == pending);
+        let left = self.needs.remove(if is_first { 0 } else { self.place_of(pending) });
+        let (_, need) = left.filter(|it| it.0 == pending).expect("a request leaves only once");
+        if self.is_granted(pending) {
+            self.granted -= need;
         }
-        if queue.needs.is_empty() {
-            entry.remove();
-            return false;
+        if self.needs.is_empty() {
+            self.blocked_from = None;
+            self.needs.shrink_to(4);
         }
-        queue.blocked_from.is_some()
     }
 
-    pub fn is_granted(&self, resource: &Resource, pending: Offset) -> bool {
-        self.blocked_from(resource).is_none_or(|blocked| pending < blocked)
+    pub fn is_empty(&self) -> bool {
+        self.needs.is_empty()
+    }
+
+    pub fn is_granted(&self, pending: Offset) -> bool {
+        self.blocked_from.is_none_or(|blocked| pending < blocked)
     }
 
     /// The sum of the needs that are granted.
-    pub fn granted(&self, resource: &Resource) -> u128 {
-        self.0.get(resource).map_or(0, |queue| queue.granted)
+    pub fn granted(&self) -> u128 {
+        self.granted
     }
 
     /// Each pending request with its need, whether or not that is granted.
-    pub fn needs(&self, resource: &Resource) -> impl Iterator<Item = (Offset, u128)> {
-        self.0.get(resource).into_iter().flat_map(|it| &it.needs).map(|(at, need)| (*at, *need))
+    pub fn needs(&self) -> impl Iterator<Item = (Offset, u128)> {
+        self.needs.iter().copied()
     }
 
-    pub fn has_waiters(&self, resource: &Resource) -> bool {
-        self.blocked_from(resource).is_some()
+    pub fn has_waiters(&self) -> bool {
+        self.blocked_from.is_some()
     }
 
     /// Grants what `supply` now covers. Returns the pending requests that are newly granted
     /// and those that `supply` could not cover even alone. Only a supply that has fallen costs a look
     /// at every waiter, so a long queue of pending requests that abort drains in linear time.
-    pub fn review(&mut self, resource: &Resource, supply: u128) -> Vec<Offset> {
-        let (mut moved, supply) = (Vec::new(), resource.capped(supply));
-        let Some(queue) = self.0.get_mut(resource) else { return moved };
-        let has_fallen = supply < std::mem::replace(&mut queue.supply, supply);
-        let Some(first_waiter) = queue.blocked_from.take() else { return moved };
-        for (pending, need) in queue.needs.range(first_waiter..) {
-            if queue.blocked_from.is_none() && queue.granted + need <= supply {
-                queue.granted += need;
+    pub fn review(&mut self, supply: u128) -> Vec<Offset> {
+        let mut moved = Vec::new();
+        let has_fallen = supply < std::mem::replace(&mut self.supply, supply);
+        let Some(first_waiter) = self.blocked_from.take() else { return moved };
+        for (pending, need) in self.needs.range(self.place_of(first_waiter)..) {
+            if self.blocked_from.is_none() && self.granted + need <= supply {
+                self.granted += need;
                 moved.push(*pending);
                 continue;
             }
-            queue.blocked_from.get_or_insert(*pending);
+            self.blocked_from.get_or_insert(*pending);
             if !has_fallen {
                 break;
             } else if *need > supply {
@@ -107,7 +104,7 @@ impl Queues {
         moved
     }
 
-    fn blocked_from(&self, resource: &Resource) -> Option<Offset> {
-        self.0.get(resource)?.blocked_from
+    fn place_of(&self, pending: Offset) -> usize {
+        self.needs.partition_point(|(at, _)| *at < pending)
     }
 }

@@ -9,34 +9,29 @@
 //! says it instead, once it has found that the senders can pay. A pending request on which the node abstains at once
 //! still joins the queues, or the wait of a later trade would show whether it fits.
 
+use std::sync::Arc;
+
 use commit::Reason;
 use ledger::{Account, MandateTerms, Offset, Party, Right};
-use seal::Authority;
 use store::{Read, StoreError};
 
 use crate::core::Step;
+use crate::core::trade::bookkeeper::Entry;
+use crate::core::trade::books::Books;
 use crate::core::trade::confirm::CheckError;
-use crate::core::trade::needs::movements;
+use crate::core::trade::needs::NeedElsewhere;
 use crate::core::trade::pending_requests::PendingRequests;
-use crate::core::trade::queues::Queues;
-use crate::state::cache::Cache;
-use crate::state::schema::{
-    LocalTrade, LocalVerdict, Needs, PENDING_REQUESTS, PendingRequest, Resource,
-};
+use crate::state::schema::{LocalTrade, LocalVerdict, Needs, PendingRequest, Resource};
 
 /// The queues are a function of the pending requests and of committed state.
-pub fn queue_up(
-    pending_requests: &PendingRequests,
-    db: &dyn Read,
-    cache: &mut Cache,
-) -> Result<Queues, StoreError> {
-    let mut queues = Queues::default();
+pub fn queue_up(pending_requests: &PendingRequests, db: &dyn Read) -> Result<Books, StoreError> {
+    let mut books = Books::default();
     for pending in pending_requests.iter() {
         for (resource, need) in pending.needs.iter() {
-            queues.join(resource, pending.requested_at, *need, resource.supply(db, cache)?);
+            books.join(db, resource, pending.requested_at, *need)?;
         }
     }
-    Ok(queues)
+    Ok(books)
 }
 
 impl Step<'_> {
@@ -44,23 +39,21 @@ impl Step<'_> {
     pub(crate) fn reserve(
         &mut self,
         pending: Offset,
-        trade: Option<&LocalTrade>,
+        trade: Option<(&LocalTrade, &[NeedElsewhere])>,
         needs: &Needs,
     ) -> Result<LocalVerdict, CheckError> {
-        let (mut supplies, mut abstains) = (Vec::new(), false);
+        let mut abstains = false;
         for (resource, need) in needs.iter() {
-            let supply = resource.supply(&self.db, &mut self.funds.cache)?;
-            if *need > supply && !trade.is_some_and(|it| resource.is_confidential(it, self.context))
-            {
+            let is_short = *need > self.funds.books.supply(&self.db, resource)?;
+            if is_short && !trade.is_some_and(|it| resource.is_confidential(it.0, self.context)) {
                 return Err(resource.shortage().into());
             }
-            abstains |= *need > supply;
-            supplies.push(supply);
+            abstains |= is_short;
         }
         trade.map_or(Ok(()), |it| self.check_receivers_elsewhere(it, pending))?;
         let mut has_all = true;
-        for ((resource, need), supply) in needs.iter().zip(supplies) {
-            has_all &= self.funds.queues.join(resource, pending, *need, supply);
+        for (resource, need) in needs.iter() {
+            has_all &= self.funds.books.join(&self.db, resource, pending, *need)?;
         }
         Ok(match (abstains, has_all) {
             (true, _) => LocalVerdict::Abstained,
@@ -73,22 +66,15 @@ impl Step<'_> {
     /// does that, and says nothing unless the receiver's mandate covers the trade.
     fn check_receivers_elsewhere(
         &mut self,
-        trade: &LocalTrade,
+        (trade, needs): (&LocalTrade, &[NeedElsewhere]),
         at: Offset,
     ) -> Result<(), CheckError> {
-        if trade.authority != Authority::Mandates {
-            return Ok(());
-        }
-        for (account, movement) in movements(std::slice::from_ref(trade), self.context) {
-            if self.context.hosts(&account.owner) {
-                continue;
-            }
-            for (resource, need) in movement.receivers_needs(&account) {
-                if need > resource.supply(&self.db, &mut self.funds.cache)?
-                    && self.may_give(&trade.key.submitter, &account, movement.received(), at)?
-                {
-                    return Err(resource.shortage().into());
-                }
+        for NeedElsewhere { resource, need, received } in needs {
+            if *need > self.funds.books.supply(&self.db, resource)?
+                && let Some(account) = resource.account()
+                && self.may_give(&trade.key.submitter, account, *received, at)?
+            {
+                return Err(resource.shortage().into());
             }
         }
         Ok(())
@@ -106,22 +92,22 @@ impl Step<'_> {
             terms.cover(Right::Receive.into(), sum, at)
                 && terms.total_limit.is_none_or(|total| sum <= total.into())
         };
-        Ok(giver == owner || self.funds.cache.mandates.get(&self.db, &key)?.is_some_and(covers))
+        Ok(giver == owner || self.funds.mandates.get(&self.db, &key)?.is_some_and(covers))
     }
 
     /// For a pending request that has waited as long as it may.
-    pub(crate) fn stop_waiting(&mut self, requested_at: Offset) {
+    pub(crate) fn stop_waiting(&mut self, requested_at: Offset) -> Result<(), StoreError> {
         let pending =
             self.funds.pending_requests.get(requested_at).expect("the caller has just seen it");
         let is_unspoken = |(resource, _): &(Resource, u128)| {
-            self.funds.queues.is_granted(resource, requested_at)
+            self.funds.books.queue(resource).is_granted(requested_at)
                 || self.is_confidential(pending, resource)
         };
         let local_verdict = match pending.needs.iter().all(is_unspoken) {
             true => LocalVerdict::Abstained,
             false => LocalVerdict::Rejected(Reason::Contended),
         };
-        self.change_local_verdict(requested_at, local_verdict);
+        self.change_local_verdict(requested_at, local_verdict)
     }
 
     /// The local verdict of a waiting pending request for which there is no longer enough of a resource.
@@ -143,10 +129,10 @@ impl Step<'_> {
     }
 
     /// Takes a pending request out of its queues, which are then due a [`Step::review`].
-    pub(crate) fn unreserve(&mut self, pending: &mut PendingRequest) {
-        for (resource, _) in std::mem::take(&mut pending.needs) {
-            if self.funds.queues.leave(&resource, pending.requested_at) {
-                self.changed.insert(resource);
+    pub(crate) fn unreserve(&mut self, pending: &PendingRequest) {
+        for (resource, _) in pending.needs.iter() {
+            if self.funds.books.leave(resource, pending.requested_at) {
+                self.changed.insert(resource.clone());
             }
         }
     }
@@ -154,11 +140,11 @@ impl Step<'_> {
     /// Looks again at whoever waits for a resource whose queue or supply has changed.
     pub(crate) fn review(&mut self) -> Result<(), StoreError> {
         while let Some(resource) = self.changed.pop_first() {
-            if !self.funds.queues.has_waiters(&resource) {
+            if !self.funds.books.queue(&resource).has_waiters() {
                 continue;
             }
-            let supply = resource.supply(&self.db, &mut self.funds.cache)?;
-            for waiter in self.funds.queues.review(&resource, supply) {
+            let supply = self.funds.books.supply(&self.db, &resource)?;
+            for waiter in self.funds.books.review(&resource, supply) {
                 let pending = self
                     .funds
                     .pending_requests
@@ -166,9 +152,9 @@ impl Step<'_> {
                     .filter(|it| it.local_verdict == LocalVerdict::Waiting);
                 let Some(PendingRequest { needs, .. }) = pending else { continue };
                 if needs.iter().any(|(it, need)| *it == resource && *need > supply) {
-                    self.change_local_verdict(waiter, self.refusal(waiter, &resource));
+                    self.change_local_verdict(waiter, self.refusal(waiter, &resource))?;
                 } else if self.has_all(waiter, needs) {
-                    self.change_local_verdict(waiter, LocalVerdict::Approved);
+                    self.change_local_verdict(waiter, LocalVerdict::Approved)?;
                 }
             }
         }
@@ -178,8 +164,7 @@ impl Step<'_> {
     /// After a commit that took what it had not reserved, any grant may be gone. So the queues are made afresh,
     /// as they are at a start. An approval cannot be taken back, and its pending request keeps its place.
     pub(crate) fn requeue(&mut self) -> Result<(), StoreError> {
-        let funds = &mut *self.funds;
-        funds.queues = queue_up(&funds.pending_requests, &self.db, &mut funds.cache)?;
+        self.funds.books = queue_up(&self.funds.pending_requests, &self.db)?;
         for requested_at in
             Vec::from_iter(self.funds.pending_requests.iter().map(|it| it.requested_at))
         {
@@ -188,7 +173,7 @@ impl Step<'_> {
             let (verdict, needs, mut shortage) =
                 (pending.local_verdict, pending.needs.clone(), None);
             for (resource, need) in needs.iter() {
-                if *need > resource.supply(&self.db, &mut self.funds.cache)? {
+                if *need > self.funds.books.supply(&self.db, resource)? {
                     shortage.get_or_insert(self.refusal(requested_at, resource));
                 }
             }
@@ -198,7 +183,7 @@ impl Step<'_> {
                 (LocalVerdict::Approved, _, false) => LocalVerdict::Overtaken,
                 _ => continue,
             };
-            self.change_local_verdict(requested_at, local_verdict);
+            self.change_local_verdict(requested_at, local_verdict)?;
         }
         Ok(())
     }
@@ -207,8 +192,8 @@ impl Step<'_> {
         &mut self,
         requested_at: Offset,
         local_verdict: LocalVerdict,
-    ) {
-        let mut pending = self.funds.pending_requests.remove(requested_at);
+    ) -> Result<(), StoreError> {
+        let mut pending = Arc::unwrap_or_clone(self.funds.pending_requests.remove(requested_at));
         let is_same_vote = pending.local_verdict.has_approved() && local_verdict.has_approved();
         assert!(
             pending.local_verdict == LocalVerdict::Waiting || is_same_vote,
@@ -216,13 +201,22 @@ impl Step<'_> {
         );
         pending.local_verdict = local_verdict;
         if !local_verdict.has_approved() {
-            self.unreserve(&mut pending);
+            self.unreserve(&pending);
+            pending.needs = Needs::default();
         }
-        PENDING_REQUESTS.put(&mut self.db, &pending.requested_at, &pending);
-        self.funds.pending_requests.insert(pending);
+        self.keep_pending(pending.into(), Entry::Revised)
+    }
+
+    pub(crate) fn keep_pending(
+        &mut self,
+        pending: Arc<PendingRequest>,
+        entry: fn(Arc<PendingRequest>) -> Entry,
+    ) -> Result<(), StoreError> {
+        self.funds.pending_requests.insert(pending.clone());
+        self.book(entry(pending))
     }
 
     fn has_all(&self, pending: Offset, needs: &Needs) -> bool {
-        needs.iter().all(|(resource, _)| self.funds.queues.is_granted(resource, pending))
+        needs.iter().all(|(resource, _)| self.funds.books.queue(resource).is_granted(pending))
     }
 }

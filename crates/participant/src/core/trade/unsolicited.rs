@@ -57,7 +57,7 @@ impl Step<'_> {
         for account in trade.legs().filter_map(|leg| leg.account(Posting::Debit)) {
             if !self.context.hosts(&account.owner)
                 && self.context.stores(&account.owner, &account.instrument)
-                && self.funds.cache.holdings.get(&self.db, &account)?.is_none()
+                && !self.funds.books.open(&self.db, &account)?.exists
             {
                 return Ok(true);
             }

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
 use crate::Context;
-use crate::state::cache::Cache;
 use crate::state::schema::{HOLDINGS, Holding, LOT_LABELS, LOTS, LocalTrade};
 use crate::state::small_map::SmallMap;
 
@@ -33,13 +32,9 @@ pub enum Resource {
 pub type Needs = SmallMap<Resource, u128>;
 
 impl Resource {
-    pub fn supply(&self, db: &dyn Read, cache: &mut Cache) -> Result<u128, StoreError> {
-        self.supply_given(db, |account| cache.holdings.get(db, account))
-    }
-
-    /// It is for a reader without the core's cache.
+    /// It is for a reader without the core's books.
     pub fn stored_supply(&self, db: &dyn Read) -> Result<u128, StoreError> {
-        self.supply_given(db, |account| HOLDINGS.get(db, account))
+        self.supply_given(db, |account| HOLDINGS.get_early(db, account))
     }
 
     /// Whether there is at `least` so much. Unlike a busy account's balance, that seldom changes.
@@ -51,7 +46,7 @@ impl Resource {
         }
     }
 
-    fn supply_given(
+    pub(crate) fn supply_given(
         &self,
         db: &dyn Read,
         holding: impl FnOnce(&Account) -> Result<Option<Holding>, StoreError>,

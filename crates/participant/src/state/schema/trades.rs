@@ -1,6 +1,5 @@
 //! The rows of a trade that the node has met. Each party's update is in `updates.rs`.
 
-use commit::SealedVerdict;
 use commit::codec::encode;
 use envelope::Signature;
 use ledger::{Leg, Offset, Outcome, Party};
@@ -89,11 +88,10 @@ impl Proof {
         authority: Authority,
         tree: &TreeProof,
         batch: Option<BatchPlace>,
-        verdict: &SealedVerdict,
+        (requested_at, signature): (Offset, Signature),
     ) -> Self {
         let TreeProof { expires_at, header_salt, leg_salts, blinding, sides } = tree.clone();
-        let expires_after_us = expires_at.0.wrapping_sub(verdict.requested_at.0);
-        let signature = verdict.signature;
+        let expires_after_us = expires_at.0.wrapping_sub(requested_at.0);
         Self {
             authority,
             expires_after_us,
