@@ -21,13 +21,8 @@ The machines' traffic went through tunnels that used their own cores, with an MT
 
 **A wait.** An instructed trade needs three commits in turn: the notices, the request and the verdict. Take 10 ms for a crossing between sites, and 1.5 ms for a sync, as measured.
 
-| who learns of a commit, and when | crossings | with syncs and the client's trip |
-| --- | --- | --- |
-| today: from the leader, with the counterparty's sending twin in another site | 12 | 127 ms |
-| the same, with that twin in the leader's site | 10 | 107 ms |
-| **the least:** a far site's two replicas and the leader's two are a majority, so that site can know after one crossing | 7 | **77 ms** |
-
-A sealed trade has no notices, so it needs 8 crossings today, and 5 at the least, or 55 ms. A delivery waits for its receipt's commit, and then needs a request and a verdict of its own.
+A far site's two replicas and the leader's two are a majority, so that site knows of a commit after one crossing, and the leader's own after two. The whole trade then needs 7 crossings, which is **77 ms** with the syncs and the client's trip.
+A sealed trade has no notices, so it needs 5, or 55 ms. A delivery waits for its receipt's commit, and then needs a request and a verdict of its own.
 
 **A rate.** The studies put the counterparty's unavoidable work at 23 µs a trade, of which 1 is serial, so one machine of eight cores could do over 300,000 a second.
 The leader must send two copies of 2,750 bytes a trade, which is 110 MB/s at the target, and it was seen to send 115. So the hardware allows the target, and the leader's link is the first true limit.
@@ -38,7 +33,7 @@ Waits are of fundable trades, in ms, as the typical one and the slowest 1%. A ph
 
 | load | goodput | wait | the limit | until the verdict | to the first party | to the last | what the machines did | why the last were last |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| the peak, 4,000/s | 3,912 | 98, 178 | 55, or 77 if instructed | 46, 115 | 37, 50 | 11, 32 | **They waited for crossings.** Each was idle for 44 to 99% of its time | Two thirds fell due in one second, and most of the slowest were last at one machine |
+| the peak, 4,000/s | 3,912 | 98, 178 | 55, or 77 if instructed | 46, 115 | 37, 50 | 11, 32 | **They waited for each other.** Each was idle for 44 to 99% of its time | Two thirds fell due in one second, and most of the slowest were last at one machine |
 | counterparty, 4,000/s | 3,924 | 127, 183 | 77 | 79, 124 | 37, 51 | 11, 31 | The same. The counterparty's decider was 13% busy | Most were due in the first second or at a top of the swing, and were last at the counterparty |
 | counterparty, 8,000/s | 7,852 | 161, 253 | 77 | 104, 172 | 42, 59 | 11, 44 | The decider was 41% busy, and 85% at the top of the swing | More work: those due at the tops queued at the counterparty |
 | **counterparty, 20,000/s** | **9,558** | 857, infinite | 77 | 253, 1,183 | 43, 67 | 86, 357 | **One thread computed, and all else waited for it.** Both twins' deciders were 78% busy, and 90% at most. 44% of the trades were turned away | More work: 323 of the slowest 324 that committed were last at the counterparty |
@@ -75,11 +70,15 @@ CPU, µs for each trade offered: other participants 487, ccp 410, sequencer 198,
 ## What follows from it
 
 1. **Give the counterparty's decider less to do.** It takes 71 µs for each commit, so it is full near 14,000 a second, and the target's swing reaches 30,000. Its whole node takes 400 µs, or 12 cores at that rate.
-2. **Change how sites learn of a commit.** At light load the median is the 12 crossings and nothing else, and 5 of them are not needed. The leader was in one site, and the twin that did most in another.
+2. **Find the 50 ms that are not distance.** At light load the median is 127 ms against a limit of 77. The log alone, under `wheel`, takes 87, so about 40 are spent in nodes, clients and tunnels.
 3. **Send fewer segments at the leader.** It handles 113,000 a second at 4,000 trades and 179,000 at the most, so they follow members and wake-ups, and not trades. Its tunnel is 71% busy, and is the next to fill.
 4. **Refuse less.** At 20,000 the decider committed 11,000 a second and still idled for a fifth of the time.
 
 We had expected the leader to give out first, as it did for format 5. It did not.
+
+**We first read the 127 ms as 12 crossings,** which is what a trade would take if every site heard of each commit from the leader, and which fitted to the millisecond. It was chance: `consensus/shortcut.rs` had long spared the five.
+Raising the round trip on one machine from 40 to 140 ms raised the median from 280 to 604 ms, which is 6.5 crossings. A slope tests such a count, and one point cannot.
+The ledger's time also trails the wall's by about a crossing, so about 10 ms of the phase "to the first party" belong to the one before it.
 
 ## A site is cut off
 
