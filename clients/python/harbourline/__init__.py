@@ -17,6 +17,8 @@ from .client import Client
 from .messages import (
     Access,
     Account,
+    AccountChange,
+    AccountStatus,
     Allegement,
     AllUpdatesBatch,
     Announcement,
@@ -54,6 +56,8 @@ from .registry import Instrument, Member, Party, Registry
 __all__ = [
     "Access",
     "Account",
+    "AccountChange",
+    "AccountStatus",
     "AllUpdatesBatch",
     "Allegement",
     "Announcement",

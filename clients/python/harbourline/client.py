@@ -9,7 +9,7 @@ from base64 import b64encode
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
 from dataclasses import asdict
-from datetime import timedelta
+from datetime import date, timedelta
 from os import PathLike
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -17,6 +17,9 @@ from typing import Any, Self, TypeVar
 from .dates import When, fields_of, start_of
 from .messages import (
     Access,
+    AccountChange,
+    AccountState,
+    AccountStatus,
     AllUpdatesBatch,
     Announcement,
     Balance,
@@ -71,6 +74,7 @@ CHANGES = {
     "/v1/amend-offer",
     "/v1/cancel-offer",
     "/v1/set-mandates",
+    "/v1/set-account",
 }
 # These say what the log holds under an id, and not what became of one try.
 ABOUT_EVERY_TRY = {
@@ -278,12 +282,19 @@ class Client:
         priority: Priority = "normal",
         netting: bool = False,
         note: str = "",
+        account: str = "",
+        counterparty_account: str = "",
+        common_id: str = "",
+        trade_date: date | None = None,
         wait: bool = False,
     ) -> Offer:
         """Offers to deliver or receive securities, and returns once that is in the log.
 
         It settles when the counterparty has offered the other side on the same terms. With `wait`,
         it returns only once the offer has ended. The same call is safe to repeat.
+
+        The two accounts hold the securities, and the cash moves between the main accounts. They,
+        `common_id` and `trade_date` must each be the same on both sides, or be left out on both.
         """
         request: Json = {
             "party": self.party,
@@ -298,7 +309,8 @@ class Client:
             "min_partial": min_partial,
             "note": note,
             "wait": wait,
-            **_given(netting=netting),
+            **_given(netting=netting, account=account, counterparty_account=counterparty_account),
+            **_given(common_id=common_id, trade_date=trade_date and trade_date.isoformat()),
         }
         request |= self._controls(settle_from, hold, priority)
         return parse(Offer, self.call("/v1/make-offer", **request, **self._deadline(settle_by)))
@@ -412,9 +424,12 @@ class Client:
         exactly: int | None = None,
         as_issuer: bool = False,
         with_emptied: bool = False,
+        account: str = "",
+        all_accounts: bool = False,
     ) -> list[Balance]:
-        """With `as_issuer`, these are everybody's holdings of what this party issues."""
+        """Of the main account by default. With `as_issuer`, everybody's holdings of what this party issues."""
         request = _given(instrument=instrument, as_issuer=as_issuer, with_emptied=with_emptied)
+        request |= _given(account=account, all_accounts=all_accounts)
         answer = self.call("/v1/balances", party=self.party, at=self._moment(at_least, exactly), **request)
         return parse(list[Balance], answer["balances"])
 
@@ -425,10 +440,12 @@ class Client:
         at_least: int = 0,
         exactly: int | None = None,
         as_issuer: bool = False,
+        account: str = "",
+        all_accounts: bool = False,
     ) -> Iterator[Contract]:
         """All are as of one offset, however many pages they take."""
         request = {"instrument": instrument, "as_issuer": as_issuer, "at": self._moment(at_least, exactly)}
-        for page in self._pages("/v1/contracts", request):
+        for page in self._pages("/v1/contracts", request | _given(account=account, all_accounts=all_accounts)):
             yield from parse(list[Contract], page["contracts"])
 
     def reconciliation_report(self) -> ReconciliationReport:
@@ -439,6 +456,36 @@ class Client:
         """Only the comparisons of `reconciliation_report`, which may not cover every holding."""
         answer = self.call("/v1/reconciliation", party=self.party)
         return parse(list[Comparison], answer["comparisons"])
+
+    def set_account(self, account: str, state: AccountState, *, instrument: str = "", as_of: int | None = None) -> int:
+        """Opens, freezes or closes an account, by its full name. Returns the offset after which that holds.
+
+        With `instrument`, its issuer freezes or opens what anybody's account holds of it. An opening
+        raises `ID_CONFLICT` if the account has been frozen or closed after `as_of`, by default the present.
+        """
+        if as_of is None:
+            as_of = self._offset_before_change(counts_with_holds=False) if state == "open" else 0
+        request = {"party": self.party, "account": account, "state": f"STATE_{state.upper()}", "instrument": instrument}
+        return int(self.call("/v1/set-account", **request, change_id=uuid.uuid4().hex, as_of=as_of)["offset"])
+
+    def accounts(self, *, as_issuer: bool = False, at_least: int = 0) -> Iterator[AccountStatus]:
+        """This party's accounts or, with `as_issuer`, those in which it has frozen one of its instruments."""
+        for page in self._pages("/v1/accounts", {"as_issuer": as_issuer, "min_offset": max(at_least, self._seen)}):
+            yield from parse(list[AccountStatus], page["accounts"])
+
+    def instruments_frozen_by_resumption(self) -> list[str]:
+        """Those that this party issues, and of which a resumed log has frozen all holdings until it opens `*`."""
+        answer = self.call("/v1/accounts", party=self.party, as_issuer=True, page_size=1, min_offset=self._seen)
+        return parse(list[str], answer["instruments_frozen_by_resumption"])
+
+    def account_changes(self, after: int = 0) -> Iterator[AccountChange]:
+        """Every change of this party's accounts, and every freeze that it has made as an issuer, oldest first."""
+        while True:
+            page = self.call("/v1/account-changes", party=self.party, after=after, min_offset=self._seen)
+            if not page["changes"]:
+                return
+            yield from parse(list[AccountChange], page["changes"])
+            after = int(page["offset"])
 
     def grant(
         self,
@@ -484,7 +531,7 @@ class Client:
         return parse(list[Mandate], self.call("/v1/mandates", as_issuer=True, **request)["mandates"])
 
     def follow(
-        self, after: int, *, instructions: bool = False, offers: bool = False
+        self, after: int, *, instructions: bool = False, offers: bool = False, accounts: bool = False
     ) -> Generator[UpdateBatch, None, None]:
         """Every update after an offset, once and in order, through any outage.
 
@@ -493,15 +540,16 @@ class Client:
 
         With `instructions`, batches also have each change of state of this party's instructions.
         With `offers`, they have each change of its offers, and of those alleged against it.
+        With `accounts`, they have what `account_changes` lists.
         """
-        wanted = _given(party=self.party, instructions=instructions, offers=offers)
+        wanted = _given(party=self.party, instructions=instructions, offers=offers, accounts=accounts)
         return self._follow("/v1/updates/stream", UpdateBatch, wanted, after)
 
     def follow_all(
-        self, after: int, *, instructions: bool = False, offers: bool = False
+        self, after: int, *, instructions: bool = False, offers: bool = False, accounts: bool = False
     ) -> Generator[AllUpdatesBatch, None, None]:
         """The same for all of the node's parties that the token may read, on one stream."""
-        wanted = _given(instructions=instructions, offers=offers)
+        wanted = _given(instructions=instructions, offers=offers, accounts=accounts)
         return self._follow("/v1/all-updates/stream", AllUpdatesBatch, wanted, after)
 
     def _follow(

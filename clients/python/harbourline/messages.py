@@ -17,6 +17,7 @@ Status = Literal["unknown", "pending", "committed", "aborted", "refused"]
 Right = Literal["receive", "send", "issue", "redeem"]
 Direction = Literal["deliver", "receive"]
 Priority = Literal["high", "normal", "low"]
+AccountState = Literal["open", "frozen", "closed"]
 T = TypeVar("T")
 
 
@@ -45,6 +46,8 @@ class Problem(Exception):
 
 @dataclass(frozen=True)
 class Leg:
+    """Each end is a party, for its main account, or `PARTY/SUB`."""
+
     sender: str
     receiver: str
     instrument: str
@@ -221,6 +224,8 @@ class Obstacle:
     instrument: str
     text: str
     until: int = 0
+    # With the kind "frozen": this account of the party's own is frozen or closed.
+    account: str = ""
 
 
 InstructionState = Literal[
@@ -297,6 +302,28 @@ class Offer:
     note: str = ""
     settle_date: str = ""
     settle_by_date: str = ""
+    account: str = ""
+    counterparty_account: str = ""
+    common_id: str = ""
+    trade_date: str = ""
+
+
+@dataclass(frozen=True)
+class AccountStatus:
+    account: str
+    state: AccountState
+    frozen_instruments: list[str]
+    frozen_by_resumption: bool
+
+
+@dataclass(frozen=True)
+class AccountChange:
+    """It has an `instrument` if that instrument's issuer has made it."""
+
+    offset: int
+    account: str
+    state: AccountState
+    instrument: str
 
 
 @dataclass(frozen=True)
@@ -316,6 +343,7 @@ class UpdateBatch:
     offset: int
     instructions: list[InstructionChange]
     offers: list[Offer] = field(default_factory=list)
+    account_changes: list[AccountChange] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -365,6 +393,7 @@ class InstructionStatus:
     net_funding: bool = False
     settle_date: str = ""
     settle_by_date: str = ""
+    offer_reference: str = ""
 
 
 @dataclass(frozen=True)

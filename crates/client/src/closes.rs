@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
-use ledger::{Instrument, Offset, Outcome, Party, Problem};
+use ledger::{Account, Offset, Outcome, Problem};
 
 use crate::{Client, Holdings, ReadAt};
 
@@ -26,24 +26,22 @@ impl Client {
         Ok((offset, is_in_doubt))
     }
 
-    /// What the party held of each instrument at that time, lots included.
+    /// What the party's own accounts held at that time, lots included.
     pub async fn balances_at(
         &self,
-        party: &Party,
-        instrument: Option<&Instrument>,
+        holdings: Holdings,
         time: Offset,
-    ) -> Result<BTreeMap<Instrument, u128>, Problem> {
+    ) -> Result<BTreeMap<Account, u128>, Problem> {
         let (mut reached, is_in_doubt) = self.last_shared(time).await?;
-        let holdings = Holdings { instrument: instrument.cloned(), ..Holdings::of(party) };
-        let mut pages = self.balance_pages(&holdings.at(ReadAt::Exactly(reached)));
-        let mut balances = BTreeMap::new();
+        let holdings = Holdings { as_issuer: false, ..holdings.at(ReadAt::Exactly(reached)) };
+        let (mut pages, mut balances) = (self.balance_pages(&holdings), BTreeMap::new());
         while let Some(page) = pages.try_next().await? {
             for it in page.value {
-                balances
-                    .insert(it.instrument, u128::from(it.amount) + u128::from(it.amount_in_lots));
+                let units = u128::from(it.amount) + u128::from(it.amount_in_lots);
+                balances.insert(Account::named(it.owner, it.instrument), units);
             }
         }
-        let mut batches = self.follow(party, reached);
+        let mut batches = self.follow(&holdings.party, reached);
         while is_in_doubt && reached < time {
             let batch = batches.try_next().await?.expect("the stream ends only with a problem");
             reached = batch.offset;
@@ -51,19 +49,17 @@ impl Client {
                 .updates
                 .iter()
                 .filter(|it| it.offset <= time && it.outcome == Outcome::Committed);
-            for leg in commits
-                .flat_map(|it| &it.legs)
-                .filter(|it| instrument.is_none_or(|only| *only == it.instrument))
-            {
-                for (is_credit, _) in leg.postings_of(party) {
+            for leg in commits.flat_map(|it| &it.legs) {
+                for (is_credit, name, _) in leg.postings_of(&holdings.party) {
                     // A debit may come before the credit that funds it.
                     let units = i128::from(leg.amount.get()) * if is_credit { 1 } else { -1 };
-                    let balance = balances.entry(leg.instrument.clone()).or_default();
+                    let account = Account::named(name, leg.instrument.clone());
+                    let balance = balances.entry(account).or_default();
                     *balance = u128::wrapping_add_signed(*balance, units);
                 }
             }
         }
-        balances.retain(|_, units| *units > 0);
+        balances.retain(|account, units| *units > 0 && holdings.include(account));
         Ok(balances)
     }
 }

@@ -33,6 +33,8 @@ pub struct UpdateBatch {
     pub instructions: Vec<InstructionChange>,
     /// In offset order. Only [`Client::follow_offers`] and [`Client::follow_everything`] have any.
     pub offers: Vec<OfferStatus>,
+    /// In offset order. Only [`Client::follow_everything`] has any.
+    pub account_changes: Vec<ledger::AccountChange>,
     /// Every update up to and including here has now been delivered. Resume from this.
     pub offset: Offset,
 }
@@ -54,6 +56,8 @@ pub struct Subscription {
     pub instructions: bool,
     /// Every change of their offers, and of those alleged against them.
     pub offers: bool,
+    /// Every change of their accounts' states, and the freezes that they make as issuers.
+    pub accounts: bool,
 }
 
 impl Client {
@@ -107,17 +111,24 @@ impl Client {
         self.stream(party, after, v1::FollowUpdatesRequest { offers: true, ..Default::default() })
     }
 
-    /// All that [`follow_instructions`](Self::follow_instructions) and [`follow_offers`](Self::follow_offers) give.
+    /// All that [`follow_instructions`](Self::follow_instructions) and [`follow_offers`](Self::follow_offers) give,
+    /// and the [changes of accounts](Self::account_changes).
     pub fn follow_everything(
         &self,
         party: &Party,
         after: Offset,
     ) -> BoxStream<'static, Result<UpdateBatch, Problem>> {
-        let (allegements, instructions, offers) = (true, true, true);
+        let [allegements, instructions, offers, accounts] = [true; 4];
         self.stream(
             party,
             after,
-            v1::FollowUpdatesRequest { allegements, instructions, offers, ..Default::default() },
+            v1::FollowUpdatesRequest {
+                allegements,
+                instructions,
+                offers,
+                accounts,
+                ..Default::default()
+            },
         )
     }
 
@@ -138,9 +149,14 @@ impl Client {
         after: Offset,
         wanted: Subscription,
     ) -> BoxStream<'static, Result<AllUpdatesBatch, Problem>> {
-        let Subscription { allegements, instructions, offers } = wanted;
-        let request =
-            v1::FollowAllUpdatesRequest { after: after.0, allegements, instructions, offers };
+        let Subscription { allegements, instructions, offers, accounts } = wanted;
+        let request = v1::FollowAllUpdatesRequest {
+            after: after.0,
+            allegements,
+            instructions,
+            offers,
+            accounts,
+        };
         self.keep_following(request, after)
     }
 
@@ -195,6 +211,7 @@ impl Follow for v1::FollowUpdatesRequest {
             allegements: try_convert_all(batch.allegements)?,
             instructions: try_convert_all(batch.instructions)?,
             offers: try_convert_all(batch.offers)?,
+            account_changes: try_convert_all(batch.account_changes)?,
             offset: Offset(batch.offset),
         };
         Ok((batch.offset, batch))

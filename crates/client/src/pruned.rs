@@ -45,18 +45,29 @@ impl Client {
         replica: usize,
         party: Option<&Party>,
         Offset(after): Offset,
-        Subscription { allegements, instructions, offers }: Subscription,
+        Subscription { allegements, instructions, offers, accounts }: Subscription,
     ) -> Option<Problem> {
         let mut stub = self.shared.replicas[replica].connection().await.ok()?.stub();
         match party.map(Party::to_string) {
             Some(party) => {
-                let request =
-                    v1::FollowUpdatesRequest { party, after, allegements, instructions, offers };
+                let request = v1::FollowUpdatesRequest {
+                    party,
+                    after,
+                    allegements,
+                    instructions,
+                    offers,
+                    accounts,
+                };
                 first_refusal(stub.follow_updates(self.authorized(request)).await).await
             }
             None => {
-                let request =
-                    v1::FollowAllUpdatesRequest { after, allegements, instructions, offers };
+                let request = v1::FollowAllUpdatesRequest {
+                    after,
+                    allegements,
+                    instructions,
+                    offers,
+                    accounts,
+                };
                 first_refusal(stub.follow_all_updates(self.authorized(request)).await).await
             }
         }

@@ -74,6 +74,12 @@ impl Accounts {
 }
 
 impl Holdings {
+    /// Whether this account of the party's is among them.
+    pub fn include(&self, account: &ledger::Account) -> bool {
+        self.instrument.as_ref().is_none_or(|it| *it == account.instrument)
+            && self.accounts.include(&account.name())
+    }
+
     pub fn of(party: &Party) -> Self {
         let (party, accounts) = (party.clone(), Accounts::Main);
         Self { party, instrument: None, as_issuer: false, accounts, at: ReadAt::Latest }

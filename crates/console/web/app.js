@@ -3,6 +3,7 @@
 import { useHistory, useLag } from "./feed.js";
 import { FIRST_PAGE } from "./directory.js";
 import * as format from "./format.js";
+import { Accounts } from "./pages/accounts.js";
 import { Holdings } from "./pages/holdings.js";
 import { Instruct } from "./pages/instruct.js";
 import { Instructions } from "./pages/instructions.js";
@@ -21,6 +22,7 @@ import { useEffect, useRef, useState } from "./vendor/hooks.js";
 const PAGES = [
   { path: "", title: "Overview", Page: Overview },
   { path: "holdings", title: "Holdings", Page: Holdings },
+  { path: "accounts", title: "Accounts", Page: Accounts },
   { path: "offers", title: "Offers", Page: Offers, Detail: OfferPage },
   {
     path: "trades",

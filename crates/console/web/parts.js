@@ -1,5 +1,6 @@
 // What all pages are made of. Whatever goes into `html` as a value becomes text, and never markup.
 
+import { partiesOf } from "./accounts.js";
 import { sleep } from "./api.js";
 import { quantity } from "./directory.js";
 import * as format from "./format.js";
@@ -192,19 +193,21 @@ export const Leg = ({ leg }) => html`
   </div>
 `;
 
+/** A leg's sign for the party, and its ends but for the party's main account. */
+function inBrief(leg, party) {
+  const { kind, sender, receiver } = leg;
+  const [sends, receives] = partiesOf(leg).map((it) => it === party);
+  if (kind === "KIND_ISSUE" && sends) return ["", `issued to ${receiver}`];
+  if (kind === "KIND_REDEEM" && receives && !sends) return ["", `redeemed from ${sender}`];
+  if (sends === receives && kind !== "KIND_REDEEM" || !sends && !receives) return ["", `${sender} → ${receiver}`];
+  if (sends) return ["−", `to ${receiver}${sender === party ? "" : `, out of ${sender}`}`];
+  return ["+", `from ${sender}${receiver === party ? "" : `, into ${receiver}`}`];
+}
+
 /** Legs in brief, as they affect one party. */
 export function Movements({ legs, party }) {
   const line = (leg) => {
-    const [sign, whom] =
-      leg.kind === "KIND_ISSUE" && leg.sender === party
-        ? ["", `issued to ${leg.receiver}`]
-        : leg.sender === party
-          ? ["−", `to ${leg.receiver}`]
-          : leg.receiver === party
-            ? leg.kind === "KIND_REDEEM"
-              ? ["", `redeemed from ${leg.sender}`]
-              : ["+", `from ${leg.sender}`]
-            : ["", `${leg.sender} → ${leg.receiver}`];
+    const [sign, whom] = inBrief(leg, party);
     return html`
       <div>
         <${Quantity} leg=${leg} sign=${sign} />${" "}

@@ -65,6 +65,10 @@
  * @property {string} reference
  * @property {string} direction
  * @property {string} counterparty
+ * @property {string} account
+ * @property {string} counterparty_account
+ * @property {string} common_id
+ * @property {string} trade_date
  * @property {string} instrument
  * @property {string} quantity
  * @property {string} currency

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error as _;
 use std::time::{Duration, Instant};
 
-use ledger::{Balance, Offset, Party};
+use ledger::{AccountChange, Balance, Offset, Party};
 use serde_json::{Value, json};
 use tokio_postgres::IsolationLevel::ReadCommitted;
 use tokio_postgres::Transaction;
@@ -16,23 +16,40 @@ use tokio_postgres::types::{ToSql, Type};
 
 use crate::FeedError;
 use crate::connection::Connection;
-use crate::rows::Rows;
+use crate::rows::{Rows, account_row};
 
 /// The number in `schema.sql`.
 const SCHEMA_VERSION: i32 = 1;
 /// It keeps two feeds from creating the tables, or from taking a party on, at once.
 const LOCK: &str = "SELECT pg_advisory_xact_lock(hashtext('harbourline feed'))";
 /// The tables that grow with the party's history.
-const HISTORY: [&str; 7] =
-    ["trades", "legs", "receipts", "instruction_changes", "offer_changes", "movements", "gaps"];
+const HISTORY: [&str; 8] = [
+    "trades",
+    "legs",
+    "receipts",
+    "instruction_changes",
+    "offer_changes",
+    "account_changes",
+    "movements",
+    "gaps",
+];
 /// The tables to which `schema.sql` gives a primary key.
 const KEYED: [&str; 7] =
     ["progress", "trades", "legs", "receipts", "instruction_changes", "movements", "balances"];
 /// These have one too, and are missing from what an earlier release has made.
-const KEYED_LATER: [&str; 3] = ["offer_changes", "offer_progress", "shared_feeds"];
+const KEYED_LATER: [&str; 4] =
+    ["offer_changes", "offer_progress", "shared_feeds", "account_changes"];
 const BATCHES_NEED: &str = "a netting batch needs harbourline.trades.trade_number in the primary keys (drop any \
     foreign key or view of yours that depends on those, and run the feed once as the owner of the tables)";
 const MEND_GAPS_EVERY: Duration = Duration::from_secs(3);
+
+/// What a node still knows of a party's time that it has pruned.
+pub struct Remains {
+    pub party: Party,
+    /// What it owned or had issued at the end.
+    pub balances: Vec<Balance>,
+    pub account_changes: Vec<AccountChange>,
+}
 
 pub struct Database {
     connection: Connection,
@@ -179,19 +196,26 @@ impl Database {
     pub async fn skip(
         &mut self,
         (after, offset): (Offset, Offset),
-        balances: Vec<(Party, Vec<Balance>)>,
+        remains: Vec<Remains>,
     ) -> Result<(), FeedError> {
-        let parties = Vec::from_iter(balances.iter().map(|(party, _)| party.clone()));
-        let balances = Value::from_iter(balances.iter().flat_map(|(party, balances)| {
-            balances.iter().map(|it| json!(it)).map(|mut row| {
-                row["party"] = party.as_str().into();
-                row
-            })
-        }));
+        let parties = Vec::from_iter(remains.iter().map(|it| it.party.clone()));
+        let rows = |of: fn(&Remains) -> Vec<Value>| {
+            Value::from_iter(remains.iter().flat_map(|it| {
+                of(it).into_iter().map(|mut row| {
+                    row["party"] = it.party.as_str().into();
+                    row
+                })
+            }))
+        };
+        let balances = rows(|it| it.balances.iter().map(|it| json!(it)).collect());
+        let changes = rows(|it| it.account_changes.iter().map(account_row).collect());
         self.move_to(offset, &parties, async |transaction, parties| {
             let gap = "INSERT INTO gaps SELECT unnest($1), $2, $3";
             let (start, end) = (column(after), column(offset));
             transaction.execute_typed(gap, &[texts(&parties), bigint(&start), bigint(&end)]).await?;
+            let insert = "INSERT INTO account_changes
+                SELECT * FROM json_populate_recordset(NULL::account_changes, $1) ON CONFLICT DO NOTHING";
+            transaction.execute_typed(insert, &[(&changes, Type::JSON)]).await?;
             let differences = "
                 INSERT INTO movements
                 SELECT party, $2, owner, instrument,
@@ -360,7 +384,14 @@ async fn prepare_tables(
         ("version", include_str!("schema.sql")),
         ("offer_changes", include_str!("offers.sql")),
         ("shared_feeds", include_str!("shared_feeds.sql")),
-        ("offer_progress", include_str!("offer_progress.sql")),
+        (
+            "offer_progress",
+            concat!(include_str!("offer_progress.sql"), include_str!("latest_offers.sql")),
+        ),
+        (
+            "account_changes",
+            concat!(include_str!("accounts.sql"), include_str!("latest_offers.sql")),
+        ),
     ] {
         if !tables.contains(&table) {
             transaction.batch_execute(script).await.map_err(|it| cannot_create(table, it))?;

@@ -24,13 +24,15 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use client::{AllUpdatesBatch, Client, Holdings, Profile, ReadAt, Subscription, TradeQuery};
+use client::{
+    Accounts, AllUpdatesBatch, Client, Holdings, Profile, ReadAt, Subscription, TradeQuery,
+};
 use futures::{StreamExt, TryStreamExt, stream};
-use ledger::{Balance, Code, Offset, Outcome, Party, Problem, TradeKey, Update};
+use ledger::{Code, Offset, Outcome, Party, Problem, TradeKey, Update};
 use tokio::sync::mpsc;
 
 pub use crate::connection::DatabaseConfig;
-use crate::database::Database;
+use crate::database::{Database, Remains};
 use crate::patience::Patience;
 use crate::rows::Rows;
 
@@ -40,6 +42,8 @@ const CONCURRENT_BATCHES: usize = 16;
 const CONCURRENT_RECEIPTS: usize = 16;
 /// The most batches that wait for the database, and that go into one transaction.
 const QUEUED_BATCHES: usize = 256;
+const WANTED: Subscription =
+    Subscription { allegements: false, instructions: true, offers: true, accounts: true };
 
 #[derive(Debug, thiserror::Error)]
 pub enum FeedError {
@@ -131,11 +135,9 @@ impl Feed {
                 return Err(error);
             };
             if code == Code::HistoryPruned {
-                let wanted =
-                    Subscription { instructions: true, offers: true, ..Subscription::default() };
                 source
                     .client
-                    .check_all_have_pruned(source.party, database.offset(), wanted)
+                    .check_all_have_pruned(source.party, database.offset(), WANTED)
                     .await?;
             }
             match code {
@@ -241,8 +243,8 @@ impl Source<'_> {
                 return Err(FeedError::Refused(why));
             }
             Some(_) => {
-                let balances = self.balances(&older, offset).await?;
-                patience.wait_for(database.skip((Offset::ZERO, offset), balances)).await?;
+                let remains = self.remains(&older, (Offset::ZERO, offset)).await?;
+                patience.wait_for(database.skip((Offset::ZERO, offset), remains)).await?;
             }
             None => {}
         }
@@ -263,6 +265,7 @@ impl Source<'_> {
                 batch.updates.first().map(|it| it.offset),
                 batch.instructions.first().map(|it| it.offset),
                 batch.offers.first().map(|it| it.offset),
+                batch.account_changes.first().map(|it| it.offset),
             ];
             if offsets.into_iter().flatten().any(|it| it <= through) {
                 return Ok(true);
@@ -286,11 +289,7 @@ impl Source<'_> {
                     parties: vec![(party.clone(), it)],
                 })
                 .boxed(),
-            None => {
-                let wanted =
-                    Subscription { instructions: true, offers: true, ..Subscription::default() };
-                self.client.follow_all(database.offset(), wanted)
-            }
+            None => self.client.follow_all(database.offset(), WANTED),
         };
         let read = batches
             .map_ok(|batch| self.with_receipts(batch))
@@ -384,19 +383,26 @@ impl Source<'_> {
         }
     }
 
-    /// What each party owned or had issued at that offset.
-    async fn balances(
+    async fn remains(
         &self,
         parties: &BTreeSet<Party>,
-        at: Offset,
-    ) -> Result<Vec<(Party, Vec<Balance>)>, Problem> {
+        (after, at): (Offset, Offset),
+    ) -> Result<Vec<Remains>, Problem> {
         let of_party = async |party: &Party| {
             let [own, issued] =
-                [Holdings::of, Holdings::issued_by].map(|it| it(party).at(ReadAt::Exactly(at)));
+                [Holdings::of(party).in_accounts(Accounts::All), Holdings::issued_by(party)]
+                    .map(|it| it.at(ReadAt::Exactly(at)));
             let balances = |holdings| self.persist(move || self.client.balances(holdings));
             let (own, issued) = tokio::try_join!(balances(&own), balances(&issued))?;
-            let others = issued.value.into_iter().filter(|it| it.owner != *party);
-            Ok((party.clone(), own.value.into_iter().chain(others).collect()))
+            let others = issued.value.into_iter().filter(|it| it.owner.party != *party);
+            let (mut account_changes, mut reached) = (Vec::new(), after);
+            while reached < at {
+                let page = self.persist(|| self.client.account_changes(party, reached)).await?;
+                account_changes.extend(page.value.into_iter().filter(|it| it.offset <= at));
+                reached = page.offset;
+            }
+            let balances = own.value.into_iter().chain(others).collect();
+            Ok(Remains { party: party.clone(), balances, account_changes })
         };
         stream::iter(parties).map(&of_party).buffered(CONCURRENT_BATCHES).try_collect().await
     }
@@ -410,10 +416,10 @@ impl Source<'_> {
         (after, mut to): (Offset, Offset),
     ) -> Result<(), FeedError> {
         loop {
-            match self.balances(parties, to).await {
-                Ok(balances) => {
+            match self.remains(parties, (after, to)).await {
+                Ok(remains) => {
                     tracing::warn!(%after, %to, "skipping pruned history");
-                    return patience.wait_for(database.skip((after, to), balances)).await;
+                    return patience.wait_for(database.skip((after, to), remains)).await;
                 }
                 Err(Problem {
                     code: Code::HistoryPruned, earliest_offset: Some(later), ..

@@ -27,6 +27,11 @@ CREATE TABLE offer_changes (
     -- The trades that have settled it are this party's, and have these ids.
     submitter text NOT NULL,
     trade_ids text[] NOT NULL,
+    -- The full names of the accounts that hold the securities.
+    account text,
+    counterparty_account text,
+    common_id text,
+    trade_date date,
     PRIMARY KEY (party, ledger_offset, number)
 );
 CREATE INDEX ON offer_changes (party, reference, offer_number);

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use client::UpdateBatch;
 use ledger::{
-    AccountName, InstructionChange, InstructionState, Instrument, LegKind, Offset, Outcome,
-    Posting, Update,
+    AccountChange, AccountName, InstructionChange, InstructionState, Instrument, LegKind, Offset,
+    Outcome, Posting, Update,
 };
 use serde_json::{Value, json};
 
@@ -17,6 +17,7 @@ pub struct Rows {
     receipts: Vec<Value>,
     instruction_changes: Vec<Value>,
     offer_changes: Vec<Value>,
+    account_changes: Vec<Value>,
     movements: BTreeMap<(Offset, AccountName, Instrument), Movement>,
 }
 
@@ -38,6 +39,7 @@ impl Rows {
             self.instruction_changes.extend((1..).zip(changes).map(change_row));
         }
         self.offer_changes.extend(crate::offers::offer_rows(&batch.offers));
+        self.account_changes.extend(batch.account_changes.iter().map(account_row));
     }
 
     fn add_update(&mut self, trade_number: u32, update: &Update, receipt: Option<String>) {
@@ -104,10 +106,20 @@ impl Rows {
             ("receipts", self.receipts),
             ("instruction_changes", self.instruction_changes),
             ("offer_changes", self.offer_changes),
+            ("account_changes", self.account_changes),
             ("movements", movements.collect()),
         ];
         tables.into_iter().filter(|(_, rows)| !rows.is_empty())
     }
+}
+
+pub fn account_row(change: &AccountChange) -> Value {
+    json!({
+        "ledger_offset": change.offset.0,
+        "account": change.account,
+        "instrument": change.instrument,
+        "state": change.state.as_str(),
+    })
 }
 
 fn change_row((number, change): (u32, &InstructionChange)) -> Value {

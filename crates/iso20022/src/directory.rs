@@ -6,18 +6,24 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Instant;
 
 use client::{Client, NameQuery};
-use ledger::{Bic, Calendar, Code, Decimals, Instrument, InstrumentKind, Isin, Party, Problem};
+use ledger::{
+    AccountName, Bic, Calendar, Code, Decimals, Instrument, InstrumentKind, Isin, Party, Problem,
+    SubAccount,
+};
 use quick_cache::sync::Cache;
 
 use crate::read::{PartyId, QuantityForm, SecurityId};
 
 const CACHED_NAMES: usize = 16_384;
 
+/// A party, and one of its accounts.
 #[derive(Clone, Debug)]
 pub struct Holder {
     pub party: Party,
     pub bic: Option<Bic>,
-    pub account: String,
+    /// What messages call its main account.
+    number: String,
+    pub sub_account: Option<SubAccount>,
 }
 
 #[derive(Clone, Debug)]
@@ -29,20 +35,46 @@ pub struct Asset {
 }
 
 impl Holder {
-    /// The error says which of the ids is not this party's.
-    pub fn checked_against(self, ids: &[PartyId]) -> Result<Self, String> {
-        match ids.iter().find(|it| !self.is_named_by(it)) {
-            Some(other) => Err(format!("is {}, which does not have {other}", self.party)),
-            None => Ok(self),
-        }
+    pub fn name(&self) -> AccountName {
+        AccountName::new(&self.party, &self.sub_account)
     }
 
-    fn is_named_by(&self, id: &PartyId) -> bool {
-        match id {
-            PartyId::Bic(bic) => self.bic.is_some() && self.bic == bic.parse().ok(),
-            PartyId::Name(name) => name == self.party.as_str(),
-            PartyId::Account(id) => *id == self.account || id == self.party.as_str(),
+    /// What a message calls the account in a field of `most` characters. A full name that is too long loses its party.
+    pub fn account_id(&self, most: usize) -> String {
+        let Some(own_name) = &self.sub_account else { return self.number.clone() };
+        let full_name = self.name().to_string();
+        if full_name.len() <= most { full_name } else { own_name.to_string() }
+    }
+
+    /// With the account that the ids name. The error says which of them is not this party's.
+    pub fn checked_against(self, ids: &[PartyId]) -> Result<Self, String> {
+        let mut named = None;
+        for id in ids {
+            let is_own = match id {
+                PartyId::Bic(bic) => self.bic.is_some() && self.bic == bic.parse().ok(),
+                PartyId::Name(name) => name == self.party.as_str(),
+                PartyId::CashAccount(id) => self.account_named(id) == Some(None),
+                PartyId::Account(id) => match self.account_named(id) {
+                    Some(account) if *named.get_or_insert_with(|| account.clone()) != account => {
+                        return Err("has two different accounts in its SfkpgAcct fields".into());
+                    }
+                    account => account.is_some(),
+                },
+            };
+            if !is_own {
+                return Err(format!("is {}, which does not have {id}", self.party));
+            }
         }
+        Ok(Self { sub_account: named.flatten(), ..self })
+    }
+
+    /// `None` if the party can have no such account. Whether it has opened it, only its own node knows.
+    fn account_named(&self, id: &str) -> Option<Option<SubAccount>> {
+        if id == self.number || id == self.party.as_str() {
+            return Some(None);
+        }
+        let own_name = id.strip_prefix(self.party.as_str()).and_then(|it| it.strip_prefix('/'));
+        own_name.unwrap_or(id).parse().ok().map(Some)
     }
 }
 
@@ -144,22 +176,32 @@ impl Directory {
 
     /// The one party that all of these ids name, or else a sentence on why there is none.
     pub async fn holder_named(&self, ids: &[PartyId]) -> Result<Result<Holder, String>, Problem> {
-        let Some(surest) = ids.iter().min_by_key(|it| matches!(it, PartyId::Bic(_))) else {
-            return Ok(Err("needs an AnyBIC, a PrtryId or a SfkpgAcct".into()));
-        };
-        let key = match surest {
+        let mut by_sureness = Vec::from_iter(ids);
+        by_sureness.sort_by_key(|it| matches!(it, PartyId::Bic(_)));
+        let mut why = "needs an AnyBIC, a PrtryId or a SfkpgAcct".to_owned();
+        for id in by_sureness {
+            match &self.find(self.key_of(id)).await?.holders[..] {
+                [] => why = format!("is unknown: no party has {id}"),
+                [holder] => return Ok(holder.clone().checked_against(ids)),
+                _ => return Ok(Err(format!("needs a SfkpgAcct, since several parties have {id}"))),
+            }
+            // A sub-account's own name stands beside another id of its party.
+            if !matches!(id, PartyId::Account(_)) {
+                break;
+            }
+        }
+        Ok(Err(why))
+    }
+
+    fn key_of(&self, id: &PartyId) -> Option<Key> {
+        match id {
             PartyId::Bic(bic) => bic.parse().ok().map(Key::Bic),
             PartyId::Name(name) => name.parse().ok().map(Key::Party),
-            PartyId::Account(id) => {
+            PartyId::Account(id) | PartyId::CashAccount(id) => {
                 let owner = self.accounts.iter().find(|it| it.1 == id).map(|it| it.0.clone());
-                owner.or_else(|| id.parse().ok()).map(Key::Party)
+                owner.or_else(|| Some(id.parse::<AccountName>().ok()?.party)).map(Key::Party)
             }
-        };
-        Ok(match &self.find(key).await?.holders[..] {
-            [] => Err(format!("is unknown: no party has {surest}")),
-            [holder] => holder.clone().checked_against(ids),
-            _ => Err(format!("needs a SfkpgAcct, since several parties have {surest}")),
-        })
+        }
     }
 
     /// That a name is missing is never kept, since governance may have just added it.
@@ -188,7 +230,8 @@ impl Directory {
         let holders = found.parties.iter().map(|(party, _)| Holder {
             party: party.clone(),
             bic: found.details.bics.get(&party).cloned(),
-            account: self.accounts.get(&party).cloned().unwrap_or_else(|| party.to_string()),
+            number: self.accounts.get(&party).cloned().unwrap_or_else(|| party.to_string()),
+            sub_account: None,
         });
         let assets = found.instruments.iter().map(|(instrument, listing)| Asset {
             instrument: instrument.clone(),

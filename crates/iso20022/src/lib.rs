@@ -68,6 +68,8 @@ pub struct Gateway {
     pub bic: Option<Bic>,
     /// The number of each account that does not go by its party's name.
     pub accounts: BTreeMap<Party, String>,
+    /// Whether an instruction's `CmonId` and `TradDt` are terms that both sides must give alike.
+    pub matches_particulars: bool,
     /// For how long after its settlement date an instruction may settle.
     pub keep_open: Duration,
     /// For how long a file that is not whole may stay unchanged before it is refused.

@@ -8,11 +8,13 @@ use std::sync::Arc;
 
 use client::UpdateBatch;
 use ledger::{
-    Amount, Calendar, InstructionState, InstructionStatus, Instrument, InstrumentKind, Leg,
-    Obstacle, OfferDirection, OfferStatus, OfferTerms, Outcome, Party, Problem, TradeKey,
+    AccountName, Amount, Calendar, InstructionState, InstructionStatus, Instrument, InstrumentKind,
+    Leg, Obstacle, OfferDirection, OfferStatus, OfferTerms, Outcome, Particulars, Party, Problem,
+    TradeKey,
 };
 
 use crate::directory::Asset;
+use crate::requests::own_accounts;
 use crate::session::Session;
 use crate::write::offers::Described;
 use crate::write::statements::{NO_REFERENCE, Posting};
@@ -21,7 +23,8 @@ use crate::write::statements::{NO_REFERENCE, Posting};
 struct Movement<'a> {
     leg: &'a Leg,
     is_credit: bool,
-    counterparty: &'a Party,
+    account: AccountName,
+    counterparty: AccountName,
     asset: Asset,
 }
 
@@ -34,7 +37,7 @@ impl Movement<'_> {
     fn is_against(&self, other: &Self) -> bool {
         self.is_cash() != other.is_cash()
             && self.is_credit != other.is_credit
-            && self.counterparty == other.counterparty
+            && self.counterparty.party == other.counterparty.party
             && self.leg.sender != self.leg.receiver
     }
 }
@@ -61,9 +64,9 @@ impl Session {
     ) -> Result<Vec<Movement<'a>>, Problem> {
         let mut movements = Vec::new();
         for leg in legs {
-            for (is_credit, counterparty) in leg.postings_of(party) {
+            for (is_credit, account, counterparty) in leg.postings_of(party) {
                 let asset = self.asset(&leg.instrument).await?;
-                movements.push(Movement { leg, is_credit, counterparty, asset });
+                movements.push(Movement { leg, is_credit, account, counterparty, asset });
             }
         }
         Ok(movements)
@@ -88,16 +91,19 @@ impl Session {
             let price = movements.iter().find(|it| Some(&it.leg.instrument) == currency);
             let price = price.map(|it| (it.asset.clone(), it.leg.amount.get()));
             for (place, it) in movements.iter().enumerate() {
+                let of_move = || own_accounts::reference_of(party, &trade, it.leg);
                 postings.push(Posting {
+                    owner: self.holder_of(it.account.clone()).await?,
                     at: update.offset,
                     date: calendar.date_at(update.offset),
                     trade: trade.clone(),
                     place: place as u32,
-                    reference: offer.and_then(|it| it.reference.clone()),
+                    reference: offer.and_then(|it| it.reference.clone()).or_else(of_move),
+                    is_of_offer: offer.is_some(),
                     asset: it.asset.clone(),
                     units: it.leg.amount.get(),
                     is_credit: it.is_credit,
-                    counterparty: self.holder(it.counterparty).await?,
+                    counterparty: self.holder_of(it.counterparty.clone()).await?,
                     payment: price.clone().or_else(|| payment(&movements, place)),
                     is_settlement: offer.is_some()
                         || movements.iter().any(|other| other.is_against(it)),
@@ -158,11 +164,15 @@ fn as_offer(instruction: &InstructionStatus, movement: &Movement) -> OfferStatus
             } else {
                 OfferDirection::Deliver
             },
-            counterparty: movement.counterparty.clone(),
+            counterparty: movement.counterparty.party.clone(),
             instrument: movement.leg.instrument.clone(),
             quantity: movement.leg.amount,
             cash: None,
-            particulars: Default::default(),
+            particulars: Particulars {
+                account: movement.account.sub_account.clone(),
+                counterparty_account: movement.counterparty.sub_account.clone(),
+                ..Particulars::NONE
+            },
         },
         tolerance: 0,
         min_partial: None,

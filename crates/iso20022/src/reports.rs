@@ -266,21 +266,19 @@ impl Session {
         batch: UpdateBatch,
         calendar: &Arc<Calendar>,
     ) -> Result<(), Problem> {
-        let owner = self.holder(party).await?;
         let postings = self.postings(party, &batch, calendar).await?;
         for it in &postings {
             let is_cash = it.asset.kind == InstrumentKind::Cash;
             // An offer's securities are confirmed with its change.
-            if !is_cash && it.reference.is_some() {
+            if !is_cash && it.is_of_offer {
                 continue;
             }
             let (branch, TradeKey { submitter, id }) = (Branch::at(&self.keys, it.at), &it.trade);
             let kind = if is_cash { "cash" } else { "securities" };
             let subject = format_args!("{kind} {party} {submitter} {id} {}", branch.count());
             let id = branch.id(it.at, subject, it.place);
-            let document =
-                if is_cash { it.notification(&id, &owner) } else { it.confirmation(&owner) };
-            let mut message = Outgoing::new(id, Some(&owner), it.trade.id.as_str(), document);
+            let document = if is_cash { it.notification(&id) } else { it.confirmation() };
+            let mut message = Outgoing::new(id, Some(&it.owner), it.trade.id.as_str(), document);
             message.is_possible_duplicate = it.at <= self.state.place().doubted_through;
             news.notifications.push(message);
         }

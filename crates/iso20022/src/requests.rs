@@ -7,6 +7,7 @@
 
 mod changes;
 mod instruct;
+pub(crate) mod own_accounts;
 mod queue;
 
 use std::convert::Infallible;
@@ -80,7 +81,7 @@ impl From<Problem> for Stop {
         let code = match problem.code {
             Code::IdConflict => "REFE",
             Code::UnknownOffer => "NRGN",
-            Code::PermissionDenied | Code::WrongNode => "SAFE",
+            Code::PermissionDenied | Code::WrongNode | Code::UnknownAccount => "SAFE",
             Code::UnknownParty => "ICAG",
             Code::UnknownInstrument => "DSEC",
             Code::InvalidTime | Code::Expired => "DDAT",
@@ -212,6 +213,9 @@ impl Session {
             if !case.withholds() {
                 self.check_served(owner).await?;
             }
+            if owner.sub_account.is_some() && !matches!(request.action, Action::Instruct(_)) {
+                Box::pin(self.check_account(request, owner)).await?;
+            }
             match &request.action {
                 Action::Instruct(Ok(it)) => self.instruct(case, request, owner, it).await,
                 Action::Cancel(Ok(it)) => Box::pin(self.cancel(case, request, owner, it)).await,
@@ -248,6 +252,22 @@ impl Session {
         if self.serves(&owner.party).await? { Ok(()) } else { Err(Reason::new("SAFE", why).into()) }
     }
 
+    /// A request that names a sub-account must mean an instruction in that one.
+    async fn check_account(&self, request: &Request, owner: &Holder) -> Result<(), Stop> {
+        let offer = self.latest_through(&self.client.before_change(), request, owner).await;
+        if offer.is_ok_and(|it| it.terms.particulars.account == owner.sub_account) {
+            return Ok(());
+        }
+        // The main account may have had this number when it was instructed.
+        let names_it = |(party, earlier): &(Party, Vec<PartyId>)| {
+            let mut accounts = request.owner.iter().filter(|it| matches!(it, PartyId::Account(_)));
+            *party == owner.party && accounts.all(|it| earlier.contains(it))
+        };
+        let why = format!("No instruction with this TxId is in the account {}", owner.name());
+        let is_named = self.state.owners(&request.reference)?.iter().any(names_it);
+        if is_named { Ok(()) } else { Err(Reason::new("SAFE", why).into()) }
+    }
+
     async fn owner(&self, known: Option<Holder>, case: &Case) -> Result<Holder, Stop> {
         let request = &case.request;
         let find = async |directory: &Directory| match &known {
@@ -278,8 +298,15 @@ impl Session {
         let mut found = Vec::new();
         for (party, earlier) in self.state.owners(&request.reference)? {
             if known.as_ref().map_or(is_sure || earlier == request.owner, |it| it.party == party) {
-                let rest = request.owner.iter().filter(|it| !earlier.contains(it)).cloned();
-                found.extend(self.holder(&party).await?.checked_against(&Vec::from_iter(rest)));
+                let holder = self.holder(&party).await?;
+                let names_account = |it: &PartyId| {
+                    matches!(it, PartyId::Account(_))
+                        && holder.clone().checked_against(std::slice::from_ref(it)).is_ok()
+                };
+                let rest =
+                    request.owner.iter().filter(|it| !earlier.contains(it) || names_account(it));
+                let rest = Vec::from_iter(rest.cloned());
+                found.extend(holder.checked_against(&rest));
             }
         }
         Ok(found.pop().filter(|_| found.is_empty()))

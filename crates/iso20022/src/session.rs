@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use client::{Client, ConsortiumKeys, Holdings, Profile, ReadAt};
 use futures::TryStreamExt;
-use ledger::{Calendar, Code, OfferStatus, Offset, Party, Problem};
+use ledger::{AccountName, Calendar, Code, OfferStatus, Offset, Party, Problem};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -183,6 +183,12 @@ impl Session {
         self.persist(|| self.directory_as_read.holder(party)).await
     }
 
+    pub async fn holder_of(&self, account: AccountName) -> Result<Holder, Problem> {
+        let mut holder = self.holder(&account.party).await?;
+        holder.sub_account = account.sub_account;
+        Ok(holder)
+    }
+
     pub async fn asset(&self, instrument: &ledger::Instrument) -> Result<Asset, Problem> {
         self.persist(|| self.directory_as_read.asset(instrument)).await
     }
@@ -215,8 +221,8 @@ impl Session {
         let terms = &offer.terms;
         let opening = || calendar.date_opening_at(offer.controls.settle_from?);
         Ok(Described {
-            own: self.holder(&terms.party).await?,
-            other: self.holder(&terms.counterparty).await?,
+            own: self.holder_of(terms.account_name()).await?,
+            other: self.holder_of(terms.counterparty_account()).await?,
             security: self.asset(&terms.instrument).await?,
             currency: match terms.currency() {
                 Some(currency) => Some(self.asset(currency).await?),

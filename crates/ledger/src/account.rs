@@ -122,11 +122,16 @@ impl Leg {
         }
     }
 
-    /// A debit if the leg takes from the party's holdings, and then a credit if it adds to them. Each says
-    /// whether it is the credit, and names the leg's other party.
-    pub fn postings_of(&self, party: &Party) -> impl Iterator<Item = (bool, &Party)> + use<'_> {
-        let debit = self.account_of(party, Posting::Debit).map(|_| (false, &self.receiver));
-        let credit = self.account_of(party, Posting::Credit).map(|_| (true, &self.sender));
+    /// A debit if the leg takes from one of the party's accounts, and then a credit if it adds to one. Each says
+    /// whether it is the credit, and names that account and the leg's other end.
+    pub fn postings_of(
+        &self,
+        party: &Party,
+    ) -> impl Iterator<Item = (bool, AccountName, AccountName)> + use<> {
+        let [from, to] = Posting::BOTH.map(|it| self.account_name(it));
+        let debit =
+            self.account_of(party, Posting::Debit).map(|_| (false, from.clone(), to.clone()));
+        let credit = self.account_of(party, Posting::Credit).map(|_| (true, to, from));
         debit.into_iter().chain(credit)
     }
 }

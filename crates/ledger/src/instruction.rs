@@ -396,6 +396,8 @@ pub struct Obligation {
     pub instructed_legs: Vec<Leg>,
     /// If its cancellation repeats one from a history that was given up, the offset of that.
     pub first_cancelled_at: Option<Offset>,
+    /// That of the offer whose instruction it is.
+    pub offer_reference: Option<crate::Reference>,
 }
 
 impl Obligation {

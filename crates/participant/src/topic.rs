@@ -7,7 +7,7 @@ use ledger::{Party, Reference, TradeKey};
 pub enum Topic {
     Trade(TradeKey),
     Updates(Party),
-    /// The changes of this party's instructions and offers.
+    /// The changes of this party's instructions, offers and accounts.
     Instructions(Party),
     Offer(Party, Reference),
     /// Of this grantor.

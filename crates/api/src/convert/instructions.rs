@@ -125,6 +125,9 @@ impl From<InstructionStatus> for v1::InstructionStatus {
                 .map(|(since, from)| v1::DueDate { since: since.0, settle_from: from.0 })
                 .collect(),
             unmatched_until: status.obligation.unmatched_until.unwrap_or_default().0,
+            offer_reference: (status.obligation.offer_reference.as_ref())
+                .map(ToString::to_string)
+                .unwrap_or_default(),
             first_cancelled_at: status.obligation.first_cancelled_at.unwrap_or_default().0,
             instructed_legs: convert_all(status.obligation.instructed_legs),
             waiting_for: convert_all(status.waiting_for),
@@ -166,6 +169,7 @@ impl TryFrom<v1::InstructionStatus> for InstructionStatus {
                     .collect(),
                 unmatched_until: given_offset(status.unmatched_until),
                 first_cancelled_at: given_offset(status.first_cancelled_at),
+                offer_reference: status.offer_reference.parse().ok(),
                 instructed_legs: try_convert_all(status.instructed_legs)?,
             },
             controls,

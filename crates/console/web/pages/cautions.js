@@ -1,6 +1,7 @@
 // What a user must know before a deal is sent: that the deal may have been entered already, or that
 // the send may use up its id without settling. Neither can be undone.
 
+import { partiesOf, partyOf } from "../accounts.js";
 import * as format from "../format.js";
 import { link } from "../parts.js";
 import { contains, deliveryOf, duplicates, movement } from "./duplicates.js";
@@ -39,7 +40,7 @@ const exactly = (leg) =>
 function disagreements(party, draft, onFile) {
   /** @type {(it: Allegement) => boolean} */
   const agrees = ({ from, legs, omits_legs, names_sides, settle_by }) => {
-    const ours = draft.legs.filter((it) => [it.sender, it.receiver].includes(from));
+    const ours = draft.legs.filter((it) => partiesOf(it).includes(from));
     const hasLegs = ours.length === legs.length && contains(ours.map(exactly), legs.map(exactly));
     return (
       (omits_legs ? ours.length > 0 : hasLegs) &&
@@ -84,9 +85,9 @@ function omissions(party, { coordinator, sides, legs, namesSides, isCoordinated,
       "instruct, wait here or name it under Edit.";
     cautions.push({ text, waiver: `${format.list(sides)} are all of its sides` });
   }
-  if (new Set(legs.map((it) => it.sender === party)).size === 1 && !isInstructed && !namesSides) {
+  if (new Set(legs.map((it) => partyOf(it.sender) === party)).size === 1 && !isInstructed && !namesSides) {
     const text =
-      `So far ${party} only ${legs[0].sender === party ? "delivers" : "receives"}. If it has a leg ` +
+      `So far ${party} only ${partyOf(legs[0].sender) === party ? "delivers" : "receives"}. If it has a leg ` +
       "with a party that has yet to instruct, wait here or add it under Edit. None can be added later.";
     cautions.push({ text, waiver: "These are all of my legs" });
   }

@@ -1,5 +1,6 @@
 // The form for a new trade, or for this party's side of one that awaits it.
 
+import { partiesOf, partyOf } from "../accounts.js";
 import { unconfirmedSends } from "../api.js";
 import { FIRST_PAGE } from "../directory.js";
 import { AmountInput, CheckedInput, NameInput, digitsOf, typedAmount } from "../fields.js";
@@ -24,7 +25,7 @@ const WAYS = [
   ],
 ];
 
-const counterparty = (leg, party) => (leg.sender === party ? leg.receiver : leg.sender);
+const counterparty = (leg, party) => partyOf(partyOf(leg.sender) === party ? leg.receiver : leg.sender);
 
 const between = (party, other, isDelivery) =>
   isDelivery ? { sender: party, receiver: other } : { sender: other, receiver: party };
@@ -82,7 +83,7 @@ function completed(party, draft) {
   const typed = draft.legs.map((leg) => ({ ...leg, amount: digitsOf(leg.amount, leg.instrument) }));
   const legs = [...draft.givenLegs, ...typed];
   const sides = new Set([
-    ...legs.flatMap((leg) => [leg.sender, leg.receiver]),
+    ...legs.flatMap(partiesOf),
     ...draft.givenSides,
     ...(takesSides(party, draft) ? namesIn(draft.otherSides) : []),
   ]);

@@ -1,3 +1,4 @@
+import { partiesOf } from "../accounts.js";
 import { unconfirmedSends } from "../api.js";
 import * as format from "../format.js";
 import {
@@ -25,7 +26,7 @@ export const legsOf = (it) => (it.legs.length ? it.legs : standing(it).flatMap((
 /** The earliest settle-by time or expiry of the party and of those that it depends on, if there is one. */
 export function dueBy(instruction) {
   const { legs, sides, state } = instruction;
-  const named = [...sides, ...legs.flatMap((leg) => [leg.sender, leg.receiver])];
+  const named = [...sides, ...legs.flatMap(partiesOf)];
   const others = standing(instruction).filter(
     (it) => state === "STATE_ALLEGED" || named.includes(it.from),
   );

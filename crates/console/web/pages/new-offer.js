@@ -1,5 +1,6 @@
 // Entering an offer: a form, a review, and the send. An alleged offer fills in the terms that must match.
 
+import { faultOfAccount, fullName } from "../accounts.js";
 import { Problem, unconfirmedSends } from "../api.js";
 import { businessDay } from "../days.js";
 import { FIRST_PAGE, quantity } from "../directory.js";
@@ -36,6 +37,10 @@ function blankDraft(party, alleged) {
     ...{ quantity: "", cash_amount: "", priority: "PRIORITY_NORMAL", hold: false, netting: false },
     direction: alleged?.direction ?? "",
     counterparty: alleged?.counterparty ?? "",
+    account: alleged?.account ?? "",
+    counterparty_account: alleged?.counterparty_account ?? "",
+    common_id: alleged?.common_id ?? "",
+    trade_date: alleged?.trade_date ?? "",
     instrument: alleged?.instrument ?? "",
     currency: alleged ? alleged.currency || FREE : "",
     settle_from: alleged?.settle_from ?? "0",
@@ -75,6 +80,9 @@ function requestOf({ date, last_day, ...draft }, { calendar, now, alleged }) {
   return {
     ...draft,
     reference: draft.reference.trim(),
+    account: draft.account && fullName(draft.party, draft.account),
+    counterparty_account: draft.counterparty_account && fullName(draft.counterparty, draft.counterparty_account),
+    common_id: alleged?.common_id ?? draft.common_id.trim(),
     quantity: alleged?.quantity ?? digitsOf(draft.quantity, draft.instrument),
     currency: isFree ? "" : draft.currency,
     cash_amount: isFree ? "0" : (alleged?.cash_amount ?? digitsOf(draft.cash_amount, draft.currency)),
@@ -100,6 +108,9 @@ function Form({ api, background: { registry, calendar, alleged }, draft, onChang
     const fault = draft[name] && !businessDay(calendar, draft[name]) && "That is not a business day.";
     return html`<${CheckedInput} type="date" max="2999-12-31" ...${field(name)} fault=${fault} />`;
   };
+  /** @type {(name: "account" | "counterparty_account", owner: string) => unknown} */
+  const account = (name, owner) =>
+    html`<${CheckedInput} ...${field(name)} fault=${draft[name] && faultOfAccount(owner, draft[name])} />`;
   const parties = registry.parties.map((it) => it.name).filter((it) => it !== draft.party);
   const currencies = registry.instruments.filter(
     (it) => it.kind === "KIND_CASH" || it.name === alleged?.currency,
@@ -140,6 +151,13 @@ function Form({ api, background: { registry, calendar, alleged }, draft, onChang
             Cash amount <${AmountInput} ...${cash} ...${field("cash_amount")} required disabled=${isFree} />
           </label>
           ${!alleged && html`<label>Settlement date, or none for at once ${day("date")}</label>`}
+          <label>Your sub-account, optional ${account("account", draft.party)}</label>
+          <label>Their sub-account, optional ${account("counterparty_account", draft.counterparty)}</label>
+          <label>
+            Common id, optional
+            <${CheckedInput} ...${field("common_id")} fault=${[...draft.common_id].length > 35 && "It has up to 35 characters."} />
+          </label>
+          <label>Trade date, optional <input type="date" min="1971-01-01" max="2999-12-31" ...${field("trade_date")} /></label>
         </fieldset>
       <//>
       <${Card} title="Your own">

@@ -50,6 +50,7 @@ export function Terms({ offer, calendar }) {
     currency
       ? ["Tolerance", `${quantity(tolerance, currency)} ${currency}`]
       : ["Payment", "None: it is free of payment"],
+    ...[["Common id", offer.common_id], ["Trade date", offer.trade_date]].filter((it) => it[1]),
     ["Settles from", day(calendar, "opens_at", offer.settle_from, offer.settle_date)],
     ["Settles by", day(calendar, "closes_at", offer.settle_by, offer.settle_by_date)],
     ["In parts", min_partial === "0" ? "No" : `Of at least ${quantity(min_partial, offer.instrument)}`],
@@ -68,6 +69,8 @@ function NearMisses({ offer, calendar }) {
       const opening = businessDay(calendar, theirs)?.opens_at;
       return ["Settles from", opening ? day(calendar, "opens_at", opening, theirs) : theirs];
     }
+    if (field === "account") return ["Your account", theirs];
+    if (field === "counterparty_account") return ["Their account", theirs];
     if (field === "direction") return ["Direction", "The same as yours"];
     const unit = field === "quantity" ? offer.instrument : field === "cash_amount" && offer.currency;
     return [format.words(field), unit ? quantity(theirs, unit) : theirs || "None"];

@@ -1,5 +1,6 @@
 // A party's offers and those alleged against it, by reference, counterparty, state and date.
 
+import { fullName } from "../accounts.js";
 import { businessDay, dateAt, wholeDay } from "../days.js";
 import { quantity } from "../directory.js";
 import { CheckedInput } from "../fields.js";
@@ -21,19 +22,21 @@ import {
 import { useState } from "../vendor/hooks.js";
 
 /** @import { Api, BusinessDay, Offer, PageProps, Problem } from "../types.js" */
-/** @typedef {{reference?: string, counterparty?: string, state?: string, date?: string, page_token?: string}} Search */
+/** @typedef {{reference?: string, counterparty?: string, state?: string, date?: string, account?: string, page_token?: string}} Search */
 /** @typedef {{offers: Offer[], next_page_token?: string}} OfferPage */
 
 const OWN_OFFERS_SHOWN = 20;
 const STATES = ["ALLEGED", "UNMATCHED", "PENDING", "SETTLED", "FAILED", "CANCELLED", "EXPIRED"];
 
-/** @param {Pick<Offer, "party" | "direction" | "counterparty" | "instrument" | "quantity" | "currency" | "cash_amount">} offer */
+/** @param {Pick<Offer, "party" | "account" | "counterparty_account" | "direction" | "counterparty" | "instrument" | "quantity" | "currency" | "cash_amount">} offer */
 export function legsOf({ party, direction, counterparty, ...terms }) {
-  const [sender, receiver] =
-    direction === "DIRECTION_DELIVER" ? [party, counterparty] : [counterparty, party];
+  /** @type {(own: string, theirs: string) => {sender: string, receiver: string}} */
+  const delivery = (own, theirs) =>
+    direction === "DIRECTION_DELIVER" ? { sender: own, receiver: theirs } : { sender: theirs, receiver: own };
+  const accounts = delivery(terms.account || party, terms.counterparty_account || counterparty);
   return [
-    { sender, receiver, instrument: terms.instrument, amount: terms.quantity },
-    { sender: receiver, receiver: sender, instrument: terms.currency, amount: terms.cash_amount },
+    { ...accounts, instrument: terms.instrument, amount: terms.quantity },
+    { ...delivery(counterparty, party), instrument: terms.currency, amount: terms.cash_amount },
   ].filter((leg) => leg.instrument);
 }
 
@@ -84,7 +87,7 @@ export async function findAlleged(api, request, number, signal) {
  * @param {AbortSignal} signal
  * @returns {Promise<OfferPage>}
  */
-async function find(api, party, calendar, { reference, counterparty, state, date, page_token }, signal) {
+async function find(api, party, calendar, { reference, counterparty, state, date, account, page_token }, signal) {
   if (reference) return { offers: await withReference(api, party, reference, signal) };
   const day = date ? (businessDay(calendar, date) ?? wholeDay(date)) : undefined;
   // A date has the night before its opening.
@@ -99,7 +102,8 @@ async function find(api, party, calendar, { reference, counterparty, state, date
   for (;;) {
     const page = await api.call("offers", { ...request, page_token }, signal);
     page_token = page.next_page_token;
-    if (page.offers.length || !page_token) return page;
+    const offers = page.offers.filter((/** @type {Offer} */ it) => !account || (it.account || party) === fullName(party, account));
+    if (offers.length || !page_token) return { ...page, offers };
   }
 }
 
@@ -190,13 +194,14 @@ function SearchForm({ onSearch }) {
   const submit = (event) => {
     event.preventDefault();
     const form = new FormData(event.target);
-    const names = ["reference", "counterparty", "state", "date"];
+    const names = ["reference", "counterparty", "state", "date", "account"];
     onSearch(Object.fromEntries(names.map((name) => [name, form.get(name)])));
   };
   return html`
     <form class="fields" role="search" onSubmit=${submit}>
       <label>Reference <${CheckedInput} name="reference" /></label>
       <label>Counterparty <${CheckedInput} name="counterparty" /></label>
+      <label>Your account <${CheckedInput} name="account" /></label>
       <label>
         State
         <select name="state">

@@ -1,5 +1,6 @@
 // The review of a trade, and its send.
 
+import { partyOf } from "../accounts.js";
 import { Problem, leavesItOpen } from "../api.js";
 import { checkAmounts } from "../fields.js";
 import * as format from "../format.js";
@@ -96,7 +97,7 @@ export const Legs = ({ party, legs }) => html`
       (leg) => html`
         <li>
           <div class="leaf open">
-            <h3>${leg.sender === party ? "Deliver" : "Receive"}</h3>
+            <h3>${partyOf(leg.sender) === party ? "Deliver" : "Receive"}</h3>
             <${Leg} leg=${leg} />
           </div>
         </li>

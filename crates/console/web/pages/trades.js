@@ -16,11 +16,13 @@ import {
   usePolled,
 } from "../parts.js";
 import { useState } from "../vendor/hooks.js";
+import { AccountFilter } from "./accounts.js";
 import { waitingFor } from "./trade.js";
 
 const SLOW_US = 100_000;
 /** A node lists no more trades in flight than this. */
 const MOST_IN_FLIGHT = 50;
+const [SEARCHED_AT_ONCE, SEARCH_EVERY_MS] = [1000, 5000];
 
 const tradeKey = (it) => `${it.submitter} ${it.trade_id}`;
 
@@ -174,12 +176,33 @@ function Decided({ api, party, history }) {
   `;
 }
 
+/** The node lists a party's outcomes, and has no list for each account. So this looks through a page at a time. */
+function OfAccount({ api, party, account }) {
+  const [page_token, turnTo] = useState("");
+  const load = (signal) => api.call("updates", { party, page_token, page_size: SEARCHED_AT_ONCE }, signal);
+  const result = usePolled(load, [party, page_token], SEARCH_EVERY_MS);
+  const show = ({ updates, next_page_token }) => {
+    const own = updates.filter((it) => it.legs.some((leg) => [leg.sender, leg.receiver].includes(account)));
+    const searched = `${format.amount(own.length)} of ${format.count(updates.length, "trade")} of ${party} name it.`;
+    return html`
+      ${own.length > 0 && html`<${Outcomes} key=${page_token} party=${party} updates=${own} />`}
+      <footer class="actions">
+        <span class="quiet">${searched}</span>
+        ${next_page_token && html`<button onClick=${() => turnTo(next_page_token)}>Search older trades</button>`}
+      </footer>
+    `;
+  };
+  return html`<${Card} title="Decided in ${account}"><${Loaded} result=${result} what="trades">${show}<//><//>`;
+}
+
 export function Trades(props) {
+  const [account, choose] = useState("");
   return html`
     <${Heading} title="Trades" note="Only the legs that concern ${props.party}.">
       <${Find} />
+      <${AccountFilter} party=${props.party} chosen=${account} onChoose=${choose} />
     <//>
     <${InFlight} ...${props} />
-    <${Decided} ...${props} />
+    <${account ? OfAccount : Decided} key=${account} ...${props} account=${account} />
   `;
 }

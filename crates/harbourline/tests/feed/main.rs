@@ -1,6 +1,7 @@
 //! `harbourline feed`, against a cluster of real processes and a real PostgreSQL server.
 #![allow(clippy::unwrap_used)]
 
+mod accounts;
 mod connecting;
 mod postgres;
 mod recovering;

@@ -3,6 +3,7 @@
 //! Every message that a test's gateway sends is validated against the schemas in the folder `ISO20022_SCHEMAS`.
 #![allow(clippy::unwrap_used)]
 
+mod accounts;
 mod bank;
 mod calendar;
 mod decimals;

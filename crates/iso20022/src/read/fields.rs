@@ -14,7 +14,10 @@ pub enum PartyId {
     Bic(String),
     /// A proprietary id, which is the party's name in the directory.
     Name(String),
+    /// A party's name or number, which is its main account; a full name; or a sub-account's own name.
     Account(String),
+    /// It is always the main account.
+    CashAccount(String),
 }
 
 impl fmt::Display for PartyId {
@@ -22,7 +25,7 @@ impl fmt::Display for PartyId {
         match self {
             Self::Bic(it) => write!(f, "the BIC {it}"),
             Self::Name(it) => write!(f, "the PrtryId {it}"),
-            Self::Account(it) => write!(f, "the account {it}"),
+            Self::Account(it) | Self::CashAccount(it) => write!(f, "the account {it}"),
         }
     }
 }

@@ -29,7 +29,7 @@ pub struct Instruction {
     pub particulars: Particulars,
 }
 
-/// What a confirmation repeats of its instruction, and has no effect on the ledger.
+/// What a confirmation repeats of its instruction. The ledger matches the date and the id only under `--match`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Particulars {
     pub transaction_type: String,
@@ -52,7 +52,8 @@ pub(super) fn read(body: &Element) -> Result<Request, Reason> {
         _ => ("RcvgSttlmPties/Pty1", "DlvrgSttlmPties/Pty1"),
     };
     owner.extend(body.at(own_side).into_iter().flat_map(fields::party));
-    owner.extend(body.token("QtyAndAcctDtls/CshAcct/Prtry").map(|it| PartyId::Account(it.into())));
+    let cash_account = body.token("QtyAndAcctDtls/CshAcct/Prtry");
+    owner.extend(cash_account.map(|it| PartyId::CashAccount(it.into())));
     Ok(Request {
         reference,
         owner,

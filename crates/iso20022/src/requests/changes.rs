@@ -251,7 +251,7 @@ impl Session {
         self.latest_through(&self.client, request, owner).await
     }
 
-    async fn latest_through(
+    pub(super) async fn latest_through(
         &self,
         client: &Client,
         request: &Request,

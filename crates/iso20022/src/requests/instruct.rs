@@ -4,11 +4,11 @@ use api::v1::MakeOfferRequest;
 use client::{DEFAULT_LIFETIME, Wait};
 use ledger::{
     Amount, Code, Controls, InstrumentKind, Obstacle, Offer, OfferStatus, OfferTerms, Offset,
-    Problem,
+    Particulars, Problem,
 };
 use prost::Message;
 
-use super::{Case, Stop};
+use super::{Case, Stop, own_accounts};
 use crate::GatewayError;
 use crate::directory::{Asset, Holder};
 use crate::origin::Origin;
@@ -75,6 +75,9 @@ impl Session {
         instruction: &Instruction,
     ) -> Result<(), Stop> {
         let offer = match self.offer_of(request, owner, instruction).await {
+            Ok(offer) if own_accounts::is_move(&offer, instruction) => {
+                return Box::pin(self.move_between_accounts(case, owner, offer)).await;
+            }
             Ok(offer) => Ok(offer),
             Err(Stop::Rejected(reason)) => Err(reason),
             Err(failure) => return Err(failure),
@@ -328,8 +331,15 @@ impl Session {
             When::Undated => None,
         };
         let tolerance = cash.as_ref().map_or(0, |(currency, amount)| tolerance(currency, *amount));
+        let matched = Some(&given.particulars).filter(|_| self.gateway.matches_particulars);
+        let common_id = matched.and_then(|it| it.common_id.as_deref()).map(str::parse);
         let terms = OfferTerms {
-            particulars: Default::default(),
+            particulars: Particulars {
+                account: owner.sub_account.clone(),
+                counterparty_account: counterparty.sub_account,
+                common_id: common_id.transpose()?,
+                trade_date: matched.and_then(|it| it.trade_date.as_ref()?.parse().ok()),
+            },
             party: owner.party.clone(),
             direction: given.direction,
             counterparty: counterparty.party,

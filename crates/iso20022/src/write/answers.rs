@@ -32,6 +32,14 @@ pub fn rejection(reference: &str, reason: Reason) -> Document {
     status_advice(reference, |x| x.reasons("PrcgSts/Rjctd", &[reason]))
 }
 
+pub fn has_settled() -> Reason {
+    Reason::new("OTHR", "It has settled")
+}
+
+pub fn settled(reference: &str) -> Document {
+    status_advice(reference, |x| x.reasons("PrcgSts/AckdAccptd", &[has_settled()]))
+}
+
 /// The ledger has given up its history after that offset.
 pub fn retraction(reference: &str, after: Offset) -> Document {
     let why = format!(

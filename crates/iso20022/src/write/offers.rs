@@ -8,7 +8,7 @@ use ledger::{
 };
 
 use super::Document;
-use super::answers::{awaits_counterparty, status_advice};
+use super::answers::{awaits_counterparty, has_settled, status_advice};
 use super::xml::{ISSUER, Xml, time};
 use crate::branch::Branch;
 use crate::directory::{Asset, Holder};
@@ -74,6 +74,19 @@ impl Described {
         }
     }
 
+    /// The one that is matched, or else the one that the instruction gave.
+    fn common_id(&self, x: &mut Xml) {
+        let matched = self.offer.terms.particulars.common_id.as_ref().map(|it| it.as_str());
+        let given = || self.particulars.as_ref()?.common_id.as_deref();
+        matched.or_else(given).inspect(|it| x.id("CmonId", it));
+    }
+
+    fn trade_date(&self, x: &mut Xml) {
+        let matched = self.offer.terms.particulars.trade_date.map(|it| it.to_string());
+        let given = || self.particulars.as_ref()?.trade_date.clone();
+        matched.or_else(given).inspect(|it| x.leaf("TradDt/Dt/Dt", it));
+    }
+
     fn transaction_type(&self, x: &mut Xml) {
         x.leaf(
             "SctiesTxTp/Cd",
@@ -102,9 +115,7 @@ impl Described {
                 cancelled(x, "CANS", "Its time has run out");
             }
             InstructionState::Failed(_) => cancelled(x, "CANS", "It has failed for good"),
-            InstructionState::Settled => {
-                x.reasons("AckdAccptd", &[Reason::new("OTHR", "It has settled")]);
-            }
+            InstructionState::Settled => x.reasons("AckdAccptd", &[has_settled()]),
             _ if self.offer.is_cancel_requested => x.reasons("PdgCxl", &[awaits_counterparty()]),
             _ if self.offer.waiting_for.contains(&asked_by_other) => x.group("CxlReqd", |_| ()),
             _ => x.reasons("AckdAccptd", &[]),
@@ -191,7 +202,7 @@ impl Described {
 
     /// sese.025, for what has settled beyond this quantity and this cash.
     pub fn confirmation(&self, earlier_quantity: u64, earlier_cash: u64) -> Document {
-        let (offer, particulars) = (&self.offer, self.particulars.as_ref());
+        let offer = &self.offer;
         let left = offer.terms.quantity.get().saturating_sub(offer.settled_quantity);
         let is_part = left > 0 || earlier_quantity > 0;
         Document::new("sese.025.001.11", "SctiesSttlmTxConf", |x| {
@@ -199,15 +210,13 @@ impl Described {
                 x.id("AcctOwnrTxId", &self.reference());
                 offer.settlements.last().inspect(|it| x.id("MktInfrstrctrTxId", it.id.as_str()));
                 self.movement(x);
-                particulars.and_then(|it| it.common_id.as_ref()).inspect(|it| x.id("CmonId", it));
+                self.common_id(x);
             });
             if is_part {
                 x.leaf("AddtlParams/PrtlSttlm", if left > 0 { "PAIN" } else { "PARC" });
             }
             x.group("TradDtls", |x| {
-                particulars
-                    .and_then(|it| it.trade_date.as_ref())
-                    .inspect(|it| x.leaf("TradDt/Dt/Dt", it));
+                self.trade_date(x);
                 self.settlement_date(x);
                 x.leaf("FctvSttlmDt/Dt/Dt", self.calendar.date_at(offer.offset));
             });
@@ -237,8 +246,14 @@ impl Described {
         let offer = &self.offer;
         Document::new("sese.028.001.10", "SctiesSttlmTxAllgmtNtfctn", |x| {
             x.id("TxId", &self.reference());
-            x.group("SttlmTpAndAddtlParams", |x| self.alleged_movement(x));
-            x.group("TradDtls", |x| self.settlement_date(x));
+            x.group("SttlmTpAndAddtlParams", |x| {
+                self.alleged_movement(x);
+                self.common_id(x);
+            });
+            x.group("TradDtls", |x| {
+                self.trade_date(x);
+                self.settlement_date(x);
+            });
             x.security(&self.security);
             x.group("QtyAndAcctDtls", |x| {
                 self.quantity(x, "SttlmQty", offer.terms.quantity.get());

@@ -10,15 +10,17 @@ use crate::directory::{Asset, Holder};
 /// Stands for the `TxId` of a trade that no sese.023 or offer has instructed.
 pub const NO_REFERENCE: &str = "NONREF";
 
-/// One debit or credit of a party's holdings.
+/// One debit or credit of an account.
 pub struct Posting {
+    pub owner: Holder,
     pub at: Offset,
     pub date: Date,
     pub trade: TradeKey,
     /// Its place among the party's postings of that trade.
     pub place: u32,
-    /// Only a trade that settles one of the party's offers has this.
+    /// Only a trade that settles one of the party's offers, or its move between its own accounts, has this.
     pub reference: Option<Reference>,
+    pub is_of_offer: bool,
     pub asset: Asset,
     pub units: u64,
     pub is_credit: bool,
@@ -114,7 +116,7 @@ impl Page<'_> {
             {
                 x.group("FinInstrmDtls", |x| {
                     x.security(&alike[0].asset);
-                    alike.iter().for_each(|it| x.group("Tx", |x| it.transaction(x, self.owner)));
+                    alike.iter().for_each(|it| x.group("Tx", |x| it.transaction(x)));
                 });
             }
         })
@@ -172,19 +174,20 @@ fn group_header(x: &mut Xml, id: &MessageId) {
 
 impl Posting {
     /// camt.054.
-    pub fn notification(&self, id: &MessageId, owner: &Holder) -> Document {
+    pub fn notification(&self, id: &MessageId) -> Document {
         Document::new("camt.054.001.10", "BkToCstmrDbtCdtNtfctn", |x| {
             group_header(x, id);
             x.group("Ntfctn", |x| {
                 x.leaf("Id", &id.text);
-                x.cash_account(owner, &self.asset);
+                x.cash_account(&self.owner, &self.asset);
                 x.group("Ntry", |x| self.entry(x));
             });
         })
     }
 
     /// sese.025, for securities that have moved without an offer.
-    pub fn confirmation(&self, owner: &Holder) -> Document {
+    pub fn confirmation(&self) -> Document {
+        let owner = &self.owner;
         let transaction_type = match self.kind {
             LegKind::Issue { .. } => "ISSU",
             LegKind::Redeem => "REDM",
@@ -193,7 +196,7 @@ impl Posting {
         };
         Document::new("sese.025.001.11", "SctiesSttlmTxConf", |x| {
             x.group("TxIdDtls", |x| {
-                x.id("AcctOwnrTxId", NO_REFERENCE);
+                x.id("AcctOwnrTxId", self.reference());
                 x.id("MktInfrstrctrTxId", self.trade.id.as_str());
                 x.movement(!self.is_credit, self.payment.is_some());
             });
@@ -245,8 +248,12 @@ impl Posting {
         });
     }
 
-    fn transaction(&self, x: &mut Xml, owner: &Holder) {
-        x.id("AcctOwnrTxId", self.reference.as_ref().map_or(NO_REFERENCE, Reference::as_str));
+    fn reference(&self) -> &str {
+        self.reference.as_ref().map_or(NO_REFERENCE, Reference::as_str)
+    }
+
+    fn transaction(&self, x: &mut Xml) {
+        x.id("AcctOwnrTxId", self.reference());
         x.id("MktInfrstrctrTxId", self.trade.id.as_str());
         x.group("TxDtls", |x| {
             x.leaf("TxActvty/Cd", "SETT");
@@ -259,7 +266,7 @@ impl Posting {
                 x.group("PstngAmt", |x| x.money(currency, *units, "CdtDbt", !self.is_credit));
             }
             x.leaf("FctvSttlmDt/Dt", self.date);
-            x.parties(!self.is_credit, owner, &self.counterparty);
+            x.parties(!self.is_credit, &self.owner, &self.counterparty);
             x.narrative("TxAddtlDtls", self.memo.as_str(), 350);
         });
     }

@@ -151,12 +151,12 @@ impl Xml {
     }
 
     pub fn account(&mut self, holder: &Holder) {
-        self.id("SfkpgAcct/Id", &holder.account);
+        self.id("SfkpgAcct/Id", &holder.account_id(35));
     }
 
     pub fn cash_account(&mut self, holder: &Holder, currency: &Asset) {
         self.group("Acct", |x| {
-            x.leaf("Id/Othr/Id", shortened(&holder.account, 34));
+            x.leaf("Id/Othr/Id", shortened(&holder.account_id(34), 34));
             x.leaf("Ccy", &currency.instrument);
         });
     }

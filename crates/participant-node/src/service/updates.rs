@@ -42,6 +42,7 @@ pub async fn follow_updates(
         allegements: body.allegements,
         instructions: body.instructions,
         offers: body.offers,
+        accounts: body.accounts,
     };
     let follower = Follower::new(shared, caller, Parties::from_iter([party]), after, wanted)?;
     Ok(follower.into_stream(|mut pages, offset| match pages.pop() {
@@ -60,6 +61,7 @@ pub async fn follow_all_updates(
         allegements: body.allegements,
         instructions: body.instructions,
         offers: body.offers,
+        accounts: body.accounts,
     };
     let parties = caller.claims.read.clone();
     Ok(Follower::new(shared, caller, parties, after, wanted)?.into_stream(|pages, offset| {
@@ -78,6 +80,7 @@ fn batch(page: UpdatePage) -> v1::UpdateBatch {
         allegements: convert_all(page.allegements),
         instructions: convert_all(page.instructions),
         offers: convert_all(page.offers),
+        account_changes: convert_all(page.account_changes),
     }
 }
 
@@ -109,9 +112,10 @@ impl Follower {
             caller.unsent.admit_state(PARTY_BYTES * named.len())?;
         }
         Ok(Self {
-            listener: shared
-                .signals
-                .listen_to_parties(&parties, wanted.instructions || wanted.offers),
+            listener: shared.signals.listen_to_parties(
+                &parties,
+                wanted.instructions || wanted.offers || wanted.accounts,
+            ),
             shared: shared.clone(),
             caller,
             parties,

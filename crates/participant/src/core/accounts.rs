@@ -104,7 +104,7 @@ impl Step<'_> {
                         instrument: None,
                         state,
                     };
-                    ACCOUNT_CHANGES.put(&mut self.db, &(party.clone(), now), &change);
+                    self.add_account_change(party, &change);
                 }
                 match before {
                     Some(before) if before != state => self.begin_account_review(now),
@@ -178,10 +178,17 @@ impl Step<'_> {
         }
         let (account, instrument) = (holding.name(), Some(holding.instrument.clone()));
         let change = AccountChange { offset: now, account, instrument, state: record.state };
-        for party in [&holding.owner, issuer].into_iter().filter(|it| self.context.hosts(it)) {
-            ACCOUNT_CHANGES.put(&mut self.db, &(party.clone(), now), &change);
+        for party in [&holding.owner, issuer] {
+            if self.context.hosts(party) {
+                self.add_account_change(party, &change);
+            }
         }
         if self.context.hosts(&holding.owner) { self.begin_account_review(now) } else { Ok(()) }
+    }
+
+    fn add_account_change(&mut self, party: &Party, change: &AccountChange) {
+        ACCOUNT_CHANGES.put(&mut self.db, &(party.clone(), change.offset), change);
+        self.effects.touched.push(Topic::Instructions(party.clone()));
     }
 
     fn begin_account_review(&mut self, now: Offset) -> Result<(), StoreError> {

@@ -17,7 +17,7 @@ use crate::nodes::{Nodes, ParticipantNode};
 use crate::tally::Group;
 
 const CHANGES: Subscription =
-    Subscription { allegements: false, instructions: true, offers: false };
+    Subscription { allegements: false, instructions: true, offers: false, accounts: false };
 
 #[derive(Default)]
 pub struct Timelines {

@@ -309,8 +309,10 @@ impl Stage {
 
     /// Every change of the party's instructions that the node has left.
     pub fn changes(&self, asker: &str) -> Vec<InstructionChange> {
-        let (asker, wanted) =
-            (party(asker), Subscription { allegements: false, instructions: true, offers: false });
+        let (asker, wanted) = (
+            party(asker),
+            Subscription { allegements: false, instructions: true, offers: false, accounts: false },
+        );
         let (mut changes, mut after) = (Vec::new(), Offset::ZERO);
         while after < self.now() {
             let news = self

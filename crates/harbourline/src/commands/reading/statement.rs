@@ -6,16 +6,19 @@
 mod fails;
 mod printer;
 
+use std::collections::HashMap;
 use std::process::ExitCode;
 
-use client::{Client, UpdateBatch};
+use client::{Client, Holdings, UpdateBatch};
 use futures::{Stream, TryStreamExt, stream};
 use jiff::civil::Date;
-use ledger::{Code, Instrument, Leg, Offset, Outcome, Party, Problem, TradeKey};
+use ledger::{
+    Account, Code, Instrument, Leg, Offset, Outcome, Party, Problem, Reference, TradeKey,
+};
 
 use self::printer::{Entry, Printer, Section};
 use crate::calls::dates::When;
-use crate::calls::{Caller, Connection};
+use crate::calls::{AccountChoice, Caller, Connection};
 use crate::failure::Failure;
 use crate::output::Output;
 
@@ -26,7 +29,8 @@ The statement is printed as it comes, so only an exit code of 0 says that it is 
 
 Examples:
   harbourline statement 2027-03-01 --as bank-a
-  harbourline statement 2027-03-01 --instrument EUR --csv --as bank-a > statement.csv")]
+  harbourline statement 2027-03-01 --instrument EUR --csv --as bank-a > statement.csv
+  harbourline statement 2027-03-01 --account bank-a/client-7 --as bank-a")]
 pub struct Arguments {
     /// Such as 2027-03-01
     #[arg(value_parser = date)]
@@ -34,6 +38,8 @@ pub struct Arguments {
     /// Only this instrument
     #[arg(long)]
     instrument: Option<Instrument>,
+    #[command(flatten)]
+    accounts: AccountChoice,
     /// Print CSV, for a spreadsheet
     #[arg(long, conflicts_with = "json")]
     csv: bool,
@@ -51,7 +57,7 @@ fn date(text: &str) -> Result<Date, &'static str> {
 struct Statement<'a> {
     connection: &'a Connection,
     party: &'a Party,
-    instrument: Option<Instrument>,
+    holdings: Holdings,
     /// Where its stream begins.
     opening: Offset,
     closing: Offset,
@@ -63,9 +69,11 @@ struct Statement<'a> {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let Arguments { date, instrument, csv, caller } = arguments;
+    let Arguments { date, instrument, accounts, csv, caller } = arguments;
     caller.call(async |connection| {
         let (client, party) = (&connection.client, connection.party()?);
+        let holdings =
+            Holdings { instrument, ..Holdings::of(party).in_accounts(accounts.of(party)?) };
         // A replica catches up before it gives the calendar. So the present is recent, and the calendar no older.
         client.calendar().await?;
         let (founded_at, present) = (client.founded_at().await?, client.offset().await?);
@@ -74,14 +82,19 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let statement = Statement {
             connection: &connection,
             party,
-            instrument,
+            holdings,
             opening: client.offset_at(opening).await?,
             closing,
             day_before: opening,
             last_deadline: Offset(closing.0 + u64::from(is_final)),
         };
-        let mut printer =
-            Printer::new(client, output, csv, (party, date), (opening, closing, is_final));
+        let mut printer = Printer::new(
+            client,
+            output,
+            csv,
+            (&statement.holdings, date),
+            (opening, closing, is_final),
+        );
         statement.balances(Section::Opening, opening, &mut printer).await?;
         statement.movements(&mut printer).await?;
         statement.balances(Section::Closing, closing, &mut printer).await?;
@@ -101,7 +114,7 @@ impl Statement<'_> {
         at: Offset,
         printer: &mut Printer<'_>,
     ) -> Result<(), Failure> {
-        let balances = self.client().balances_at(self.party, self.instrument.as_ref(), at).await?;
+        let balances = self.client().balances_at(self.holdings.clone(), at).await?;
         let entries =
             balances.into_iter().map(|(it, units)| Entry::balance(at, it, units.cast_signed()));
         printer.add(section, entries).await
@@ -110,12 +123,16 @@ impl Statement<'_> {
     async fn movements(&self, printer: &mut Printer<'_>) -> Result<(), Failure> {
         let mut batches = std::pin::pin!(self.batches(self.closing));
         while let Some(batch) = batches.try_next().await? {
+            let offers = batch.offers.iter();
+            let references = HashMap::<_, _>::from_iter(
+                offers.filter_map(|it| Some((it.settlements.last()?, it.reference.as_ref()?))),
+            );
             for it in batch.updates.iter().filter(|it| it.offset <= self.closing) {
                 let key = TradeKey { submitter: it.submitter.clone(), id: it.trade_id.clone() };
                 if it.outcome == Outcome::Committed {
-                    printer
-                        .add(Section::Movements, self.entries(it.offset, &key, &it.legs, None))
-                        .await?;
+                    let names = (&key, references.get(&key).copied());
+                    let entries = self.entries(it.offset, names, &it.legs, None);
+                    printer.add(Section::Movements, entries).await?;
                 }
             }
         }
@@ -124,7 +141,7 @@ impl Statement<'_> {
 
     /// The party's stream from the opening, until a batch has reached `through`.
     fn batches(&self, through: Offset) -> impl Stream<Item = Result<UpdateBatch, Problem>> {
-        let start = (self.client().follow_instructions(self.party, self.opening), self.opening);
+        let start = (self.client().follow_everything(self.party, self.opening), self.opening);
         stream::try_unfold(start, move |(mut batches, reached)| async move {
             if through <= reached {
                 return Ok(None);
@@ -138,28 +155,28 @@ impl Statement<'_> {
         })
     }
 
-    /// A debit for each leg that takes from the party's holdings, and a credit for each that adds to them.
+    /// A debit for each leg that takes from one of the chosen accounts, and a credit for each that adds to one.
     fn entries(
         &self,
         at: Offset,
-        key: &TradeKey,
+        (key, reference): (&TradeKey, Option<&Reference>),
         legs: &[Leg],
         reason: Option<&'static str>,
     ) -> Vec<Entry> {
         let mut entries = Vec::new();
-        for leg in legs
-            .iter()
-            .filter(|leg| self.instrument.as_ref().is_none_or(|it| *it == leg.instrument))
-        {
-            let entry = |sign: i128, counterparty: &Party| Entry {
-                trade: Some((key.clone(), counterparty.clone(), leg.memo.clone())),
-                reason,
-                ..Entry::balance(at, leg.instrument.clone(), sign * i128::from(leg.amount.get()))
-            };
-            let postings = leg.postings_of(self.party);
-            entries.extend(
-                postings.map(|(is_credit, other)| entry(if is_credit { 1 } else { -1 }, other)),
-            );
+        for leg in legs {
+            for (is_credit, account, counterparty) in leg.postings_of(self.party) {
+                let account = Account::named(account, leg.instrument.clone());
+                if self.holdings.include(&account) {
+                    let amount = i128::from(leg.amount.get()) * if is_credit { 1 } else { -1 };
+                    entries.push(Entry {
+                        trade: Some((key.clone(), counterparty, leg.memo.clone())),
+                        reference: reference.cloned(),
+                        reason,
+                        ..Entry::balance(at, account, amount)
+                    });
+                }
+            }
         }
         entries
     }

@@ -74,6 +74,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             allegements: Vec::new(),
             instructions: Vec::new(),
             offers: Vec::new(),
+            account_changes: Vec::new(),
             offset: present.min(Offset(after)),
         };
         // The updates are printed as they come, since a history may not fit in memory.

@@ -2,6 +2,7 @@
 //!
 //! It is an ordinary client. The holders consent with mandates, and the issuers then issue to them.
 
+mod accounts;
 mod consent;
 mod issuing;
 mod positions;
@@ -30,6 +31,7 @@ const ASK_AGAIN: std::time::Duration = std::time::Duration::from_millis(100);
 #[command(after_help = "\
 The file has the columns owner, instrument (or isin) and amount. An amount has the instrument's decimals,
 as people write it. Call the column `units` to give whole numbers of the smallest unit instead.
+An owner is a party, or one of its sub-accounts as PARTY/SUB.
 
 The whole file is checked before anything changes, and it is safe to run the command again.
 
@@ -42,7 +44,7 @@ pub struct Arguments {
     /// How many rows the file has below its header. It is needed if a cell has several lines
     #[arg(long, value_name = "COUNT")]
     rows: Option<u64>,
-    /// As the holders, let each issuer issue their positions to them, within 7 days
+    /// As the holders, open the sub-accounts that are new, and let each issuer issue their positions to them, within 7 days
     #[arg(long)]
     consent: bool,
     /// Check everything, and change nothing

@@ -29,9 +29,12 @@ pub struct Arguments {
     /// The ledger's BIC as a depository. Messages come from it, and any other Dpstry is rejected
     #[arg(long)]
     bic: Option<Bic>,
-    /// What messages call a party's account, if not by the party's name. It may be repeated
+    /// What messages call a party's main account, if not by the party's name. It may be repeated
     #[arg(long, value_name = "[PARTY=]ID")]
     account: Vec<String>,
+    /// Match on CmonId and TradDt too. Each must then be the same on both sides, or absent on both
+    #[arg(long = "match")]
+    matches_particulars: bool,
     /// For how long after its settlement date an instruction stays open
     #[arg(long, default_value = "60d", value_parser = humantime::parse_duration, value_name = "SPAN")]
     keep_open: Duration,
@@ -69,6 +72,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode, Failure> {
         let gateway = Gateway {
             accounts: accounts(&arguments.account, party.as_ref())?,
             https: listen.zip(files).map(|(listen, (certificate, key))| Https { listen, certificate, key }),
+            matches_particulars: arguments.matches_particulars,
             patience: arguments.wait_for_writer,
             accepts_gaps: arguments.accept_gaps,
             folder: folder.clone(),

@@ -47,6 +47,7 @@ impl LedgerSnapshot<'_> {
         };
         obligation.first_cancelled_at =
             first_cancelled_at(Changeable::offer(&case.0, &record.offer.reference))?;
+        obligation.offer_reference = Some(record.offer.reference.clone());
         // A remainder has no time of its own, and nor has a match from before format 6.
         let is_of_match = || record.is_matched() && parts(&record).any(|it| it == *case);
         let matched_at = MATCH_TIMES.get(self.db, case)?;

@@ -1,7 +1,9 @@
-//! One batch of a party's stream: its updates, its allegements and its instructions' changes, all
+//! One batch of a party's stream: its updates, its allegements and the changes of its instructions, offers and accounts, all
 //! complete through one offset.
 
-use ledger::{Allegement, Code, InstructionChange, OfferStatus, Offset, Party, Problem, Update};
+use ledger::{
+    AccountChange, Allegement, Code, InstructionChange, OfferStatus, Offset, Party, Problem, Update,
+};
 use store::StoreError;
 
 use crate::snapshot::queries::history;
@@ -20,10 +22,12 @@ pub struct Subscription {
     pub allegements: bool,
     pub instructions: bool,
     pub offers: bool,
+    pub accounts: bool,
 }
 
 impl Subscription {
-    pub const ALL: Self = Self { allegements: true, instructions: true, offers: true };
+    pub const ALL: Self =
+        Self { allegements: true, instructions: true, offers: true, accounts: true };
 }
 
 #[derive(PartialEq)]
@@ -32,6 +36,7 @@ pub struct UpdatePage {
     pub allegements: Vec<Allegement>,
     pub instructions: Vec<InstructionChange>,
     pub offers: Vec<OfferStatus>,
+    pub account_changes: Vec<AccountChange>,
     pub through: Offset,
 }
 
@@ -42,20 +47,22 @@ impl UpdatePage {
 
     /// The offset of each thing on the page, and about how many bytes it takes.
     pub(super) fn entries(&self) -> impl Iterator<Item = (Offset, usize)> {
-        let Self { updates, allegements, instructions, offers, through: _ } = self;
+        let Self { updates, allegements, instructions, offers, account_changes, through: _ } = self;
         (updates.iter().map(|it| (it.offset, history::rough_bytes(it))))
             .chain(allegements.iter().map(|it| (it.offset, 1 + rough_bytes(&it.legs))))
             .chain(instructions.iter().map(|it| (it.offset, BATCH_BYTES / BATCH_CHANGES)))
             .chain(offers.iter().map(|it| (it.offset, BATCH_BYTES / BATCH_CHANGES)))
+            .chain(account_changes.iter().map(|it| (it.offset, BATCH_BYTES / BATCH_CHANGES)))
     }
 
     /// Adds the page that follows it.
     pub(super) fn append(&mut self, next: Self) {
-        let Self { updates, allegements, instructions, offers, through } = next;
+        let Self { updates, allegements, instructions, offers, account_changes, through } = next;
         self.updates.extend(updates);
         self.allegements.extend(allegements);
         self.instructions.extend(instructions);
         self.offers.extend(offers);
+        self.account_changes.extend(account_changes);
         self.through = through;
     }
 
@@ -63,11 +70,12 @@ impl UpdatePage {
     pub fn cut(&mut self, offset: Offset) {
         let later = self.entries().map(|(at, _)| at).filter(|at| *at > offset);
         let Some(first_dropped) = later.min() else { return };
-        let Self { updates, allegements, instructions, offers, through } = self;
+        let Self { updates, allegements, instructions, offers, account_changes, through } = self;
         updates.retain(|it| it.offset <= offset);
         allegements.retain(|it| it.offset <= offset);
         instructions.retain(|it| it.offset <= offset);
         offers.retain(|it| it.offset <= offset);
+        account_changes.retain(|it| it.offset <= offset);
         *through = Offset(first_dropped.0 - 1).min(*through);
     }
 }
@@ -127,6 +135,11 @@ impl LedgerSnapshot<'_> {
             offers = found.into_iter().map(|it| self.with_note(it)).collect::<Answer<_>>()?;
             through = through.min(reached);
         }
+        let mut account_changes = Vec::new();
+        if wanted.accounts && self.context.has_account_states {
+            let (found, reached) = self.account_changes(party, after, BATCH_CHANGES)?;
+            (account_changes, through) = (found, through.min(reached));
+        }
         if wanted.allegements {
             // A party with no other news is searched further, or every batch would ask about it again.
             let is_idle = updates.is_empty() && instructions.is_empty() && offers.is_empty();
@@ -134,7 +147,8 @@ impl LedgerSnapshot<'_> {
             let (found, reached) = self.allegements(party, after, until)?;
             (allegements, through) = (found, through.min(reached));
         }
-        let mut page = UpdatePage { updates, allegements, instructions, offers, through };
+        let mut page =
+            UpdatePage { updates, allegements, instructions, offers, account_changes, through };
         page.cut(through);
         Ok(page)
     }

@@ -32,6 +32,10 @@ import harbourline.v1.LedgerOuterClass.GetRegistryResponse;
 import harbourline.v1.LedgerOuterClass.GetTradeRequest;
 import harbourline.v1.LedgerOuterClass.InstructRequest;
 import harbourline.v1.LedgerOuterClass.InstructionStatus;
+import harbourline.v1.LedgerOuterClass.ListAccountChangesRequest;
+import harbourline.v1.LedgerOuterClass.ListAccountChangesResponse;
+import harbourline.v1.LedgerOuterClass.ListAccountsRequest;
+import harbourline.v1.LedgerOuterClass.ListAccountsResponse;
 import harbourline.v1.LedgerOuterClass.ListContractsRequest;
 import harbourline.v1.LedgerOuterClass.ListContractsResponse;
 import harbourline.v1.LedgerOuterClass.ListInstructionsRequest;
@@ -50,6 +54,8 @@ import harbourline.v1.LedgerOuterClass.MakeOfferRequest;
 import harbourline.v1.LedgerOuterClass.Offer;
 import harbourline.v1.LedgerOuterClass.PublicKeys;
 import harbourline.v1.LedgerOuterClass.Receipt;
+import harbourline.v1.LedgerOuterClass.SetAccountRequest;
+import harbourline.v1.LedgerOuterClass.SetAccountResponse;
 import harbourline.v1.LedgerOuterClass.SetMandatesRequest;
 import harbourline.v1.LedgerOuterClass.SetMandatesResponse;
 import harbourline.v1.LedgerOuterClass.SubmitRequest;
@@ -204,6 +210,14 @@ public final class Client implements AutoCloseable {
   }
 
   /**
+   * Opens, freezes or closes an account. It chooses the change's id and, for an opening, its {@code
+   * as_of}, unless you have.
+   */
+  public SetAccountResponse setAccount(SetAccountRequest request) {
+    return new Change<>(calls, LedgerGrpc.getSetAccountMethod(), request).make();
+  }
+
+  /**
    * Makes many changes side by side on one stream, and returns their answers in the same order.
    *
    * <p>The client numbers the calls, and retries each as if it had been made alone. Each trade
@@ -267,6 +281,16 @@ public final class Client implements AutoCloseable {
   /** Lists what the party has granted, with what has been used of each total limit. */
   public ListMandatesResponse listMandates(ListMandatesRequest request) {
     return calls.read(LedgerGrpc.getListMandatesMethod(), request);
+  }
+
+  /** Returns the pages of the party's accounts, or of those that it has frozen as an issuer. */
+  public Stream<ListAccountsResponse> listAccounts(ListAccountsRequest request) {
+    return calls.pages(LedgerGrpc.getListAccountsMethod(), request);
+  }
+
+  /** Lists the oldest changes of accounts after an offset. Go on after the answer's own. */
+  public ListAccountChangesResponse listAccountChanges(ListAccountChangesRequest request) {
+    return calls.read(LedgerGrpc.getListAccountChangesMethod(), request);
   }
 
   /**

@@ -2,12 +2,14 @@ package harbourline;
 
 import com.google.protobuf.Message;
 import harbourline.v1.LedgerGrpc;
+import harbourline.v1.LedgerOuterClass.AccountStatus;
 import harbourline.v1.LedgerOuterClass.AmendInstructionRequest;
 import harbourline.v1.LedgerOuterClass.AmendOfferRequest;
 import harbourline.v1.LedgerOuterClass.CancelInstructionRequest;
 import harbourline.v1.LedgerOuterClass.CancelOfferRequest;
 import harbourline.v1.LedgerOuterClass.GetOffsetRequest;
 import harbourline.v1.LedgerOuterClass.Hold;
+import harbourline.v1.LedgerOuterClass.SetAccountRequest;
 import harbourline.v1.LedgerOuterClass.SetMandatesRequest;
 import java.util.List;
 import java.util.UUID;
@@ -26,12 +28,15 @@ final class Ties {
     return needsAsOf(tied) ? Fields.with(tied, "as_of", asOf.getAsLong()) : tied;
   }
 
-  /** Nothing may delay or refuse a revocation, or a hold that names no deadline. */
+  /** Nothing may delay or refuse a revocation, a freeze, or a hold that names no deadline. */
   static boolean needsAsOf(Message request) {
     if (!Fields.has(request, "as_of")
         || Fields.isSet(request, "as_of")
         || Fields.isSet(request, "if_revision")) {
       return false;
+    }
+    if (request instanceof SetAccountRequest setting) {
+      return setting.getState() == AccountStatus.State.STATE_OPEN;
     }
     return request instanceof SetMandatesRequest change
         ? change.getGrantCount() > 0

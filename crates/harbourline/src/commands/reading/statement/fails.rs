@@ -38,7 +38,8 @@ impl Statement<'_> {
                 if let Outcome::Aborted(code) = it.outcome
                     && !self.instruction(&key).await?.is_some_and(is_attempt)
                 {
-                    let entries = self.entries(it.offset, &key, &it.legs, Some(code.as_str()));
+                    let entries =
+                        self.entries(it.offset, (&key, None), &it.legs, Some(code.as_str()));
                     printer.add(Section::Fails, entries).await?;
                 }
             }
@@ -107,7 +108,8 @@ impl Statement<'_> {
         // Once it has settled, its legs come in the trade's order.
         let mut legs = status.instructed_legs().to_vec();
         legs.sort();
-        let entries = self.entries(at, &status.key, &legs, Some(reason));
+        let names = (&status.key, status.obligation.offer_reference.as_ref());
+        let entries = self.entries(at, names, &legs, Some(reason));
         printer.add(Section::Fails, entries).await
     }
 

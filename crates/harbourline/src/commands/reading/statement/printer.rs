@@ -1,8 +1,8 @@
 //! Prints a statement's entries as they come: as tables, as CSV, or as one line of JSON.
 
-use client::Client;
+use client::{Accounts, Client, Holdings};
 use jiff::civil::Date;
-use ledger::{Instrument, Memo, Offset, Party, TradeKey};
+use ledger::{Account, AccountName, Memo, Offset, Reference, TradeKey};
 use serde_json::{Value, json};
 
 use crate::calls::dates::exact_time;
@@ -12,8 +12,18 @@ use crate::failure::Failure;
 use crate::output::{JsonLists, Output, print_part_or_end, table};
 
 const ENTRIES_PER_PAGE: usize = 5_000;
-const COLUMNS: [&str; 8] =
-    ["time", "instrument", "amount", "counterparty", "submitter", "trade_id", "memo", "reason"];
+const COLUMNS: [&str; 10] = [
+    "time",
+    "account",
+    "reference",
+    "instrument",
+    "amount",
+    "counterparty",
+    "submitter",
+    "trade_id",
+    "memo",
+    "reason",
+];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Section {
@@ -26,15 +36,29 @@ pub enum Section {
 /// These are in the order of the sections.
 const NAMES: [&str; 4] = ["opening", "movements", "closing", "fails"];
 const TITLES: [&str; 4] = ["Opening balances", "Movements", "Closing balances", "Fails"];
-const COLUMN_COUNTS: [usize; 4] = [3, 7, 3, 8];
+
+impl Section {
+    /// Whether its table has that column. CSV has them all.
+    fn has(self, column: &str) -> bool {
+        match self {
+            Self::Opening | Self::Closing => {
+                matches!(column, "time" | "account" | "instrument" | "amount")
+            }
+            Self::Movements => column != "reason",
+            Self::Fails => true,
+        }
+    }
+}
 
 pub struct Entry {
     pub offset: Offset,
-    pub instrument: Instrument,
+    pub account: Account,
     /// In the smallest unit. A debit is negative.
     pub amount: i128,
     /// With the leg's other side and its memo. A balance has none.
-    pub trade: Option<(TradeKey, Party, Memo)>,
+    pub trade: Option<(TradeKey, AccountName, Memo)>,
+    /// That of the party's offer, if the trade is one's.
+    pub reference: Option<Reference>,
     /// Only a fail has one.
     pub reason: Option<&'static str>,
 }
@@ -60,29 +84,35 @@ pub struct Printer<'a> {
 }
 
 impl Entry {
-    pub fn balance(offset: Offset, instrument: Instrument, amount: i128) -> Self {
-        Self { offset, instrument, amount, trade: None, reason: None }
+    pub fn balance(offset: Offset, account: Account, amount: i128) -> Self {
+        Self { offset, account, amount, trade: None, reference: None, reason: None }
     }
 
-    fn cells(&self, quantities: &Quantities) -> [String; 8] {
+    fn cells(&self, quantities: &Quantities) -> [String; 10] {
         let [counterparty, submitter, id, memo] =
             self.trade.as_ref().map_or_else(Default::default, |(key, other, memo)| {
-                [other.as_str(), key.submitter.as_str(), key.id.as_str(), memo.as_str()]
+                [&other.to_string(), key.submitter.as_str(), key.id.as_str(), memo.as_str()]
                     .map(str::to_owned)
             });
-        let (time, amount) =
-            (exact_time(self.offset).to_string(), quantities.text(self.amount, &self.instrument));
+        let (time, account) =
+            (exact_time(self.offset).to_string(), self.account.name().to_string());
+        let reference = self.reference.as_ref().map(Reference::to_string).unwrap_or_default();
+        let amount = quantities.text(self.amount, &self.account.instrument);
         let reason = self.reason.unwrap_or_default().to_owned();
-        [time, self.instrument.to_string(), amount, counterparty, submitter, id, memo, reason]
+        let instrument = self.account.instrument.to_string();
+        [time, account, reference, instrument, amount, counterparty, submitter, id, memo, reason]
     }
 
     fn json(&self, quantities: &Quantities) -> Value {
-        let Self { offset, instrument, amount, trade, reason } = self;
-        let quantity = quantities.text(*amount, instrument);
-        let mut json = json!({ "offset": offset, "instrument": instrument, "amount": amount, "quantity": quantity });
+        let Self { offset, account, amount, trade, reference, reason } = self;
+        let mut json = json!({
+            "offset": offset, "account": account.name().to_string(), "instrument": account.instrument,
+            "amount": amount, "quantity": quantities.text(*amount, &account.instrument),
+        });
+        reference.iter().for_each(|reference| json["reference"] = json!(reference));
         if let Some((key, counterparty, memo)) = trade {
             (json["submitter"], json["trade_id"]) = (json!(key.submitter), json!(key.id));
-            (json["counterparty"], json["memo"]) = (json!(counterparty), json!(memo));
+            (json["counterparty"], json["memo"]) = (json!(counterparty.to_string()), json!(memo));
         }
         reason.iter().for_each(|reason| json["reason"] = json!(reason));
         json
@@ -94,7 +124,7 @@ impl<'a> Printer<'a> {
         client: &'a Client,
         output: Output,
         is_csv: bool,
-        (party, date): (&Party, Date),
+        (Holdings { party, accounts, .. }, date): (&Holdings, Date),
         (opening, closing, is_final): (Offset, Offset, bool),
     ) -> Self {
         let so_far = if is_final { "" } else { " The day is not over." };
@@ -105,13 +135,18 @@ impl<'a> Printer<'a> {
                 let mut heading = format!("\u{feff}section,{}\n", COLUMNS.join(","));
                 if !is_final {
                     heading +=
-                        &format!("interim,{},,,,,,,{}\n", exact_time(closing), so_far.trim());
+                        &format!("interim,{},,,,,,,,,{}\n", exact_time(closing), so_far.trim());
                 }
                 (Form::Csv, heading)
             }
             Output::Text => {
                 let span = format!("after offset {opening} and up to {closing}");
-                (Form::Tables, format!("Statement of {party} for {date}, {span}.{so_far}\n"))
+                let whose = match accounts {
+                    Accounts::Main => party.to_string(),
+                    Accounts::Only(account) => account.to_string(),
+                    Accounts::All => format!("all accounts of {party}"),
+                };
+                (Form::Tables, format!("Statement of {whose} for {date}, {span}.{so_far}\n"))
             }
         };
         let summary = json!({
@@ -149,7 +184,7 @@ impl<'a> Printer<'a> {
 
     async fn print_page(&mut self) -> Result<(), Failure> {
         let (page, section) = (std::mem::take(&mut self.page), self.section as usize);
-        self.quantities.learn(self.client, page.iter().map(|it| &it.instrument)).await?;
+        self.quantities.learn(self.client, page.iter().map(|it| &it.account.instrument)).await?;
         self.counts[section] += page.len();
         let rows = page.iter().map(|it| it.cells(&self.quantities));
         let text = match self.form {
@@ -157,19 +192,22 @@ impl<'a> Printer<'a> {
             Form::Json => self.json.add(section, page.iter().map(|it| it.json(&self.quantities))),
             Form::Csv => csv_of(NAMES[section], rows),
             Form::Tables => {
-                let (mut table, width) = (table([]), COLUMN_COUNTS[section]);
-                table.set_header(&COLUMNS[..width]);
+                let shown =
+                    Vec::from_iter((0..COLUMNS.len()).filter(|it| self.section.has(COLUMNS[*it])));
+                let mut table = table([]);
+                table.set_header(shown.iter().map(|it| COLUMNS[*it]));
                 table.add_rows(
-                    rows.map(|row| Vec::from_iter(row[..width].iter().map(|it| printable(it)))),
+                    rows.map(|row| Vec::from_iter(shown.iter().map(|it| printable(&row[*it])))),
                 );
-                format!("{}\n{}\n", TITLES[section], align_right(table, [2]))
+                let amount = shown.iter().position(|it| COLUMNS[*it] == "amount");
+                format!("{}\n{}\n", TITLES[section], align_right(table, amount))
             }
         };
         print_part_or_end(std::mem::take(&mut self.heading) + &text)
     }
 }
 
-fn csv_of(section: &str, rows: impl Iterator<Item = [String; 8]>) -> String {
+fn csv_of(section: &str, rows: impl Iterator<Item = [String; 10]>) -> String {
     let mut writer = csv::Writer::from_writer(Vec::new());
     for row in rows {
         let cells = row

@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 use super::evidence::{Evidence, Holds, MemoSearch, Part};
 use super::ring::{Payment, Ring};
 use super::story::{
-    BOND, BUYER, CASH, CASH_ISSUER, NETTING_AGENT, OPENING_RING_CASH, OUTSIDER, REGISTRAR,
-    RING_CASH, SELLER, Settled,
+    BOND, BUYER, CASH, CASH_ISSUER, CLIENT_ACCOUNT, CLIENT_BONDS, NETTING_AGENT, OPENING_RING_CASH,
+    OUTSIDER, REGISTRAR, RING_CASH, SELLER, Settled,
 };
 use crate::calls::render::leg_json;
 use crate::cluster_dir::DEFAULT_DIR;
@@ -46,6 +46,8 @@ pub fn text(
          What each really holds of that trade, read from the nodes' own disks and keys:\n\n{}\n\
          The mediator also read the votes. The sequencer saw only who sent them, and when.\n\n\
          {}\n\n\
+         {OUTSIDER} keeps {CLIENT_BONDS} {BOND} for a client in the account {CLIENT_ACCOUNT}, which it has frozen.\n\
+         Only it and the {REGISTRAR} know of that account, and nothing leaves it until {OUTSIDER} opens it.\n\n\
          A few trades a second now run by themselves. In the console you can see any of them in this\n\
          way, and pause or kill a node.\n\n\
          Your turn, in another terminal:\n\n{}\n\
@@ -149,6 +151,11 @@ fn suggestions(cluster: &Cluster, settled: &Settled, binary: &Path, dir: &Path) 
         format!("harbourline updates --as {CASH_ISSUER}"),
         format!("harbourline trade {id} --submitter {BUYER} --as {REGISTRAR}"),
         format!("harbourline trade {id} --submitter {BUYER} --as {OUTSIDER}"),
+        format!("harbourline balances --all-accounts --as {OUTSIDER}"),
+        format!("harbourline accounts open {CLIENT_ACCOUNT} --as {OUTSIDER}"),
+        format!(
+            "harbourline submit --as {OUTSIDER} '10 {BOND} from {CLIENT_ACCOUNT} to {OUTSIDER}'"
+        ),
         "harbourline status".to_owned(),
     ]);
     lines.iter().map(|line| format!("  {line}\n")).collect()

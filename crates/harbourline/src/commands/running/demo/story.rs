@@ -6,8 +6,9 @@ use client::{Client, Profile, Wait};
 use cluster::{Cluster, ClusterError, Consortium, InstrumentPlan, LocalParticipant};
 use futures::future::try_join_all;
 use ledger::{
-    Amount, Code, Coordination, Instruction, InstrumentKind, Leg, LegKind, Mandate, MandateTerms,
-    Outcome, Problem, Right, Rights, Term, Trade, TradeKey, TradeState, Update,
+    AccountName, AccountSetting, AccountState, Amount, Code, Coordination, Instruction,
+    InstrumentKind, Leg, LegKind, Mandate, MandateTerms, Outcome, Problem, Right, Rights, Term,
+    Trade, TradeKey, TradeState, Update,
 };
 
 pub const BUYER: &str = "bank-a";
@@ -16,6 +17,8 @@ pub const CASH_ISSUER: &str = "central-bank";
 pub const REGISTRAR: &str = "registrar";
 pub const OUTSIDER: &str = "bank-c";
 pub const BANKS: [&str; 3] = [BUYER, SELLER, OUTSIDER];
+pub const CLIENT_ACCOUNT: &str = "bank-c/client-7";
+pub const CLIENT_BONDS: u64 = 1_000;
 
 pub const CASH: &str = "EUR";
 /// The ring has a currency of its own, in which the banks hold little.
@@ -72,6 +75,7 @@ pub async fn settle(cluster: &Cluster) -> Result<Settled, Problem> {
     issue(cluster, "opening-balances", OPENING_BONDS, BOND, REGISTRAR).await?;
 
     offer(cluster).await?;
+    keep_for_client(cluster).await?;
 
     let legs = vec![
         leg(9_950, CASH, BUYER, SELLER, "invoice 4711")?,
@@ -118,13 +122,22 @@ pub async fn issue(
 ) -> Result<(), Problem> {
     let legs = BANKS.iter().map(|bank| {
         Ok(Leg {
-            sub_accounts: Default::default(),
             kind: LegKind::Issue { contracts: 1 },
             ..leg(amount, instrument, issuer, bank, "")?
         })
     });
     let legs = legs.collect::<Result<_, Problem>>()?;
     commit(cluster, issuer, id, legs).await.map(drop)
+}
+
+/// Moves some of the outsider's bonds into an account of their own, and leaves that frozen for the user to open.
+async fn keep_for_client(cluster: &Cluster) -> Result<(), Problem> {
+    let (custodian, account) = (connect(cluster, OUTSIDER).await?, CLIENT_ACCOUNT.parse()?);
+    let setting = |state| AccountSetting::of_own(AccountName::clone(&account), state);
+    custodian.set_account(&setting(AccountState::Open)).await?;
+    let deposit = leg(CLIENT_BONDS, BOND, OUTSIDER, CLIENT_ACCOUNT, "")?;
+    commit(cluster, OUTSIDER, "deposit", vec![deposit]).await?;
+    custodian.set_account(&setting(AccountState::Frozen)).await.map(drop)
 }
 
 /// Leaves an instruction for the user to match in the console.
@@ -177,6 +190,6 @@ pub fn leg(
     to: &str,
     memo: &str,
 ) -> Result<Leg, Problem> {
-    let leg = Leg::transfer(from.parse()?, to.parse()?, instrument.parse()?, Amount::new(amount)?);
+    let leg = Leg::between(from.parse()?, to.parse()?, instrument.parse()?, Amount::new(amount)?);
     Ok(Leg { memo: memo.to_owned().try_into()?, ..leg })
 }

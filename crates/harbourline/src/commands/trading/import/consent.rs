@@ -11,7 +11,7 @@ use ledger::{
 };
 
 use super::positions::{Position, Positions};
-use super::{CALLS_AT_ONCE, cut_short, once_there_is_room, progress};
+use super::{CALLS_AT_ONCE, accounts, cut_short, once_there_is_room, progress};
 use crate::failure::Failure;
 
 const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -71,9 +71,11 @@ pub async fn give(
         );
         return Err(positions.error(it, why));
     }
+    let unopened = accounts::unopened(positions, client).await?;
     if only_checks {
         return Ok(count(&due));
     }
+    accounts::open(&unopened, client).await?;
     let (expires_at, bar) = (
         once_there_is_room(async || client.now().await).await?.plus(LIFETIME),
         progress("consenting", count(&due)),
