@@ -5,6 +5,7 @@
 //! given a `Weakening`, which removes one rule. The tests demand a counter-example for each, which
 //! shows both that the rule is needed and that the model can see what it is for.
 
+pub mod accounts;
 pub mod ballots;
 pub mod batch;
 pub mod changes;

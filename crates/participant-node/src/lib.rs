@@ -31,6 +31,7 @@ mod flusher;
 mod helpers;
 mod inspect;
 mod large_answers;
+mod lost_settings;
 mod merger;
 mod metrics;
 mod placement;

@@ -101,6 +101,9 @@ pub fn open_store(
     }
     if let Some(aside) = aside {
         replace(&aside, &directory)?;
+        if let Finding::Abandoned(lost_after) = findings.store {
+            crate::lost_settings::report(&aside, lost_after);
+        }
         findings.store = Finding::Nothing;
     }
     if findings.is_crowded() {

@@ -10,15 +10,16 @@
 
 use commit::Reason;
 use ledger::{
-    Account, AccountName, AccountScope, AccountSetting, AccountState, Code, Instrument, Leg,
-    Obstacle, Offset, Party, Posting, Problem,
+    Account, AccountChange, AccountName, AccountScope, AccountSetting, AccountState, Code,
+    Instrument, Leg, Obstacle, Offset, Party, Posting, Problem,
 };
 use seal::Authority;
 use store::{Read, StoreError};
 
 use crate::state::change_rule::{self, Asked, Past, Verdict};
 use crate::state::schema::{
-    ACCOUNT_STATES, HOLDING_STATES, HOLDINGS, LocalTrade, SUPERVISED_SINCE, StateRecord,
+    ACCOUNT_CHANGES, ACCOUNT_STATES, HOLDING_STATES, HOLDINGS, LocalTrade, SUPERVISED_SINCE,
+    StateRecord,
 };
 use crate::{CallError, Context};
 
@@ -223,6 +224,20 @@ pub fn rules_out(AccountSetting { scope, state, .. }: &AccountSetting, leg: &Leg
         scope.account() == Some(account.name())
             && scope.instrument().is_none_or(|it| *it == account.instrument)
     })
+}
+
+/// Those of all parties here, oldest first. It is for a store whose later history has been given up.
+pub fn account_changes_after(
+    db: &dyn Read,
+    offset: Offset,
+) -> Result<Vec<AccountChange>, StoreError> {
+    let mut changes = Vec::new();
+    for row in ACCOUNT_CHANGES.with_prefix(db, &()) {
+        changes.extend(Some(row?.1).filter(|it| offset < it.offset));
+    }
+    changes.sort_by_key(|it| it.offset);
+    changes.dedup();
+    Ok(changes)
 }
 
 /// The name is not echoed, since an error may be logged.

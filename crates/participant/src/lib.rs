@@ -35,6 +35,7 @@ mod topic;
 pub mod warm_up;
 
 pub use account_notice::{AccountNotice, SentScope, SettingIds};
+pub use accounts::account_changes_after;
 pub use commands::{
     Amend, Announce, Cancellation, ChangeMandates, ChangeOffer, Command, MAX_STANDSTILL, MakeOffer,
     Node, PendingCommand, Poll, ReadBarrier, SetAccount, Step, SubmitCommand,

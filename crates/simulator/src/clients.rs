@@ -2,6 +2,7 @@
 //! and read, and keep a record of it all for the checker.
 
 mod back_offices;
+mod custodians;
 mod intentions;
 mod late_copies;
 mod mandates;
@@ -24,6 +25,8 @@ use workload::check::{self, Answer, Findings, Read, Record, Said, Stream};
 use workload::trace::{InstrumentId, PartyId, Trade, TradeIndex};
 
 use self::back_offices::BackOffices;
+use self::custodians::Custodians;
+pub use self::custodians::Keeper;
 use self::mandates::Mandates;
 use self::market::{Market, any_instrument, any_party};
 use self::offers::Desks;
@@ -62,6 +65,9 @@ pub enum Event {
     FundDesks,
     PlanOffers,
     DeskCall(usize),
+    OpenAccounts,
+    PlanCustody,
+    KeeperCall(usize),
     LateCopy(Box<dyn late_copies::LateCopy>),
     ChangeMandate {
         grantor: PartyId,
@@ -122,6 +128,7 @@ pub struct Clients {
     mandates: Mandates,
     back_offices: BackOffices,
     pub desks: Desks,
+    pub custodians: Custodians,
     entrusted: intentions::Entrusted,
     timelines: Timelines,
     treasuries: Treasuries,
@@ -186,6 +193,13 @@ impl Clients {
                 Event::FundDesks.at(env, if number == 0 { WARM_UP } else { time });
             }
         }
+        for number in 0..scenario.custody_count {
+            let time = some_time(env).clamp(WARM_UP + millis(400), scenario.calm_at);
+            Event::PlanCustody.at(env, time);
+            if number == 0 {
+                Event::OpenAccounts.at(env, WARM_UP - millis(250));
+            }
+        }
         if scenario.exceeds_allowances {
             let time = some_time(env).min(scenario.calm_at);
             Event::PlanWhatNobodyAnswers.at(env, time);
@@ -198,6 +212,7 @@ impl Clients {
             mandates: Mandates::new(env),
             back_offices: BackOffices::default(),
             desks: Desks::default(),
+            custodians: Custodians::default(),
             entrusted: Default::default(),
             timelines: Timelines::default(),
             treasuries: Treasuries::default(),
@@ -239,6 +254,9 @@ impl Clients {
             Event::FundDesks => self.desks.fund(env),
             Event::PlanOffers => self.desks.plan(env),
             Event::DeskCall(script) => self.desks.call(env, nodes, script)?,
+            Event::OpenAccounts => self.custodians.open_and_fund(env),
+            Event::PlanCustody => self.custodians.plan(env),
+            Event::KeeperCall(script) => self.custodians.call(env, nodes, script)?,
             Event::ChangeMandate { grantor, grantee, instrument } => {
                 self.mandates.change(env, grantor, grantee, instrument)
             }
@@ -299,6 +317,7 @@ impl Clients {
         id.map(|id| format!("an outcome of {id}"))
             .or_else(|| self.mandates.is_pending().then(|| "a change of mandates".to_owned()))
             .or_else(|| self.desks.unanswered())
+            .or_else(|| self.custodians.unanswered())
     }
 
     /// The operator has told them of the ticket, if there is a new one.
@@ -307,6 +326,7 @@ impl Clients {
         if std::mem::replace(&mut self.ticket, ticket) != ticket {
             self.mandates.thaw(env);
             self.desks.thaw(env, self.is_written_off);
+            self.custodians.thaw(env);
             if !self.is_written_off {
                 self.back_offices.thaw(env);
                 self.treasuries.thaw(env);
@@ -376,6 +396,7 @@ impl Clients {
         self.judge_plans(env, nodes)?;
         self.judge_controls(env, nodes)?;
         self.desks.record.judge(env, nodes)?;
+        self.custodians.record.judge(env, nodes)?;
         crate::witness::priorities::judge(env)?;
         self.mandates.judge(env, nodes, self.decided_under_mandates())?;
         self.check_the_record(env, nodes)
@@ -409,6 +430,7 @@ impl Clients {
         crate::witness::batches::audit(env, |at| {
             committed.clone().filter(|it| it.offsets.0 == at).count()
                 + self.desks.record.commits_of(at)
+                + self.custodians.record.commits_of(at)
         })?;
 
         let trades: Vec<_> = self.deals.iter().map(|deal| &deal.terms[deal.winner()]).collect();

@@ -57,6 +57,7 @@ impl Consortium {
         let hostile = scenario.has_hostile_member().then_some(HostileNode::MEMBER);
         directory.parties.extend(hostile.map(|member| (HostileNode::party(), member)));
         crate::clients::Desk::list_in(&mut directory, scenario);
+        crate::clients::Keeper::list_in(&mut directory, scenario);
 
         let members =
             world.participant_ids().map(member_of).chain([MemberId::MEDIATOR]).chain(hostile);

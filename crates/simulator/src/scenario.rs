@@ -126,11 +126,13 @@ pub const NETTING_SEEDS: Range<u64> = 74_000_000_000..75_000_000_000;
 pub const HOSTILE_AGENT_SEEDS: Range<u64> = 75_000_000_000..76_000_000_000;
 /// In these, desks trade by offers that allow netting, some of them in rings. Every fourth run has the hostile agent.
 pub const NETTED_OFFER_SEEDS: Range<u64> = 76_000_000_000..77_000_000_000;
+/// In these, custodians trade from sub-accounts, which they and the issuers freeze and close. Two in five end in a disaster.
+pub const ACCOUNT_SEEDS: Range<u64> = 78_000_000_000..79_000_000_000;
 /// These take the faults of some other kind, and draw features and tiny bounds independently of them.
 pub const COMBINED_SEEDS: Range<u64> = 80_000_000_000..81_000_000_000;
 
 /// The first seed of every other kind of run. Each kind has at least a hundred million.
-const KINDS: [u64; 36] = [
+const KINDS: [u64; 37] = [
     0,
     FIRST_GOVERNED_SEED,
     FIRST_RECONCILING_SEED,
@@ -167,6 +169,7 @@ const KINDS: [u64; 36] = [
     NETTING_SEEDS.start,
     HOSTILE_AGENT_SEEDS.start,
     NETTED_OFFER_SEEDS.start,
+    ACCOUNT_SEEDS.start,
 ];
 
 /// The seeds of all kinds of run in turn, beginning with this one of each kind, counted from zero.
@@ -282,6 +285,8 @@ pub struct Scenario {
     pub plan_count: usize,
     /// How often the desks think of something to offer.
     pub offer_count: usize,
+    /// How often the custodians think of a trade.
+    pub custody_count: usize,
     /// When the last fault ends, and the last trade has been thought of.
     pub calm_at: Duration,
 }
@@ -430,6 +435,12 @@ impl Scenario {
             let storm = Self::draw(kinds[seed as usize % kinds.len()] + seed % 100_000_000, dice);
             return Self { grows: false, ..storm.add_offers(dice) };
         }
+        if ACCOUNT_SEEDS.contains(&seed) {
+            let kinds =
+                [0, 0, FIRST_GOVERNED_SEED, DISASTER_SEEDS.start, SECOND_DISASTER_SEEDS.start];
+            let storm = Self::draw(kinds[seed as usize % kinds.len()] + seed % 100_000_000, dice);
+            return storm.add_custodians(dice);
+        }
         if QUOTA_SEEDS.contains(&seed) {
             return Self::draw(seed - QUOTA_SEEDS.start, dice).tighten_the_quotas(dice);
         }
@@ -512,6 +523,7 @@ impl Scenario {
             has_controls: false,
             netting_agent: None,
             offer_count: 0,
+            custody_count: 0,
             retention: Retention {
                 segment_bytes,
                 segment_ms: 5_000,
@@ -622,6 +634,23 @@ impl Scenario {
 
     fn add_offers(self, dice: &mut Dice) -> Self {
         Self { offer_count: dice.pick(&[6, 20]), ..self }
+    }
+
+    fn add_custodians(mut self, dice: &mut Dice) -> Self {
+        let mut agent =
+            MemberId(MemberId::FIRST_PARTICIPANT.0 + dice.below(self.twins.len()) as u16);
+        if !self.loses_a_majority && dice.chance(50) {
+            self.attacks.extend([Attack::Replay, Attack::ForgedVotes]);
+            agent = dice.pick(&[agent, crate::nodes::HostileNode::MEMBER]);
+        }
+        let custody_count = dice.pick(&[10, 25]);
+        Self {
+            custody_count,
+            netting_agent: Some(agent),
+            has_late_copies: true,
+            grows: false,
+            ..self
+        }
     }
 
     /// Makes these about half of the run's faults.

@@ -20,7 +20,7 @@ use crate::objects::Objects;
 use crate::scenario::Scenario;
 use crate::schedule::{Event, Life, ProcessId, Schedule, Step};
 use crate::tally::{Group, Tally};
-use crate::witness::{Ballots, TrueLog, Witness, agreement, check_quota, offers};
+use crate::witness::{Ballots, TrueLog, Witness, accounts, agreement, check_quota, offers};
 
 /// After the last fault. It covers the longest expiry of a trade, and the slowest election.
 const TIME_TO_END: Duration = millis(30_000);
@@ -185,6 +185,7 @@ impl Simulation<'_> {
         let or_breach = |found: Checked<_>| found.unwrap_or_else(|breach| Some(breach.0));
         or_breach(offers::unsettled(env, nodes, &clients.desks.record))
             .or_else(|| or_breach(agreement::of_instructions(env, nodes)))
+            .or_else(|| or_breach(accounts::unsettled(env, nodes)))
     }
 
     /// A node can get its legs only from another that still has them in its history. If it has waited

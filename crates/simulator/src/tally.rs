@@ -12,6 +12,7 @@ pub enum Group {
     Outcomes,
     Instructions,
     Offers,
+    Accounts,
     /// What trades under mandates were found to lack.
     Mandates,
     Checked,

@@ -1,5 +1,6 @@
 //! What only a simulator can check, because it sees inside every process at once.
 
+pub mod accounts;
 pub mod agreement;
 mod ballots;
 pub mod batches;

@@ -3,15 +3,15 @@
 use std::num::NonZeroUsize;
 
 use harbourline_simulator::{
-    COMBINED_SEEDS, CONTROL_SEEDS, COUNCIL_SEEDS, CRAMPED_SEEDS, DAMAGE_SEEDS, DISASTER_SEEDS,
-    FIRST_BINDING_SEED, FIRST_EVEN_SEED, FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED,
-    FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED,
-    FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, GOVERNED_OFFER_SEEDS, Group, HIDING_SEEDS,
-    HOSTILE_AGENT_SEEDS, LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS, MOVING_SEEDS, NETTED_OFFER_SEEDS,
-    NETTING_SEEDS, OFFER_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS,
-    PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS, SECOND_DISASTER_SEEDS, SITE_SEEDS,
-    SLOW_RESUMPTION_SEEDS, Sweep, TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS, UPGRADE_SEEDS,
-    seeds_of_every_kind, sweep,
+    ACCOUNT_SEEDS, COMBINED_SEEDS, CONTROL_SEEDS, COUNCIL_SEEDS, CRAMPED_SEEDS, DAMAGE_SEEDS,
+    DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_EVEN_SEED, FIRST_GOVERNED_DISASTER_SEED,
+    FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED,
+    FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, GOVERNED_OFFER_SEEDS,
+    Group, HIDING_SEEDS, HOSTILE_AGENT_SEEDS, LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS, MOVING_SEEDS,
+    NETTED_OFFER_SEEDS, NETTING_SEEDS, OFFER_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS, PREVIEW_SEEDS,
+    PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS, SECOND_DISASTER_SEEDS,
+    SITE_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS,
+    UPGRADE_SEEDS, seeds_of_every_kind, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -81,6 +81,25 @@ fn nothing_settles_early_or_on_hold_and_nothing_funded_and_due_is_left_waiting()
             (Group::Recovery, "disasters after which trades commit"),
         ],
     );
+}
+
+#[test]
+fn no_account_funds_another_no_frozen_one_is_debited_and_no_stranger_learns_a_name() {
+    let named = [
+        "credits of frozen accounts",
+        "debits after an opening",
+        "debits that a freeze waited for",
+        "freezes that were lost",
+        "closures",
+        "ACCOUNT_NOT_EMPTY",
+        "ID_CONFLICT",
+        "NOT_ISSUER",
+        "second parts",
+        "trades settled in a batch",
+        "deliveries to the hostile member",
+        "names kept from a member",
+    ];
+    exercising(ACCOUNT_SEEDS, 60, &named.map(|it| (Group::Accounts, it)));
 }
 
 #[test]

@@ -62,6 +62,9 @@ async fn the_manuals_commands_work_and_a_freeze_that_the_log_has_lost_allows_no_
     for party in ["bank-a", "bank-b", "registrar", "central-bank"] {
         has_the_resumed_log(&test, party).await;
     }
+    let evidence = fs::read_dir(test.cluster().data_dir("bank-a").join("abandoned")).unwrap();
+    let lost = evidence.last().unwrap().unwrap().path().join("lost-account-changes.csv");
+    assert!(fs::read_to_string(lost).unwrap().ends_with(",bank-a/green-fund,,frozen\n"));
     run(&test, "accounts open bank-b/client-8 --as bank-b");
     let debits = [
         ("bank-a", "1 XS0001 from bank-a/green-fund to bank-a"),

@@ -447,6 +447,7 @@ impl Simulation<'_> {
         while self.env.now() < until {
             self.clients.place_fresh_trade(&mut self.env);
             self.clients.desks.retract_something(&mut self.env);
+            self.clients.custodians.freeze_something(&mut self.env);
             let pause = self.env.dice.span(millis(5), millis(300));
             self.run_until(until.min(self.env.now() + pause))?;
         }

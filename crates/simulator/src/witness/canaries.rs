@@ -1,14 +1,17 @@
-//! Privacy: every memo is a canary, and is searched for in all that each node holds or can decrypt.
+//! Privacy: every memo and every sub-account's name is a canary, and is searched for in all that each node holds or can decrypt.
 //!
 //! A search that decrypted nothing would find nothing. So it must also find each committed memo
 //! at the leg's stakeholders, both in what they were sent and in what they stored.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use commit::codec::decode;
 use commit::{Keyring, Vouched};
 use envelope::Purpose;
+use ledger::AccountName;
 use participant::{NettingAnswer, NettingNotice, Notice};
 use seal::{BatchView, Contents, Contribution, Directory, View};
-use stream::Delivery;
+use stream::{Delivery, MemberId};
 use workload::check::{Canaries, Findings, Owed, Place, Search};
 use workload::spill::Scratch;
 use workload::trace::{Trade, TradeIndex};
@@ -37,7 +40,7 @@ pub fn search_for_canaries(
     trades: &[&Trade],
     is_committed: impl Fn(TradeIndex) -> bool + Sync,
 ) -> Checked {
-    let (consortium, log) = (env.consortium, &env.witness.log);
+    let consortium = env.consortium;
     let world = &consortium.world;
     let (trades, scratch) = (trades.to_vec(), Scratch::default());
     let canaries = Canaries::new(world, &trades, &scratch);
@@ -46,13 +49,7 @@ pub fn search_for_canaries(
         search.examine(Place { kind: (), node, name }, bytes).expect("memory does not fail");
     };
 
-    // The disks and the archive hold nothing that was not first in one of these.
-    let mut in_the_clear = Vec::new();
-    for submission in log.submissions.iter().map(|it| &it.submission) {
-        in_the_clear.extend_from_slice(&submission.common);
-        submission.parts.iter().for_each(|(_, part)| in_the_clear.extend_from_slice(part));
-    }
-    search(&sent, "sequencer", "the log", &in_the_clear);
+    search(&sent, "sequencer", "the log", &in_the_clear(env));
 
     for (name, object) in nodes.backups.objects() {
         search(&stored, "the object store", &name, &object);
@@ -62,11 +59,7 @@ pub fn search_for_canaries(
     for &member in consortium.registry.roster.members.keys() {
         let participant = world.participant_ids().find(|id| member_of(*id) == member);
         let name = participant.map_or("an outsider", |id| &world[id].name);
-        let (keyring, mut readable) = (env.keyring(member), Vec::new());
-        for it in &log.submissions {
-            let delivery = it.submission.delivery_to(member, it.sender, it.timestamp);
-            delivery.inspect(|delivery| decrypt(delivery, &keyring, directory, &mut readable));
-        }
+        let readable = readable_by(env, member, directory);
         search(&sent, name, &format!("what {member} can decrypt"), &readable);
     }
     for node in &nodes.participants {
@@ -82,6 +75,62 @@ pub fn search_for_canaries(
     require!(findings.is_clean(), "{findings}");
     env.tally.add(Group::Checked, "canaries", canaries.searched() as u64);
     Ok(())
+}
+
+/// Each name is only with the members that it is `owed` to. One that was `opened` must be found with its owner's.
+pub fn search_for_names(
+    env: &mut Environment,
+    nodes: &Nodes,
+    owed: &BTreeMap<AccountName, BTreeSet<MemberId>>,
+    opened: &BTreeSet<&AccountName>,
+) -> Checked {
+    let directory = &env.registry().directory;
+    let mut places = vec![(None, "the log", in_the_clear(env))];
+    places.extend(nodes.backups.objects().into_iter().map(|it| (None, "a backup", it.1.to_vec())));
+    for &member in env.consortium.registry.roster.members.keys() {
+        places.push((Some(member), "what it can decrypt", readable_by(env, member, directory)));
+    }
+    for node in &nodes.participants {
+        places.push((Some(member_of(node.node.participant)), "its store", node.disk.all_written()));
+    }
+    for (member, place, bytes) in places {
+        let text = String::from_utf8_lossy(&bytes);
+        for (account, members) in owed {
+            let is_found = account.sub_account.iter().any(|it| text.contains(it.as_str()));
+            let is_owed = member.is_some_and(|it| members.contains(&it));
+            require!(is_owed || !is_found, "{member:?} has the name {account} in {place}");
+            let is_owner = member == directory.host(&account.party).ok() && place != "its store";
+            require!(
+                is_found || !is_owner || !opened.contains(account),
+                "the search has missed {account}"
+            );
+            env.tally.add(
+                Group::Accounts,
+                "names kept from a member",
+                (member.is_some() && !is_owed).into(),
+            );
+        }
+    }
+    Ok(())
+}
+
+/// The disks and the archive hold nothing that was not first in one of the log's submissions.
+fn in_the_clear(env: &Environment) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for submission in env.witness.log.submissions.iter().map(|it| &it.submission) {
+        bytes.extend_from_slice(&submission.common);
+        submission.parts.iter().for_each(|(_, part)| bytes.extend_from_slice(part));
+    }
+    bytes
+}
+
+fn readable_by(env: &Environment, member: MemberId, directory: &Directory) -> Vec<u8> {
+    let (keyring, mut readable) = (env.keyring(member), Vec::new());
+    for it in &env.witness.log.submissions {
+        let delivery = it.submission.delivery_to(member, it.sender, it.timestamp);
+        delivery.inspect(|delivery| decrypt(delivery, &keyring, directory, &mut readable));
+    }
+    readable
 }
 
 /// Adds all the plaintext that `reader` can get out of a delivery.
