@@ -63,6 +63,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [No hidden mandates](no-hidden-mandates.md) | An issuer's node takes a change of mandates only if the sequencer has checked that the grantor's node gets the same ciphertext. | current |
 | [A mandate's count does not hang on its expiry](a-mandates-count.md) | What has been used of a total stays used until the mandate is renewed, revoked or lapses. | current |
 | [One function names a leg's accounts](one-function-names-a-legs-accounts.md) | `Account` is a type, and only `Leg::account` says which one a leg moves. How a sub-account will be encoded, so that whatever has none keeps its bytes. | current |
+| [Accounts and freezes](accounts-and-freezes.md) | Each node enforces its own party's settings. After a resumed log, whatever has ever been set is frozen until it is opened again. | current |
 
 ### Instructions
 

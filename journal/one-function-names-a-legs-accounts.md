@@ -1,6 +1,7 @@
 # One function names a leg's accounts
 
 `Account` is a type of `ledger`, and `Leg::account` alone says which one a leg debits or credits. No account has a *place* yet, which is a sub-account or a block. This entry settles how one will be encoded, so that whatever has none keeps its bytes.
+Sub-accounts have since been [built](accounts-and-freezes.md) in this way.
 
 ## The problem
 

@@ -1,0 +1,52 @@
+# Accounts and freezes
+
+A party can open sub-accounts, and an owner or an issuer can freeze one (c691b0a0, 777b3862). [The manual](../docs/integrate/accounts.md) says what a user sees.
+The encoding is [the one that was planned](one-function-names-a-legs-accounts.md), less the blocks. This entry has what was decided beyond it.
+
+## The problem
+
+A custodian had one account for each instrument, or had to have governance add a party for each client. Nobody could stop the debits of a holding but by suspending a whole party, in public.
+Whatever is added must cost a ledger without accounts nothing, and must hold after a resumed log, of which nodes no longer keep a journal of retractions.
+
+## Who enforces a freeze
+
+| option | result |
+| --- | --- |
+| The state goes to both nodes, which check it alike, as mandates do | An issuer's freeze would wait for room at the holder's node, and an owner would have to tell every issuer of each account |
+| **Each node checks its own party's settings** | Chosen. No trade commits without both nodes, so either one's no is enough. A setting is a note to self, and needs no other member |
+
+An issuer's freeze is also told to the owner's node, by a reminder that is repeated until it is sequenced. That is for liveness alone: an owner's node that is not told releases 100 attempts in vain.
+The core judges each setting when it is sequenced, and the call reads the verdict. So a replica that lags needs no barrier, and two twins cannot both take a closure and a credit.
+
+`accounts::objection` returns at once unless a leg names a sub-account or the node has ever had a setting. Otherwise it makes up to three point reads for a leg, whatever the number of accounts.
+
+## Waking what waits
+
+The design asked for `review_collectors` at each change. That visits only instructions of high priority, so an opening woke no ordinary one.
+An index from accounts to instructions would cost every instruction a row, with or without accounts. So a change of state walks the open instructions instead, 1,024 to a notice, and changes that come meanwhile share one more round.
+Opening a new account starts no walk, since no call can have named it. The cost is that a member with a million open instructions takes a thousand notices to wake the last.
+
+## A freeze that the log has lost
+
+After `resume-log`, instructions, offers and mandates are frozen. That does not cover an account: its owner's own `submit`, or an instruction that is given again, would debit what a lost freeze had stopped.
+
+| option | result |
+| --- | --- |
+| Nodes remember freezes, and repeat them | The design that was removed for holds. It fails whenever the node has lost its disk too |
+| Every account and every instrument is frozen | Sound. But every party and issuer must then act after each resumption, although most never freeze anything, and each existing procedure stops working |
+| A node that still has the lost freeze votes no | Twins may have read different parts of the lost history, and would vote differently on one request |
+| **Whatever has ever been set is frozen**: an account whose owner has set it, and all holdings of an instrument whose issuer has set any | Chosen. It reads only the log that is kept. Every sub-account is covered, since it was opened |
+
+The last leaves one case. Take two ledgers with the same kept log, in which an issuer has never set anything. In one, its first freeze was in the lost time. In the other it never freezes, and its holders have given their consent again.
+No node whose disk is lost can tell them apart, so a rule stops both or neither. One opening at the start ends that, and the manual says to make it. A node that still has its abandoned store also lists the lost changes for its operator.
+
+`models::accounts` has an owner or an issuer, calls that arrive any number of times, and two losses, in six entries. The rule holds, and a debit is found without any one of:
+the freeze at a resumption; `as_of` against the last change; `as_of` against the resumption; that opening `*` lifts no freeze; that an issuer freezes again before it opens `*`; and the first setting.
+
+## The edges
+
+- The feed first was to ask each party for its changes. With `--all` that is a call for each of 100,000 parties in every batch, so the stream carries them. They are never pruned, so a gap loses none.
+- A statement's new columns follow `time`, so that `reason` stays last.
+- ISO's `OWNI` is a `submit` whose id is a hash of the `TxId`. The `TxId` travels in the memo, so a gateway without its state still confirms under it. One that is dated ahead or on hold is rejected, since a `submit` cannot wait.
+- A full name can exceed ISO's 35 characters. Answers then give the sub-account's own name, which always fits.
+- Names are spelt out and padded to 35 bytes, where 27 packed ones were planned. A search for canaries can then see them.
