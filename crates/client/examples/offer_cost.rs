@@ -1,11 +1,13 @@
 //! Times purchases of a bond by offers or by instructions, on the running cluster of the README.
 //!
 //! ```sh
-//! cargo run --release -p harbourline-client --example offer_cost my-cluster WAYS COUNT AT_ONCE
+//! cargo run --release -p harbourline-client --example offer_cost my-cluster WAYS COUNT AT_ONCE [ACCOUNTS]
 //! ```
 //!
 //! With `offers` or `instructions`, both sides act at once. With `ask,buy` or `bid,sell`, one side makes all its
 //! offers first. `underbid` fills the buyer's book with offers that nothing matches.
+//!
+//! With `ACCOUNTS`, each offer sells from one of `bank-b/c0`, `bank-b/c1` and so on, which `import` must have filled.
 
 use std::error::Error;
 use std::path::Path;
@@ -23,7 +25,7 @@ type Outcome<T = ()> = Result<T, Box<dyn Error>>;
 #[tokio::main]
 async fn main() -> Outcome {
     let words: Vec<_> = std::env::args().collect();
-    let [_, cluster, ways, count, at_once] = &words[..] else {
+    let [_, cluster, ways, count, at_once, rest @ ..] = &words[..] else {
         return Err("Name the cluster's folder, the ways, a count, and how many at once".into());
     };
     let connect = async |party| Member::connect(Path::new(cluster), party).await;
@@ -43,8 +45,11 @@ async fn main() -> Outcome {
         let quantity = 1000 / rand::random_range(1..=1000);
         (quantity, quantity * 1_000_000 + rand::random_range(0..100_000))
     }));
-    let timed = async |way, &(quantity, price)| {
-        let (start, purchase) = (Instant::now(), buyer.buys(quantity, price, &seller)?);
+    let accounts = rest.first().map(|it| it.parse::<u64>()).transpose()?;
+    let timed = async |way, &(quantity, price): &(u64, u64)| {
+        let (start, mut purchase) = (Instant::now(), buyer.buys(quantity, price, &seller)?);
+        purchase.particulars.counterparty_account =
+            accounts.map(|count| format!("c{}", price % count).parse()).transpose()?;
         let sell = |wait| seller.offer(purchase.mirrored(), settle_by, wait);
         let buy = |wait| buyer.offer(purchase.clone(), settle_by, wait);
         match way {
