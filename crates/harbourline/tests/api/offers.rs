@@ -86,8 +86,9 @@ async fn an_offer_is_made_corrected_held_and_cancelled_as_json() {
     };
 
     for (more, code) in [
-        (json!({ "account": "bank-a/c7" }), "INVALID_REQUEST"),
-        (json!({ "counterparty_account": "bank-b/c7" }), "INVALID_REQUEST"),
+        (json!({ "account": "bank-a/c7" }), "UNKNOWN_ACCOUNT"),
+        (json!({ "account": "bank-b/c7" }), "INVALID_REQUEST"),
+        (json!({ "counterparty_account": "bank-a/c7" }), "INVALID_REQUEST"),
         (json!({ "counterparty": "bank-a" }), "INVALID_REQUEST"),
         (json!({ "direction": "DIRECTION_UNSPECIFIED" }), "INVALID_REQUEST"),
         (json!({ "cash_amount": 0 }), "INVALID_REQUEST"),
