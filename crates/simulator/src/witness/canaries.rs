@@ -23,6 +23,7 @@ use crate::tally::Group;
 
 /// Spelt out again, as a curious member would: the production code that opens a view gives back
 /// only what the reader was meant to see.
+const NOTICES: Purpose = "harbourline compact notice";
 const IN_REQUESTS: [Purpose; 5] = [
     "harbourline batch view",
     "harbourline blind batch",
@@ -146,6 +147,9 @@ fn decrypt(delivery: &Delivery, reader: &Keyring, directory: &Directory, readabl
                 );
             }
         }
+    } else if let Ok(notices) = reader.decrypt_from(delivery.sender, NOTICES, &delivery.part) {
+        // They are from before a resumption, and no core would read them.
+        readable.extend(notices);
     } else if let Ok(commit::Message::Request) = decode(&delivery.common)
         && let Ok(Vouched { sealed, .. }) = Vouched::of(delivery)
     {

@@ -86,10 +86,10 @@ impl Custodians {
         let other = env.dice.pick(&one.peers(env));
         let (own, theirs) = (one.any_account(env, other), other.any_account(env, one));
         match env.dice.below(10) {
+            0 | 8 if env.scenario.has_hostile_member() => self.offer(env, (one, own.clone()), None),
             0..4 => self.offer(env, (one, own.clone()), Some((other, theirs.clone()))),
             4 | 5 => self.move_within(env, one, other, own.clone()),
             6 | 7 => self.swap(env, (one, own.clone()), (other, theirs.clone())),
-            8 if env.scenario.has_hostile_member() => self.offer(env, (one, own.clone()), None),
             _ => self.issue(env, one, own.clone(), SECURITY, Duration::ZERO),
         }
         for (keeper, account) in [(one, own), (other, theirs)] {
@@ -210,6 +210,10 @@ impl Custodians {
         buyer: Option<(Keeper, AccountName)>,
     ) {
         let amount = |units| Amount::new(units).expect("it is in range");
+        let min_partial = env.dice.chance(50).then(|| amount(2));
+        if min_partial.is_some() {
+            self.issue(env, seller, from.clone(), SECURITY, millis(3_000));
+        }
         let terms = OfferTerms {
             party: seller.party(),
             direction: OfferDirection::Deliver,
@@ -224,7 +228,6 @@ impl Custodians {
                 trade_date: None,
             },
         };
-        let min_partial = env.dice.chance(50).then(|| amount(2));
         let sides = buyer.map(|it| (it.0, terms.mirrored())).into_iter().chain([(seller, terms)]);
         for (keeper, terms) in sides {
             let reference = name(&format!("custody/{}", self.scripts.len()));
