@@ -23,6 +23,9 @@ const ROUND: Duration = Duration::from_millis(100);
 /// A replica limps once so many of the last eight rounds were slow. A single stall is not enough,
 /// however long, as it makes one round.
 const SLOW_ROUNDS: u32 = 6;
+/// So do two stalls of the first length that are at most the second apart, while the others run smoothly. Each is as bad
+/// for trades as a failover.
+const LONG_STALLS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(3));
 const RECENT_ROUNDS: usize = 16;
 /// A round is slow if it was worse than twice the others', and by this much more. The margin widens
 /// once the log is busy, because queues form at the leader long before it is overloaded.
@@ -124,6 +127,7 @@ pub struct FailSlowDetector {
     last_round: Report,
     /// One bit for each of the latest rounds, set if it was slow. The lowest is the latest.
     slow_rounds: u32,
+    long_stall_at: Option<Duration>,
     /// With the time at which it lapses.
     limp: Option<(Limp, Duration)>,
     probation_until: Duration,
@@ -152,6 +156,7 @@ impl FailSlowDetector {
             this_round: blank.clone(),
             last_round: blank,
             slow_rounds: 0,
+            long_stall_at: None,
             limp: None,
             probation_until: Duration::ZERO,
             links_settle_at: Duration::ZERO,
@@ -312,7 +317,12 @@ impl FailSlowDetector {
         if now < self.probation_until && (follows || has_proved_itself) {
             (self.slow_rounds, self.probation_until) = (0, now);
         }
-        let is_lasting = (self.slow_rounds as u8).count_ones() >= SLOW_ROUNDS || is_filling;
+        let has_stalled_again =
+            slowness.is_some_and(|it| {
+                it.cause == Cause::Processor && it.own >= LONG_STALLS.0.max(10 * it.others)
+            }) && self.long_stall_at.replace(now).is_some_and(|at| now <= at + LONG_STALLS.1);
+        let is_lasting =
+            (self.slow_rounds as u8).count_ones() >= SLOW_ROUNDS || is_filling || has_stalled_again;
         let is_excused = |limp: &Limp| {
             now < self.probation_until && (limp.cause != Cause::Disk || limp.own < HUNG_SYNC)
         };

@@ -78,6 +78,26 @@ fn a_replica_that_limps_says_in_what_and_soon_has_neither_the_lead_nor_readers()
     }
 }
 
+/// Shorter stalls beforehand have made its followers patient, so none calls an election.
+#[test]
+fn a_leader_that_freezes_for_300_ms_of_each_second_is_left_within_two() {
+    for count in REPLICA_COUNTS {
+        let mut world = running(count);
+        let old = world.leader();
+        suffer(&mut world, &[old], |machine, now_ms| machine.is_frozen = now_ms < 100, 1000);
+        suffer(&mut world, &[old], |machine, now_ms| machine.is_frozen = now_ms < 180, 1000);
+        let freezes: fn(&mut Machine, u64) =
+            |machine, now_ms| machine.is_frozen = now_ms % 1000 < 300;
+        suffer(&mut world, &[old], freezes, 1000);
+        assert_eq!((world.leader(), alarmed(&world)), (old, vec![]), "one stall is no limp");
+        suffer(&mut world, &[old], freezes, 1000);
+        assert!(!world.health(old).leader);
+        let new = world.leader();
+        suffer(&mut world, &[old], freezes, 20_000);
+        assert_eq!((world.leader(), alarmed(&world)), (new, vec![old]));
+    }
+}
+
 /// These are the faults of the tests on real processes, which excuse a missing alarm if the machine stalls its peers.
 #[test]
 fn a_slow_link_or_a_stutter_of_four_seconds_always_raises_the_alarm() {
