@@ -379,7 +379,7 @@ fn what_a_wiped_disk_has_acknowledged_makes_no_majority_once_it_has_rejoined() {
 }
 
 /// Three sites of two are 20 ms apart. Returns the member, which sends at the leader, and the leader.
-fn in_three_sites() -> (World, usize, usize) {
+pub fn in_three_sites() -> (World, usize, usize) {
     let mut world = World::new(6, Retention::default(), 0);
     (world.between_sites_ms, world.keeps_order) = (20, true);
     let leader = world.leader();

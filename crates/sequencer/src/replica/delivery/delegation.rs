@@ -49,14 +49,18 @@ impl Replica {
         if !self.batching.is_heavy() || helpers.len() < LEAST_HELPERS {
             helpers.clear();
         }
+        // Of two neighbours the later relays nothing. Readers stay in the leader's site if it has another replica.
+        let is_far = |it: &u8| helpers.iter().any(|near| self.consensus.is_far_nearer(*near, *it));
+        let (far, near): (Vec<_>, Vec<_>) = helpers.iter().copied().partition(is_far);
+        let (uploader, helpers) = (far.last().or(near.last()).copied(), near);
         if delegation.helpers.is_empty() {
             self.readers.suggest(&helpers, &mut self.connections);
         }
         if delegation.has_uploader && self.archiving.longest_wait(&self.history) > UPLOAD_OVERDUE {
             delegation.keeps_uploads_until = time + KEEPS_UPLOADS_FOR;
         }
-        let uploader = helpers.first().filter(|_| time >= delegation.keeps_uploads_until);
-        uploader.inspect(|follower| self.consensus.ask_to_upload(now, **follower));
+        let uploader = uploader.filter(|_| time >= delegation.keeps_uploads_until);
+        uploader.inspect(|follower| self.consensus.ask_to_upload(now, *follower));
         (delegation.has_uploader, delegation.helpers) = (uploader.is_some(), helpers);
     }
 }

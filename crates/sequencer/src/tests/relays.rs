@@ -1,0 +1,76 @@
+//! How many copies of a heavy log are sent, and who carries them.
+
+use std::time::Duration;
+
+use stream::Class;
+
+use super::sites::in_three_sites;
+use super::submission;
+use super::world::World;
+
+/// In each ten milliseconds, which is about 12,000 trades a second.
+const HEAVY_BYTES: usize = 300_000;
+
+/// Returns how many copies the leader has sent meanwhile, and how many have passed between sites.
+fn carry(world: &mut World, member: usize, leader: usize, span_ms: usize) -> [f64; 2] {
+    (world.machines[leader].bytes_to_peers, world.bytes_between_sites) = (0, 0);
+    let before = world.health(leader).sequenced_bytes;
+    for _ in 0..span_ms / 10 {
+        world.send(member, submission(Class::Completion, vec![0; HEAVY_BYTES], &[3]));
+        world.run_ms(10);
+    }
+    let logged = world.health(leader).sequenced_bytes - before;
+    [world.machines[leader].bytes_to_peers, world.bytes_between_sites]
+        .map(|it| it as f64 / logged as f64)
+}
+
+fn heavily_loaded() -> (World, usize, usize) {
+    let (mut world, _, leader) = in_three_sites();
+    // No reader's window holds the mediator back.
+    let member = world.join_from_the_beginning(1, leader);
+    carry(&mut world, member, leader, 1000);
+    (world, member, leader)
+}
+
+#[test]
+fn a_busy_leader_sends_two_copies_and_keeps_its_readers_in_its_site() {
+    let (mut world, member, leader) = heavily_loaded();
+    let copies = carry(&mut world, member, leader, 1000);
+    assert!(copies.iter().all(|it| (1.9..2.1).contains(it)), "{copies:?}");
+    assert_eq!(world.source_of(member), Some(leader ^ 1));
+}
+
+#[test]
+fn followers_that_are_only_late_keep_their_relays() {
+    let (mut world, member, leader) = heavily_loaded();
+    for late_ms in (10..=150).step_by(10) {
+        (0..6)
+            .filter(|it| it / 2 != leader / 2)
+            .for_each(|it| world.machines[it].hears_late_ms = late_ms);
+        carry(&mut world, member, leader, 50);
+    }
+    carry(&mut world, member, leader, 500);
+    let copies = carry(&mut world, member, leader, 1000);
+    assert!(copies.iter().all(|it| *it < 2.3), "{copies:?}");
+}
+
+#[test]
+fn a_busy_log_soon_goes_on_without_the_leaders_neighbour_or_a_site() {
+    for (is_site_lost, is_link_cut) in [(false, false), (true, true), (true, false)] {
+        for far in [2, 4] {
+            let (mut world, member, leader) = heavily_loaded();
+            let (neighbour, far) = (leader ^ 1, (leader / 2 * 2 + far) % 6);
+            world.machines[neighbour].is_frozen = !is_site_lost;
+            (far..far + 2).for_each(|it| world.machines[it].is_cut_off = is_site_lost);
+            world.cuts.extend(
+                (0..6).filter(|it| is_link_cut && it / 2 != leader / 2).map(|it| (neighbour, it)),
+            );
+            let broke_at = world.health(leader).offset + 1000;
+            world.send(member, submission(Class::NewWork, "paid", &[2]));
+            let took =
+                world.until("it commits again", |it| it.health(leader).offset > broke_at + 60_000);
+            assert!(took < Duration::from_millis(500), "{took:?}");
+            assert_eq!(world.leader(), leader);
+        }
+    }
+}
