@@ -51,4 +51,7 @@ pub enum Message {
     KeyClaim,
     /// From the mediator to the netting agent, whose part has the [`Absentees`] of a batch.
     Absentees,
+    /// From a replica of the mediator to the others. It has sent the verdicts on the requests from one time on
+    /// that the log up to the other decides.
+    VerdictsSent { from: stream::Timestamp, through: stream::Timestamp },
 }

@@ -16,11 +16,13 @@ use base::NodeError;
 use commit::{Decision, Keyring, MissingKey, Reason, Roster, Vote};
 use envelope::{Keychain, PublicKeys};
 use rayon::prelude::*;
+use stream::wire::Role;
 use stream::{Batch, Delivery, MemberId, Position, Premise, Preview, Start, Submission, Timestamp};
 
 use crate::lookahead::Lookahead;
 use crate::request::{Request, votes_in};
 use crate::stall::StallDetector;
+use crate::standby::Standby;
 use crate::tally::Tally;
 
 /// How far back a starting replica looks. A request that it misses can only time out.
@@ -43,6 +45,7 @@ pub struct Mediator {
     /// It has the cutoff and the timestamp of each recent netting batch.
     cutoffs: BTreeSet<(Timestamp, Timestamp)>,
     lookahead: Option<Lookahead>,
+    standby: Standby<(Request, Decision)>,
     /// Verdicts that wait for the replica to catch up.
     outbox: Vec<Submission>,
     position: Position,
@@ -82,6 +85,7 @@ impl Mediator {
             undecided: BTreeMap::new(),
             cutoffs: BTreeSet::new(),
             lookahead: None,
+            standby: Standby::default(),
             outbox: Vec::new(),
             position: Position::default(),
             head: None,
@@ -144,6 +148,21 @@ impl Mediator {
         }
     }
 
+    /// It takes effect with the next batch.
+    pub fn set_role(&mut self, role: Role) {
+        self.standby.role = role;
+    }
+
+    /// Call it if a verdict could not be sent, which leaves that one to the other replicas.
+    pub fn on_lost_verdict(&mut self) {
+        self.standby.disclaim();
+    }
+
+    /// What to send behind a batch's verdicts, so that the other replicas need not send theirs.
+    pub fn note(&mut self) -> Option<Submission> {
+        self.is_caught_up().then(|| self.standby.note(self.offset())).flatten()
+    }
+
     /// Returns the verdicts to send.
     pub fn on_batch(&mut self, batch: &Batch) -> Result<Vec<Submission>, NodeError> {
         self.on_batch_with(batch, &mut None)
@@ -161,9 +180,12 @@ impl Mediator {
             // Every replica seals such a verdict under the keys of its cutoff, however it has read the log.
             self.abort_batches_cut_off_by(first.timestamp.minus(Duration::from_micros(1)));
             if let Some(keyring) = self.keyring.lapsed_by(first.timestamp) {
+                self.seal_due(Timestamp::MAX, meanwhile);
                 self.keyring = keyring;
             }
             if first.sender == MemberId::GOVERNANCE {
+                // A verdict is sealed under the keys of its decision.
+                self.seal_due(Timestamp::MAX, meanwhile);
                 self.amend(first)?;
                 rest = later;
                 continue;
@@ -178,12 +200,16 @@ impl Mediator {
             match self.keyring.lacks_keys_at(first.timestamp)
                 || !self.keyring.protocol().is_current()
             {
-                true => self.undecided.clear(),
+                true => {
+                    self.undecided.clear();
+                    self.standby.disclaim();
+                }
                 false => self.read(run, batch.through.epoch, meanwhile),
             }
         }
         self.position = batch.through;
         self.abort_batches_cut_off_by(self.offset());
+        self.seal_due(self.offset(), meanwhile);
         self.outbox.retain(|verdict| verdict.expires_at > self.log_time);
         Ok(if self.is_caught_up() { std::mem::take(&mut self.outbox) } else { Vec::new() })
     }
@@ -251,9 +277,9 @@ impl Mediator {
             let votes = if may_count { votes_in(delivery, keyring) } else { Vec::new() };
             (Request::open(delivery, keyring, log_time), votes)
         });
-        let mut decided = Vec::new();
-        for (&Delivery { timestamp, sender, .. }, (request, votes)) in deliveries.iter().zip(opened)
-        {
+        for (delivery, (request, votes)) in deliveries.iter().zip(opened) {
+            let &Delivery { timestamp, sender, .. } = delivery;
+            self.standby.read(delivery);
             match request {
                 Some((request, Ok(tally))) => {
                     self.cutoffs.extend(request.cutoff.map(|cutoff| (cutoff, timestamp)));
@@ -261,13 +287,21 @@ impl Mediator {
                 }
                 Some((request, Err(reason))) => {
                     self.counts.aborts += 1;
-                    decided.push((request, Decision::Abort(reason)));
+                    self.standby.decide(
+                        timestamp,
+                        timestamp,
+                        Some((request, Decision::Abort(reason))),
+                    );
                 }
                 None => {}
             }
             let here = Premise { epoch, timestamp };
-            decided.extend(votes.into_iter().filter_map(|vote| self.count(sender, vote, here)));
+            votes.into_iter().for_each(|vote| _ = self.count(sender, vote, here));
         }
+    }
+
+    fn seal_due(&mut self, through: Timestamp, meanwhile: &mut Meanwhile) {
+        let decided = self.standby.take_due(through);
         self.outbox.extend(fork_join(
             &decided,
             VERDICTS_PER_THREAD,
@@ -276,8 +310,8 @@ impl Mediator {
         ));
     }
 
-    /// Returns what the vote decides, unless a verdict that rests on this very vote has been sent.
-    fn count(&mut self, voter: MemberId, vote: Vote, here: Premise) -> Option<(Request, Decision)> {
+    /// What the vote decides needs no verdict if one that rests on this very vote has been sent.
+    fn count(&mut self, voter: MemberId, vote: Vote, here: Premise) -> Option<()> {
         let undecided = self.undecided.get_mut(&vote.requested_at);
         let undecided = undecided.filter(|it| it.request.takes_votes_at(here.timestamp))?;
         let decision = undecided.tally.count(voter, vote.ballot)?;
@@ -288,7 +322,9 @@ impl Mediator {
         }
         let was_early = premise == Some(here);
         self.counts.early += u64::from(was_early);
-        (!was_early).then_some((request, decision))
+        let verdict = (!was_early).then_some((request, decision));
+        self.standby.decide(vote.requested_at, here.timestamp, verdict);
+        Some(())
     }
 }
 

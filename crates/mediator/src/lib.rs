@@ -1,7 +1,7 @@
 //! Counts votes on a blinded tree and issues the verdict.
 //!
-//! [`Mediator`] is the core, and [`run`] its shell. Replicas run side by side without knowing of
-//! each other: they read the same stream, reach the same verdicts, and the log keeps one copy.
+//! [`Mediator`] is the core, and [`run`] its shell. Replicas read the same stream and reach the same
+//! verdicts. Usually only one sends them, and the log keeps one copy in any case.
 
 mod decide;
 mod lookahead;
@@ -10,8 +10,10 @@ mod moves;
 mod node;
 mod request;
 mod stall;
+mod standby;
 mod tally;
 mod witness;
 
 pub use decide::Mediator;
 pub use node::{Config, run};
+pub use standby::Standby;

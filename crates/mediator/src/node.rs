@@ -11,7 +11,7 @@ use envelope::PublicKeys;
 use link::{Driver, Sender};
 use serde::{Deserialize, Serialize};
 use shell::{Health, TlsFiles};
-use stream::{Batch, EpochHistory, Event, Start, StreamError};
+use stream::{Batch, EpochHistory, Event, Premise, Start, StreamError, Submission};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -162,13 +162,20 @@ impl<'a> Node<'a> {
         self.sender.take_previews().iter().for_each(|preview| self.core.on_preview(preview));
         for (premise, verdict) in self.core.early_verdicts() {
             // This asks for another turn, whose flush sends it.
-            let _ = self.sender.send_if(Some(premise), verdict);
+            self.send(Some(premise), verdict);
         }
         Ok(())
     }
 
+    fn send(&mut self, premise: Option<Premise>, verdict: Submission) {
+        if self.sender.send_if(premise, verdict).is_err() {
+            self.core.on_lost_verdict();
+        }
+    }
+
     fn on_batch(&mut self, batch: &Batch, context: &mut Context) -> Result<(), NodeError> {
         self.core.on_log_time(self.sender.log_time());
+        self.core.set_role(self.sender.congestion().role);
         if batch.is_governed()
             && let Some(keys) = link::reread_keys(&self.config.seed)
         {
@@ -177,9 +184,9 @@ impl<'a> Node<'a> {
         for verdict in
             self.core.on_batch_with(batch, &mut Some(&mut || self.driver.flush(context)))?
         {
-            // A verdict that cannot be sent costs its trade a timeout, and nothing more.
-            let _ = self.sender.send(verdict);
+            self.send(None, verdict);
         }
+        self.core.note().into_iter().for_each(|note| _ = self.sender.send(note));
         self.sender.has_read(batch);
         // Until then it reads the registry from the beginning, far behind its mark.
         if self.core.is_caught_up() {

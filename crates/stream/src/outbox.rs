@@ -112,6 +112,8 @@ struct Queue {
     unsent_weight: usize,
     sent: VecDeque<Queued>,
     sent_weight: usize,
+    /// As the last status has it.
+    window_weight: usize,
     /// All that the queue holds counts for this much against the quota.
     quota_bytes: u64,
     /// On this connection.
@@ -564,7 +566,7 @@ impl Outbox {
         let queue = &self.queues[lane as usize];
         let apart = queue.credits.waiting_weight.min(CAPACITY_FOR_LAGGARDS);
         let kept = if lane == Lane::Urgent { self.fallbacks.weight() } else { 0 };
-        queue.weight() + kept >= CAPACITY_WEIGHT[lane as usize] + apart
+        queue.weight() + kept >= CAPACITY_WEIGHT[lane as usize].max(2 * queue.window_weight) + apart
             || (lane == Lane::NewWork && self.shedding && self.check_quota().is_ok())
     }
 
@@ -736,6 +738,10 @@ impl Outbox {
         self.archived_through = status.archived_through;
         self.pruned_through = status.pruned_through;
         self.leaderless_for = Duration::ZERO;
+        for lane in [Lane::Completion, Lane::NewWork, Lane::Urgent] {
+            self.queues[lane as usize].window_weight =
+                lane.window_weight(status.usage.map(|it| it.quota));
+        }
         for (queue, settled) in self.queues.iter_mut().zip(status.settled) {
             while queue.settled < settled
                 && let Some(Queued { submission, stands_for, .. }) = queue.sent.pop_front()
@@ -800,7 +806,7 @@ impl Queue {
             let is_due = std::mem::replace(&mut self.recall, Recall::Sent) == Recall::Due;
             return is_due.then_some(Request::Recall);
         }
-        if self.sent_weight >= WINDOW_WEIGHT {
+        if self.sent_weight >= self.window_weight {
             return None;
         }
         let mut queued = loop {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Abandoned, Approval, Attestation, AttestedChange, Batch, Class, EpochHistory, Liveness,
-    MAX_SUBMISSION_BYTES, MemberId, Position, Premise, Preview, QuotaUsage, RotationSecret,
+    MAX_SUBMISSION_BYTES, MemberId, Position, Premise, Preview, Quota, QuotaUsage, RotationSecret,
     Submission, Timestamp, WantedChange,
 };
 
@@ -19,8 +19,7 @@ pub const MAX_REPLAY_WEIGHT: usize = 256 << 20;
 /// Room for a full batch that ends in the largest entry.
 pub const MAX_REPLY_BYTES: usize = 2 * MAX_SUBMISSION_BYTES;
 
-/// A connection may submit in a [`Lane`] while less than this weight of it is unsettled. It lasts a
-/// counterparty of 20,000 trades a second for 70 ms, which covers a commit from another site.
+/// The least [window](Lane::window_weight) of any lane.
 pub const WINDOW_WEIGHT: usize = 4 << 20;
 
 /// A member tells the leader how far it has read after this many deliveries, or a tenth of a second.
@@ -39,6 +38,16 @@ pub enum Lane {
     Completion = 0,
     NewWork = 1,
     Urgent = 2,
+}
+
+impl Lane {
+    /// A connection may submit while less than this weight is unsettled. For new work it is an eighth of a second of the
+    /// member's quota, within bounds. The largest lasts a counterparty of 40,000 trades a second for 0.4 s.
+    pub fn window_weight(self, quota: Option<Quota>) -> usize {
+        let bytes =
+            quota.filter(|_| self == Self::NewWork).map_or(0, |it| it.bytes_per_s.get() / 8);
+        bytes.clamp(WINDOW_WEIGHT as u64, 8 * WINDOW_WEIGHT as u64) as usize
+    }
 }
 
 impl From<Class> for Lane {

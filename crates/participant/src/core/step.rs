@@ -145,7 +145,7 @@ impl Step<'_> {
             Ok(Message::Absentees) => {
                 self.instructions.scheduler.netting.on_absentees(delivery, self.context)
             }
-            Ok(Message::Vote | Message::KeyClaim) | Err(_) => {}
+            Ok(Message::Vote | Message::KeyClaim | Message::VerdictsSent { .. }) | Err(_) => {}
         }
         Ok(())
     }

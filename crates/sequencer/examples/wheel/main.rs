@@ -6,6 +6,7 @@
 // It is a tool for measuring, and whatever goes wrong ends the run.
 #![allow(clippy::unwrap_used)]
 
+mod mediating;
 mod members;
 mod sites;
 mod traffic;

@@ -12,6 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shell::{Authority, Identity};
 use stream::{Batch, Delivery, MemberId, Position, Premise, Start, Submission, Timestamp};
 
+use crate::mediating::Mediating;
 use crate::sites::{self, Sites};
 use crate::traffic::{self, CASH_ISSUER, COUNTERPARTY, Kind, MOST_VOTES, Traffic};
 use crate::{Options, runtime};
@@ -55,7 +56,7 @@ pub fn start(
                     link::open(addresses, Some(home), &tls, Vec::new, start).unwrap();
                 opened.send(sender.clone()).unwrap();
                 senders.insert(id, sender.clone());
-                let (traffic, (halves, tallies, votes_through, promised_at_s)) =
+                let (traffic, (halves, mediating, promised_at_s)) =
                     (traffic.clone(), Default::default());
                 let mut member = Member {
                     id,
@@ -64,8 +65,7 @@ pub fn start(
                     driver,
                     has_backups,
                     halves,
-                    tallies,
-                    votes_through,
+                    mediating,
                     promised_at_s,
                 };
                 tokio::spawn(poll_fn(move |context| member.turn(context)));
@@ -95,7 +95,7 @@ async fn instruct(traffic: &Traffic, senders: &FxHashMap<MemberId, Sender>) {
     }
 }
 
-fn send(traffic: &Traffic, sender: &Sender, premise: Option<Premise>, submission: Submission) {
+pub fn send(traffic: &Traffic, sender: &Sender, premise: Option<Premise>, submission: Submission) {
     if sender.send_if(premise, submission).is_err() {
         traffic.turned_away.fetch_add(1, Relaxed);
     }
@@ -109,10 +109,7 @@ struct Member {
     has_backups: bool,
     /// The trades of which the counterparty has read one notice.
     halves: FxHashSet<u32>,
-    /// By trade, how many of its request and its votes the mediator has read.
-    tallies: FxHashMap<u32, usize>,
-    /// The last vote that it has counted, from a preview or from the log.
-    votes_through: Timestamp,
+    mediating: Mediating,
     promised_at_s: u64,
 }
 
@@ -122,17 +119,14 @@ impl Member {
         self.driver.poll_into(context, &mut batch, MAX_MERGED_DELIVERIES);
         if let Some(batch) = batch {
             match self.id {
-                MemberId::MEDIATOR => self.mediate(&batch.deliveries, None),
+                MemberId::MEDIATOR => self.mediating.read(&batch, &self.traffic, &self.sender),
                 _ => self.take_part(&batch.deliveries),
             }
             self.report(&batch);
         }
         self.driver.flush(context);
         for preview in self.sender.take_previews() {
-            // One that begins beyond what it has counted would have it pass over the votes in between.
-            if preview.after <= self.votes_through {
-                self.mediate(&preview.deliveries, Some(preview.epoch));
-            }
+            self.mediating.preview(&preview, &self.traffic, &self.sender);
         }
         Poll::Pending
     }
@@ -158,31 +152,8 @@ impl Member {
             .for_each(|it| send(traffic, &self.sender, None, traffic.votes(it)));
     }
 
-    /// A preview has an `epoch`.
-    fn mediate(&mut self, deliveries: &[Delivery], epoch: Option<[u8; 8]>) {
-        for delivery in deliveries {
-            let timestamp = delivery.timestamp;
-            let Some((kind, trades)) = traffic::open(delivery) else { continue };
-            if kind == Kind::Votes && timestamp <= self.votes_through {
-                continue;
-            }
-            self.votes_through = self.votes_through.max(timestamp);
-            for trade in trades {
-                let tally = self.tallies.entry(trade).or_default();
-                *tally += 1;
-                if *tally > 3 && *tally > self.traffic.confirmers(trade).len() {
-                    self.tallies.remove(&trade);
-                    self.traffic.verdicts_sent.fetch_add(1, Relaxed);
-                    let premise = epoch.map(|epoch| Premise { epoch, timestamp });
-                    send(&self.traffic, &self.sender, premise, self.traffic.verdict(trade));
-                }
-            }
-        }
-    }
-
     fn report(&mut self, batch: &Batch) {
         let through = batch.through.offset;
-        self.votes_through = self.votes_through.max(through);
         self.sender.has_read(batch);
         let second = through.since(Timestamp::ZERO).as_secs();
         if std::mem::replace(&mut self.promised_at_s, second) != second {

@@ -12,7 +12,8 @@
 //!
 //! A reader that has shown itself to be fast earns a larger allowance of requests, which lasts it for
 //! [`UNREAD_SPAN`]. Otherwise no one sender could give it more than [`MAX_UNREAD`] in a round trip. Its own
-//! node may use all of that, and so may a member whose quota is above 8 MiB a second. Any other sender may
+//! node may use all of that, and so may a member whose quota is above 8 MiB a second. That one also has an allowance in
+//! proportion to its quota from the start, or each new leader would hold it back until its readers had earned one. Any other sender may
 //! only be [`MAX_UNREAD`] ahead of all the rest together, besides what is on its way, so that a flood gains nothing by it.
 //!
 //! On a slow machine, a full allowance of requests is more work than a reader can do before it passes
@@ -53,8 +54,10 @@ const UNREAD_SPAN: Duration = Duration::from_millis(150);
 const BUSY_SPAN: Duration = Duration::from_millis(60);
 /// A longer way to a reader and back is taken for a queue, even if there has never been a shorter.
 const LONGEST_WAY: Duration = Duration::from_millis(250);
-/// For a reader of 100,000 envelopes a second.
-const LARGEST_WINDOW: u16 = 16_384;
+/// For a reader of 200,000 envelopes a second.
+const LARGEST_WINDOW: u16 = 32_768;
+/// A large sender may have one unread request for so much of its quota. With a quota as the manual advises, that lasts it for 0.3 s.
+const BYTES_PER_S_FOR_A_REQUEST: u64 = 32 << 10;
 /// An ordinary sender reaches the count first.
 const MAX_UNREAD_BYTES: u32 = 2 << 20;
 /// About four votes, which cost the mediator as much as the envelope that holds them.
@@ -142,11 +145,13 @@ impl Line {
     }
 }
 
+/// The members whose quotas are above 8 MiB a second, each with its least allowance of requests. Never iterated.
+type LargeSenders = Arc<FxHashMap<MemberId, u16>>;
+
 #[derive(Default)]
 struct Reader {
     member: Option<MemberId>,
-    /// The members whose quotas are above 8 MiB a second.
-    large_senders: Arc<BTreeSet<MemberId>>,
+    large_senders: LargeSenders,
     lines: [Line; 2],
     through: Timestamp,
     gauge: Gauge,
@@ -167,8 +172,9 @@ struct Reader {
 }
 
 impl Reader {
-    fn full_window(&self) -> u16 {
-        self.earned_window.clamp(MAX_UNREAD[Kind::Request as usize], LARGEST_WINDOW)
+    fn full_window(&self, sender: MemberId) -> u16 {
+        let least = self.large_senders.get(&sender).copied().unwrap_or(0);
+        self.earned_window.max(least).clamp(MAX_UNREAD[Kind::Request as usize], LARGEST_WINDOW)
     }
 
     /// Its unread requests, without those of the heaviest sender unless that is `sender`.
@@ -188,9 +194,9 @@ impl Reader {
         match kind {
             Kind::Request if let Some(window) = self.windows.get(&sender) => *window,
             Kind::Request
-                if Some(sender) == self.member || self.large_senders.contains(&sender) =>
+                if Some(sender) == self.member || self.large_senders.contains_key(&sender) =>
             {
-                self.full_window()
+                self.full_window(sender)
             }
             Kind::Request => {
                 let Line { oldest_first, by_sender } = &self.lines[kind as usize];
@@ -198,7 +204,7 @@ impl Reader {
                 let ahead = oldest_first.len() - usize::from(own)
                     + usize::from(MAX_UNREAD[kind as usize])
                     + self.on_the_way;
-                ahead.min(self.full_window().into()) as u16
+                ahead.min(self.full_window(sender).into()) as u16
             }
             Kind::Vote => MAX_UNREAD[kind as usize],
         }
@@ -227,7 +233,7 @@ pub struct FlowControl {
     /// By member. Boxed, since a sender may name any member at all.
     readers: Vec<Option<Box<Reader>>>,
     swept_at: Timestamp,
-    large_senders: Arc<BTreeSet<MemberId>>,
+    large_senders: LargeSenders,
     /// When the last entry was begun, by the replica's clock and by the log's.
     stamped: (Duration, Timestamp),
     /// The readers whose lines have been long since they last reported.
@@ -279,7 +285,9 @@ impl FlowControl {
     pub fn set_policy(&mut self, policy: &Policy) {
         let usual = Quota::UNNAMED.bytes_per_s;
         let large = policy.terms.iter().filter(|(_, terms)| terms.quota.bytes_per_s > usual);
-        self.large_senders = Arc::new(large.map(|(member, _)| *member).collect());
+        let window = |quota: Quota| quota.bytes_per_s.get() / BYTES_PER_S_FOR_A_REQUEST;
+        let windows = large.map(|(id, it)| (*id, window(it.quota).try_into().unwrap_or(u16::MAX)));
+        self.large_senders = Arc::new(windows.collect());
         for reader in self.readers.iter_mut().flatten() {
             reader.large_senders = self.large_senders.clone();
         }
@@ -401,7 +409,7 @@ impl FlowControl {
         submission: &Submission,
     ) -> Result<(), MemberId> {
         if let Some(Kind::Request) = kind(sender, submission) {
-            let own_window = self.reader(sender).full_window();
+            let own_window = self.reader(sender).full_window(sender);
             let taken = self.requests_in_entry.entry(sender).or_default();
             if taken.fills(Kind::Request, own_window / ENTRIES_PER_WINDOW) {
                 self.held_for_next_entry.insert(sender);

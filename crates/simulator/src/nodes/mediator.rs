@@ -27,6 +27,7 @@ impl MediatorNode {
             Some(Event::Batch(batch)) => {
                 let halt = |error: NodeError| Breach(format!("a mediator halted: {error}"));
                 core.on_log_time(link.log_time());
+                core.set_role(link.congestion().role);
                 if batch.is_governed() {
                     core.on_keys(env.seed_files[&MemberId::MEDIATOR].clone())
                         .map_err(|it| halt(it.into()))?;
@@ -38,8 +39,9 @@ impl MediatorNode {
                     );
                     let (ballots, log, _) = env.ballots();
                     ballots.verdict(&verdict, batch.through, log)?;
-                    let _ = link.send(env, verdict);
+                    link.send(env, verdict).unwrap_or_else(|_| core.on_lost_verdict());
                 }
+                core.note().into_iter().for_each(|note| _ = link.send(env, note));
             }
             Some(Event::Broken(StreamError::Pruned { .. })) => {
                 env.tally.count(Group::Recovery, "mediators left behind by pruning");
@@ -69,7 +71,7 @@ impl MediatorNode {
                 "a mediator decided early before it had caught up"
             );
             env.witness.ballots.premises.push(premise);
-            let _ = link.send_if(env, Some(premise), verdict);
+            link.send_if(env, Some(premise), verdict).unwrap_or_else(|_| core.on_lost_verdict());
         }
         Ok(())
     }

@@ -108,6 +108,7 @@ impl Ballots {
             given.extend(read(None, Timestamp(it.timestamp.0 - 1))?);
             require!(
                 it.sender != MemberId::MEDIATOR
+                    || it.submission.is_for_mediator_alone()
                     || given.get(&it.submission.once) == Some(&it.submission),
                 "the verdict at {} does not follow from the votes before it",
                 it.timestamp

@@ -100,10 +100,11 @@ impl Leader {
         if member == MemberId::GOVERNANCE && self.stamping.is_forged(&submission) {
             return Err(Refusal::NotGovernance);
         }
-        let origin = self.sessions.take(connection, number, &submission)?;
+        let quota = self.stamping.policy().quota(member);
+        let origin = self.sessions.take(connection, number, &submission, quota)?;
         if let Some(premise) = premise {
             let took = self.admission.time_at(now).since(premise.timestamp);
-            self.stamping.previews.note_answer(connection, took);
+            self.stamping.previews.note_answer(now, connection, took);
         }
         self.admission.push(Waiting { connection, origin, since: now, premise, submission });
         Ok(())
@@ -230,7 +231,10 @@ impl Leader {
             (connections.has_room(connection), self.admission.failure_detector.edition());
         let Some(report) = self.sessions.report(now, connection, has_room, edition) else { return };
         let status = Status {
-            role: report.role,
+            role: match report.member {
+                MemberId::MEDIATOR => self.stamping.previews.role(connection),
+                _ => report.role,
+            },
             settled: report.settled,
             passed_over: report.passed_over,
             lag: report.lag,

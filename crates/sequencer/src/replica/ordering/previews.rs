@@ -5,36 +5,48 @@
 //! the same votes once they are committed, so any may be left out and none is sent twice.
 //!
 //! Only the first verdict on a request counts, so only the replica of the mediator that answers soonest
-//! is sent them. That is usually the one at the leader's site. The others are tried now and then.
+//! is sent them, and is the primary. That is usually the one at the leader's site. The others are tried now and then.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stream::wire::Reply;
+use stream::wire::{Reply, Role};
 use stream::{Class, Delivery, MemberId, Preview, Submission, Timestamp};
 
 use crate::replica::delivery::connections::{ConnectionId, Connections};
 
 /// All replicas are sent previews for the first of these spans in each of the second.
-const TRIAL: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+const TRIAL: (Duration, Duration) = (Duration::from_millis(80), Duration::from_secs(2));
+/// A replica that has answered nothing for so long, while another has, may be unable to.
+const ANSWER_LASTS: Duration = TRIAL.1.saturating_mul(2);
 
 #[derive(Default)]
 pub struct Previews {
     /// Those who are to see the entry in the making, each with where its last preview ended.
     readers: BTreeMap<ConnectionId, Timestamp>,
     votes: Vec<Delivery>,
-    /// A moving average of the time from a vote to the verdict that rests on it.
-    answer_times: BTreeMap<ConnectionId, Duration>,
+    /// A moving average of the time from a vote to the verdict that rests on it, and when the last came.
+    answers: BTreeMap<ConnectionId, (Duration, Duration)>,
+    /// Until one is known, and while none keeps up, all count as primary.
+    primary: Option<ConnectionId>,
 }
 
 impl Previews {
-    pub fn note_answer(&mut self, connection: ConnectionId, took: Duration) {
-        let average = self.answer_times.entry(connection).or_insert(took);
+    pub fn note_answer(&mut self, now: Duration, connection: ConnectionId, took: Duration) {
+        let (average, at) = self.answers.entry(connection).or_insert((took, now));
         *average = (7 * *average + took) / 8;
+        if std::mem::replace(at, now) != now {
+            self.answers.retain(|_, (_, at)| now < *at + ANSWER_LASTS);
+        }
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
-        self.answer_times.remove(&connection);
+        self.answers.remove(&connection);
+    }
+
+    /// Of one of the mediator's connections.
+    pub fn role(&self, connection: ConnectionId) -> Role {
+        if self.primary.is_none_or(|it| it == connection) { Role::Primary } else { Role::Standby }
     }
 
     pub fn has_readers(&self) -> bool {
@@ -42,13 +54,21 @@ impl Previews {
     }
 
     /// For an entry that follows `tip`. The `candidates` are the mediator's connections that keep up.
-    pub fn begin_entry(&mut self, tip: Timestamp, mut candidates: Vec<ConnectionId>) {
+    /// Returns whether their roles have changed.
+    pub fn begin_entry(&mut self, tip: Timestamp, mut candidates: Vec<ConnectionId>) -> bool {
+        // A change of roles has some verdicts sent twice, so it must be worth that.
+        let slowness = |it: ConnectionId| {
+            let (average, _) = self.answers.get(&it)?;
+            Some((*average * if self.primary == Some(it) { 3 } else { 4 }, it))
+        };
+        let primary = candidates.iter().copied().filter_map(slowness).min().map(|it| it.1);
+        let has_changed = std::mem::replace(&mut self.primary, primary) != primary;
         if tip.since(Timestamp::ZERO).as_micros() % TRIAL.1.as_micros() >= TRIAL.0.as_micros() {
-            candidates.sort_by_key(|connection| self.answer_times.get(connection));
-            candidates.truncate(1);
+            candidates.retain(|it| primary == Some(*it) || !self.answers.contains_key(it));
         }
         let after = |connection| self.readers.get(&connection).copied().unwrap_or(tip);
         self.readers = candidates.into_iter().map(|it| (it, after(it))).collect();
+        has_changed
     }
 
     pub fn push(&mut self, timestamp: Timestamp, sender: MemberId, submission: &Submission) {

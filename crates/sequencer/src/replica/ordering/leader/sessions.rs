@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stream::wire::{Lane, REPORT_SETTLED_EVERY, Refusal, Role, WINDOW_WEIGHT};
-use stream::{MemberId, Submission};
+use stream::{MemberId, Quota, Submission};
 
 use crate::entry::Origin;
 use crate::replica::HEARTBEAT;
@@ -121,9 +121,13 @@ impl Sessions {
         self.all.keys().copied()
     }
 
-    /// As of its last report.
-    pub(super) fn lag(&self, connection: ConnectionId) -> Option<Duration> {
-        self.all.get(&connection).map(|session| session.lag)
+    /// When it was last heard, and how far behind it had last said that it was.
+    pub(super) fn last_report(&self, connection: ConnectionId) -> Option<(Duration, Duration)> {
+        self.all.get(&connection).and_then(|session| Some((session.heard_at?, session.lag)))
+    }
+
+    pub(super) fn answer_soon(&mut self, connections: impl Iterator<Item = ConnectionId>) {
+        self.unanswered.extend(connections);
     }
 
     /// The queues of a replica that is behind hold up no trade, since its twin votes and sends.
@@ -149,10 +153,12 @@ impl Sessions {
         connection: ConnectionId,
         number: u64,
         submission: &Submission,
+        quota: Option<Quota>,
     ) -> Result<Origin, Refusal> {
         let session = self.all.get_mut(&connection).ok_or(Refusal::OutOfTurn)?;
-        let unsettled_weight = &mut session.unsettled_weight[Lane::from(submission.class) as usize];
-        if *unsettled_weight >= WINDOW_WEIGHT {
+        let lane = Lane::from(submission.class);
+        let unsettled_weight = &mut session.unsettled_weight[lane as usize];
+        if *unsettled_weight >= lane.window_weight(quota) {
             return Err(Refusal::WindowExceeded);
         }
         *unsettled_weight += submission.weight();

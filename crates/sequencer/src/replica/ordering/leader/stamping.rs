@@ -45,6 +45,8 @@ const LONGEST_OPEN: Duration = Duration::from_millis(15);
 const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(50);
 /// A mediator that is further behind than this has no use for previews.
 const PREVIEW_WITHIN: Duration = Duration::from_millis(400);
+/// Nor has one that has not reported for so long.
+const REPORTS_WITHIN: Duration = Duration::from_millis(250);
 
 /// The entry in the making.
 struct OpenEntry {
@@ -248,14 +250,22 @@ impl Stamping {
         self.previewed_at = now;
     }
 
-    fn choose_previews(&mut self, Parts { history, sessions, connections, .. }: &Parts) {
+    fn choose_previews(
+        &mut self,
+        now: Duration,
+        Parts { history, sessions, connections, .. }: &mut Parts,
+    ) {
         let is_open = self.tip.registry_count == history.head.registry_count;
         let keeps_up = |connection: &ConnectionId| {
-            sessions.lag(*connection).is_some_and(|lag| lag < PREVIEW_WITHIN)
+            sessions
+                .last_report(*connection)
+                .is_some_and(|(at, lag)| now < at + REPORTS_WITHIN && lag < PREVIEW_WITHIN)
                 && connections.has_room(*connection)
         };
         let readers = connections.of(MemberId::MEDIATOR).filter(|it| is_open && keeps_up(it));
-        self.previews.begin_entry(self.tip.position.offset, readers.collect());
+        if self.previews.begin_entry(self.tip.position.offset, readers.collect()) {
+            sessions.answer_soon(connections.of(MemberId::MEDIATOR));
+        }
     }
 
     /// Takes the entry that is open, or begins the next.
@@ -264,7 +274,7 @@ impl Stamping {
             return entry;
         }
         parts.admission.begin_entry(now, time);
-        self.choose_previews(parts);
+        self.choose_previews(now, parts);
         if self.tip.resumed.at <= parts.archived_through {
             self.tip.recorded_order_at = self.tip.resumed.at;
         }
