@@ -96,6 +96,7 @@ tests:
       - { series: 'harbourline_calls_refused_total{instance="a", code="OVERLOADED"}', values: 0+99x40 }
       - { series: 'harbourline_alarm{instance="s0", code="ARCHIVE_FAILING"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="s0", code="SEQUENCER_SLOW"}', values: 1x40 }
+      - { series: 'harbourline_alarm{instance="s0", code="ARCHIVE_FILLING"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="s0", code="ARCHIVE_GAP"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="s0", code="PRUNING_HELD"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="s0", code="SPARE_FULL"}', values: 1x40 }
@@ -123,6 +124,7 @@ tests:
           - { labels: '{alertname="TRADES_SLOW", instance="a"}', value: 1 }
           - { labels: '{alertname="CALLS_REFUSED", instance="a"}', value: 1 }
           - { labels: '{alertname="ARCHIVE_FAILING", instance="s0"}', value: 1 }
+          - { labels: '{alertname="ARCHIVE_FILLING", instance="s0"}', value: 1 }
           - { labels: '{alertname="ARCHIVE_GAP", instance="s0"}', value: 1 }
           - { labels: '{alertname="PRUNING_HELD", instance="s0"}', value: 1 }
           - { labels: '{alertname="SPARE_FULL", instance="s0"}', value: 1 }

@@ -190,6 +190,13 @@ groups:
           summary: "{{ $labels.instance }} cannot move old segments of the log to the object store."
           runbook: docs/operate/runbook.md#archive_failing
 
+      - alert: ARCHIVE_FILLING
+        expr: harbourline_alarm{code="ARCHIVE_FILLING"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} finds the archive near its budget, at which new trades are refused."
+          runbook: docs/operate/runbook.md#archive_filling
+
       - alert: ARCHIVE_GAP
         expr: harbourline_alarm{code="ARCHIVE_GAP"} == 1
         for: 1m

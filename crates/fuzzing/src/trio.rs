@@ -33,6 +33,7 @@ pub const RETENTION: Retention = Retention {
     backlog_bytes: 1 << 20,
     archive_ms: 60_000,
     segment_ms: 30_000,
+    archive_bytes: None,
 };
 
 pub fn seat(replica: u8) -> Seat {

@@ -1,3 +1,4 @@
+use std::num::NonZero;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
@@ -63,6 +64,8 @@ pub struct Retention {
     /// The archive keeps this much before its own end whatever backups cover, for [`stream::Start::Recent`]
     /// and for a log that is resumed from there. It must be longer than a starting mediator looks back.
     pub archive_ms: u64,
+    /// How much of the object store the archive may take up, in bytes as stored. New work is refused shortly before that.
+    pub archive_bytes: Option<NonZero<u64>>,
 }
 
 impl Default for Retention {
@@ -74,6 +77,7 @@ impl Default for Retention {
             spare_bytes: 256 << 20,
             backlog_bytes: 1 << 40,
             archive_ms: 60_000,
+            archive_bytes: None,
         }
     }
 }

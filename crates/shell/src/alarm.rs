@@ -6,6 +6,8 @@ use crate::Health;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Alarm {
     ArchiveFailing,
+    /// The archive has used most of its budget.
+    ArchiveFilling,
     /// The archive has lost envelopes that no backup covers.
     ArchiveGap,
     BackupFailing,
@@ -41,8 +43,9 @@ pub enum Alarm {
 }
 
 impl Alarm {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::ArchiveFailing,
+        Self::ArchiveFilling,
         Self::ArchiveGap,
         Self::BackupFailing,
         Self::BooksDiffer,
@@ -65,6 +68,7 @@ impl Alarm {
     pub const fn code(self) -> &'static str {
         match self {
             Self::ArchiveFailing => "ARCHIVE_FAILING",
+            Self::ArchiveFilling => "ARCHIVE_FILLING",
             Self::ArchiveGap => "ARCHIVE_GAP",
             Self::BackupFailing => "BACKUP_FAILING",
             Self::BooksDiffer => "BOOKS_DIFFER",

@@ -531,6 +531,7 @@ impl Scenario {
                 spare_bytes: 0,
                 backlog_bytes: segment_bytes * dice.pick(&[8, 1024]),
                 archive_ms: dice.pick(&[0, 1_000, 6_000, 60_000]),
+                archive_bytes: None,
             },
             backup_interval: millis(dice.pick(&[100, 700, 3_000])),
             store_limits: dice.pick(&[

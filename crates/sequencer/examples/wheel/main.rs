@@ -51,6 +51,9 @@ struct Options {
     /// As `retention.archive_ms`.
     #[arg(long, default_value_t = 60_000)]
     archive_ms: u64,
+    /// As `retention.archive_bytes`.
+    #[arg(long)]
+    archive_bytes: Option<std::num::NonZero<u64>>,
     /// This many of the least busy members never report a backup.
     #[arg(long, default_value_t = 0)]
     without_backups: u16,

@@ -87,7 +87,11 @@ impl Sites {
             ledger: "wheel".to_owned(),
             archive: ObjectStoreConfig::Directory { path: self.folder.join("archive") },
             archive_key: self.folder.join("archive.key"),
-            retention: Retention { archive_ms: options.archive_ms, ..Retention::default() },
+            retention: Retention {
+                archive_ms: options.archive_ms,
+                archive_bytes: options.archive_bytes,
+                ..Retention::default()
+            },
         };
         let (report, health) = watch::channel(Health::default());
         runtime().block_on(async {

@@ -57,6 +57,8 @@ pub struct Pruning {
     pub archived_through: Timestamp,
     /// For the one that was [missing](Findings::missing).
     pub replacement: Option<Arc<Segment>>,
+    /// It takes two more listings.
+    pub wants_size: bool,
 }
 
 /// Whom pruning found to need an operator's attention.
@@ -74,6 +76,8 @@ pub struct Findings {
     pub is_overdue: bool,
     /// Each member checks that a backup covers this. Those whom a gap has set back are left out.
     pub pruned_through: PrunedThrough,
+    /// Of the segments and the kept envelopes that are left, if that was wanted.
+    pub size_bytes: u64,
 }
 
 pub fn is_covered(backups: &Backups, member: MemberId, envelope: Timestamp) -> bool {
@@ -159,6 +163,10 @@ impl Archive<'_> {
         findings.holding.dedup();
         findings.has_more |= count < segments.len();
         findings.is_overdue = findings.has_more && pruned.at < *overdue_before;
+        if pruning.wants_size {
+            let kept: u64 = self.list_kept().await?.iter().map(|it| it.bytes).sum();
+            findings.size_bytes = kept + self.sizes(SEGMENTS).await?.values().sum::<u64>();
+        }
         // An object that cannot be read has an alarm of its own, and so has a store that takes nothing.
         if !findings.has_more
             && let Err(error) = self.patrol(pruned.at, &kept, pruning, &mut findings).await

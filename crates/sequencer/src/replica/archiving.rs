@@ -16,6 +16,7 @@ use base::Bound;
 use shell::Alarm;
 use stream::{MemberId, ONCE_WINDOW, Promise, Timestamp};
 
+use super::archive_budget::ArchiveBudget;
 use super::history::History;
 use super::list;
 use super::paging::READ_AHEAD;
@@ -86,6 +87,7 @@ pub struct Duties {
 
 pub struct Archiving {
     retention: Retention,
+    budget: ArchiveBudget,
     /// Of the object store's label. All that is known of the archive was learned under it.
     serial: Option<u64>,
     archived_through: Timestamp,
@@ -144,6 +146,7 @@ impl Archiving {
     pub fn new(retention: Retention) -> Self {
         Self {
             retention,
+            budget: ArchiveBudget::new(retention.archive_bytes),
             serial: None,
             archived_through: Timestamp::ZERO,
             checkpointed_through: Timestamp::ZERO,
@@ -218,6 +221,12 @@ impl Archiving {
             weight if weight - limit <= limit / 2 + (32 << 20) => Backlog::Full,
             _ => Backlog::Overflowing,
         }
+    }
+
+    /// What a leader must keep out of the log, for the backlog's sake or for the budget's.
+    pub fn restraint(&self, history: &History) -> Backlog {
+        let by_budget = if self.budget.is_refusing() { Backlog::High } else { Backlog::Clear };
+        self.backlog(history).max(by_budget)
     }
 
     /// `None` unless the object store is working, and far behind. No member is to blame for its absence.
@@ -309,6 +318,7 @@ impl Archiving {
         });
         let alarms = [
             (Alarm::ArchiveFailing, failing.or_else(|| self.unreadable.clone())),
+            (Alarm::ArchiveFilling, self.budget.alarm()),
             (Alarm::ArchiveGap, gap),
             (Alarm::PruningHeld, held),
         ];
@@ -362,6 +372,7 @@ impl Archiving {
         if let (Ok(findings), true) = (&findings, self.has_caught_up) {
             self.pruned_through.clone_from(&findings.pruned_through);
         }
+        findings.iter().for_each(|it| self.budget.note_size(it.size_bytes));
         (self.findings, self.unreadable) = (findings, unreadable);
         let earlier = self.serial.replace(serial);
         if earlier != Some(serial) {
@@ -567,7 +578,10 @@ impl Archiving {
             let older_than = history.offset().min(compared).minus(archive_time);
             let overdue_age = (archive_time * OVERDUE_FACTOR).max(LEAST_OVERDUE_AGE);
             let overdue_before = history.offset().minus(overdue_age);
-            let apart_before = history.offset().minus((overdue_age * 2).max(LEAST_AGE_KEPT_APART));
+            let apart_before = match self.budget.is_tight() {
+                true => older_than,
+                false => history.offset().minus((overdue_age * 2).max(LEAST_AGE_KEPT_APART)),
+            };
             let missing = self.findings.as_ref().ok().and_then(|it| it.missing);
             let own = history.closed.iter().find(|it| Some(it.after().offset()) == missing);
             let replacement = own.filter(|it| history.has_whole(it)).cloned();
@@ -579,6 +593,7 @@ impl Archiving {
                 apart_before,
                 archived_through: self.archived_through,
                 replacement,
+                wants_size: self.retention.archive_bytes.is_some(),
             }
         });
         Some(Task::Review { serial: self.serial, pruning })

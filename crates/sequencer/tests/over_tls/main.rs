@@ -24,6 +24,7 @@ const SMALL: Retention = Retention {
     backlog_bytes: 1 << 20,
     archive_ms: 0,
     segment_ms: 30_000,
+    archive_bytes: None,
 };
 
 /// Sends `text` to members 2 and 3, and waits to read it back.
