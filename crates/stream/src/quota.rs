@@ -96,7 +96,12 @@ impl LeakyBucket {
     }
 
     pub fn usage(&self, now: Timestamp, quota: Quota) -> QuotaUsage {
-        let used_bytes = (self.level_at(now, quota) / MICROS_PER_S).try_into().unwrap_or(u64::MAX);
+        let level = self.level_at(now, quota);
+        // It is asked for each submission, and to divide 128 bits takes a call.
+        let used_bytes = match u64::try_from(level) {
+            Ok(level) => level / MICROS_PER_S as u64,
+            Err(_) => (level / MICROS_PER_S).try_into().unwrap_or(u64::MAX),
+        };
         QuotaUsage { quota, used_bytes }
     }
 }

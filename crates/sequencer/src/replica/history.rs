@@ -56,7 +56,7 @@ pub struct History {
 impl History {
     pub fn new(base: Base) -> Self {
         let mut tags = DedupKeys::default();
-        base.tags.into_iter().for_each(|tagged| tags.insert(tagged));
+        tags.extend(base.tags);
         let mut resends = Resends::default();
         base.outboxes.into_iter().for_each(|reached| resends.insert(reached));
         let mut policy = Policy::default();
@@ -124,9 +124,6 @@ impl History {
         for record in &records {
             let (timestamp, origin) = (record.timestamp, record.origin);
             self.resends.insert(Reached { timestamp, origin, class: record.class });
-            if let Some(tag) = record.once {
-                self.tags.insert(Tagged { timestamp, sender: origin.sender, tag });
-            }
             let (sender, class, common) = (origin.sender, record.class, record.common);
             let charge = Charge { timestamp, sender, class, common, parts: &record.parts };
             self.quotas.count(&charge, &self.policy);
@@ -148,6 +145,9 @@ impl History {
                 self.registry.push(RegistryChange { position: stamp.position, submission });
             }
         }
+        self.tags.extend(records.iter().filter_map(|it| {
+            Some(Tagged { timestamp: it.timestamp, sender: it.origin.sender, tag: it.once? })
+        }));
         lineage::extend(&mut self.epochs, &self.head, &stamp);
         self.head = stamp;
         self.tags.forget_through(self.offset().minus(ONCE_WINDOW));

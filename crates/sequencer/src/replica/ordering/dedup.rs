@@ -1,85 +1,153 @@
 //! The tags that a stretch of the log holds.
+//!
+//! A window has a million tags or more, so what counts is how often memory is read that is not in a cache. They are in a queue,
+//! which hash chains index as they do the window of an LZ77 compressor. A chain ends where it leaves the queue, so forgetting
+//! a tag touches no index. Adding one touches one bucket, and so does looking for one that is absent.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 
-use hashbrown::HashTable;
-use stream::{ONCE_WINDOW, Timestamp};
+use stream::{DedupKey, MemberId, ONCE_WINDOW, Timestamp};
 
 use crate::entry::Tagged;
 
-/// A window holds a million tags or more, and one table of them would stop the log while it grew.
-const SHARDS: usize = 64;
+const FEWEST_BUCKETS: usize = 1 << 9;
+/// The log stops while the index is built afresh. So it grows in long steps, of which the last comes at 260,000 tags.
+const GROWTH: usize = 8;
+const MOST_BUCKETS: usize = 1 << 21;
 
-/// A queue of the tags, with a hash index whose entries take four bytes. The index of a whole window
-/// then fits in the processor's cache, and a tag that is absent is seldom compared with any other.
+struct Link {
+    timestamp: Timestamp,
+    sender: MemberId,
+    tag: DedupKey,
+    /// How many places before it the previous one of its bucket is, or zero if there is none.
+    distance: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Bucket {
+    /// A serial number. One that has come round again leads into another chain, where nothing matches.
+    newest: u32,
+    /// Each tag in the chain has set one bit.
+    filter: u32,
+}
+
 pub struct DedupKeys {
-    /// Each tag is there with its hash.
-    oldest_first: VecDeque<(Tagged, u64)>,
+    oldest_first: VecDeque<Link>,
     /// The serial number of the oldest. Serial numbers wrap around.
     first: u32,
-    /// It holds serial numbers, and is never iterated.
-    index: [HashTable<u32>; SHARDS],
-    /// Members choose the tags, so the hash is a keyed one.
-    hasher: RandomState,
+    buckets: Vec<Bucket>,
+    /// Members choose the tags, so the hash is a secret one of a strongly universal family: pair-multiply-shift.
+    key: [u128; 4],
 }
 
 impl Default for DedupKeys {
     fn default() -> Self {
-        let index = std::array::from_fn(|_| HashTable::new());
-        Self { oldest_first: VecDeque::new(), first: 0, index, hasher: RandomState::new() }
+        let random = RandomState::new();
+        let half = |word: usize, half: u8| u128::from(random.hash_one((word, half)));
+        let key = std::array::from_fn(|word| half(word, 0) << 64 | half(word, 1));
+        let buckets = vec![Bucket::default(); FEWEST_BUCKETS];
+        Self { oldest_first: VecDeque::new(), first: 1, buckets, key }
     }
-}
-
-/// The tables use the lowest bits of a hash, and the highest.
-fn shard(hash: u64) -> usize {
-    (hash >> 32) as usize % SHARDS
 }
 
 impl DedupKeys {
-    fn hash(&self, tagged: Tagged) -> u64 {
-        self.hasher.hash_one((u128::from_le_bytes(tagged.tag.0), tagged.sender))
+    /// A tag's bucket, and its bit of the filter there.
+    fn locate(&self, sender: MemberId, tag: DedupKey) -> (usize, u32) {
+        let ([a, b, c, d], tag) = (self.key, u128::from_le_bytes(tag.0));
+        let pair = a.wrapping_add(tag >> 64).wrapping_mul(b.wrapping_add((tag as u64).into()));
+        let hash = pair.wrapping_add(c.wrapping_mul(sender.0.into())).wrapping_add(d);
+        ((hash >> 91) as usize & (self.buckets.len() - 1), 1 << (hash >> 123))
     }
 
-    pub fn insert(&mut self, tagged: Tagged) {
-        let hash = self.hash(tagged);
-        let serial = self.first.wrapping_add(self.oldest_first.len() as u32);
-        self.oldest_first.push_back((tagged, hash));
-        let hash_of = |serial: &u32| self.oldest_first[serial.wrapping_sub(self.first) as usize].1;
-        self.index[shard(hash)].insert_unique(hash, serial, hash_of);
+    /// Adds the one at this place in the queue to its chain.
+    fn link(&mut self, place: usize) {
+        let Link { sender, tag, .. } = self.oldest_first[place];
+        let (index, bit) = self.locate(sender, tag);
+        let Bucket { newest, filter } = self.buckets[index];
+        let previous = newest.wrapping_sub(self.first) as usize;
+        let (distance, filter) = if previous < place { (place - previous, filter) } else { (0, 0) };
+        self.oldest_first[place].distance = distance as u32;
+        let newest = self.first.wrapping_add(place as u32);
+        self.buckets[index] = Bucket { newest, filter: filter | bit };
+    }
+
+    /// Many at once are cheaper, since the processor then fetches their buckets side by side.
+    pub fn extend(&mut self, tags: impl IntoIterator<Item = Tagged>) {
+        let mut unlinked = self.oldest_first.len();
+        let link = |Tagged { timestamp, sender, tag }| Link { timestamp, sender, tag, distance: 0 };
+        self.oldest_first.extend(tags.into_iter().map(link));
+        while self.buckets.len() < self.oldest_first.len().min(MOST_BUCKETS) {
+            (self.buckets, unlinked) = (vec![Bucket::default(); self.buckets.len() * GROWTH], 0);
+        }
+        self.prefetch(self.oldest_first.range(unlinked..).map(|it| (it.sender, it.tag)));
+        (unlinked..self.oldest_first.len()).for_each(|place| self.link(place));
+    }
+
+    /// Brings the buckets of these tags into the cache, side by side.
+    pub fn prefetch(&self, tags: impl Iterator<Item = (MemberId, DedupKey)>) {
+        let filters = tags.map(|(sender, tag)| self.buckets[self.locate(sender, tag).0].filter);
+        std::hint::black_box(filters.fold(0, |all, it| all | it));
     }
 
     /// Whether sequencing `candidate` would put its tag in one window twice.
     pub fn forbids(&self, candidate: Tagged) -> bool {
-        let hash = self.hash(candidate);
-        let is_rival = |serial: &u32| {
-            let (earlier, _) = self.oldest_first[serial.wrapping_sub(self.first) as usize];
-            (earlier.sender, earlier.tag) == (candidate.sender, candidate.tag)
-                && candidate.timestamp <= earlier.timestamp.plus(ONCE_WINDOW)
-        };
-        self.index[shard(hash)].find(hash, is_rival).is_some()
+        let (index, bit) = self.locate(candidate.sender, candidate.tag);
+        let Bucket { newest, filter } = self.buckets[index];
+        let mut next = (filter & bit != 0).then(|| newest.wrapping_sub(self.first) as usize);
+        while let Some((place, link)) = next.and_then(|it| Some((it, self.oldest_first.get(it)?))) {
+            if (link.sender, link.tag) == (candidate.sender, candidate.tag) {
+                return candidate.timestamp <= link.timestamp.plus(ONCE_WINDOW);
+            }
+            next = place.checked_sub(link.distance as usize).filter(|it| *it < place);
+        }
+        false
     }
 
     pub fn forget_through(&mut self, time: Timestamp) {
-        while let Some(&(_, hash)) = self.oldest_first.front().filter(|it| it.0.timestamp <= time) {
-            self.oldest_first.pop_front();
-            let entry = self.index[shard(hash)].find_entry(hash, |serial| *serial == self.first);
-            entry.expect("each tag is in the index").remove();
-            self.first = self.first.wrapping_add(1);
-        }
+        let old = self.oldest_first.iter().take_while(|it| it.timestamp <= time).count();
+        self.oldest_first.drain(..old);
+        self.first = self.first.wrapping_add(old as u32);
     }
 
     pub fn through(&self, time: Timestamp) -> Vec<Tagged> {
-        let tags = self.oldest_first.iter().map(|(tagged, _)| *tagged);
-        tags.take_while(|tagged| tagged.timestamp <= time).collect()
+        let early = self.oldest_first.iter().take_while(|it| it.timestamp <= time);
+        early
+            .map(|&Link { timestamp, sender, tag, .. }| Tagged { timestamp, sender, tag })
+            .collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use stream::{DedupKey, MemberId};
+    use std::collections::BTreeMap;
+
+    use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    /// Tags come again within their window and after it, while the index grows twice and the serial numbers wrap around.
+    #[test]
+    fn it_answers_as_a_map_of_each_tags_last_time_does() {
+        let mut keys = DedupKeys { first: u32::MAX - 20_000, ..DedupKeys::default() };
+        let (mut rng, mut last) = (rand_chacha::ChaCha8Rng::seed_from_u64(0), BTreeMap::new());
+        for ms in 0..60_000 {
+            let (timestamp, sender) = (Timestamp(ms * 1000), MemberId(rng.random_range(2..4)));
+            let tag = DedupKey(
+                (rng.random_range(0..200u128) << 64 | rng.random_range(0..100u128)).to_le_bytes(),
+            );
+            let is_recent = |at: &Timestamp| timestamp <= at.plus(ONCE_WINDOW);
+            let is_forbidden = last.get(&(sender, tag)).is_some_and(is_recent);
+            assert_eq!(keys.forbids(Tagged { timestamp, sender, tag }), is_forbidden);
+            if !is_forbidden {
+                last.insert((sender, tag), timestamp);
+                keys.extend([Tagged { timestamp, sender, tag }]);
+            }
+            if ms % 3000 == 2999 {
+                keys.forget_through(timestamp.minus(ONCE_WINDOW));
+            }
+        }
+    }
 
     #[test]
     fn a_tag_forbids_its_senders_next_for_one_window_even_as_serial_numbers_wrap_around() {
@@ -89,7 +157,7 @@ mod tests {
             sender: MemberId(sender),
             tag: DedupKey(u128::from(number).to_le_bytes()),
         };
-        (0..2_000).for_each(|number| keys.insert(tagged(number, 2, Timestamp(number))));
+        (0..2_000).for_each(|number| keys.extend([tagged(number, 2, Timestamp(number))]));
         keys.forget_through(Timestamp(999));
         for number in 0..2_000 {
             let last = Timestamp(number).plus(ONCE_WINDOW);

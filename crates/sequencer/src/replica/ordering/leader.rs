@@ -106,6 +106,7 @@ impl Leader {
             let took = self.admission.time_at(now).since(premise.timestamp);
             self.stamping.previews.note_answer(now, connection, took);
         }
+        self.stamping.new_tags.extend(submission.once.map(|tag| (member, tag)));
         self.admission.push(Waiting { connection, origin, since: now, premise, submission });
         Ok(())
     }

@@ -9,7 +9,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use stream::wire::Lane;
-use stream::{Amendment, Class, MemberId, Policy, Position, Premise, Submission, Timestamp};
+use stream::{
+    Amendment, Class, DedupKey, MemberId, Policy, Position, Premise, Submission, Timestamp,
+};
 
 use super::admission::{Admission, Place, Turn};
 use super::sessions::{Sessions, Settlement};
@@ -79,6 +81,8 @@ pub struct Stamping {
     previewed_at: Duration,
     in_flight: VecDeque<Proposal>,
     tags_in_flight: DedupKeys,
+    /// Those of the submissions that have come since it last stamped any.
+    pub(super) new_tags: Vec<(MemberId, DedupKey)>,
     /// These three include what is in flight.
     resends: Resends,
     policy: Policy,
@@ -102,6 +106,7 @@ impl Stamping {
             previewed_at: Duration::ZERO,
             in_flight: VecDeque::new(),
             tags_in_flight: DedupKeys::default(),
+            new_tags: Vec::new(),
             resends: history.resends.clone(),
             policy: history.policy.clone(),
             tip,
@@ -298,6 +303,7 @@ impl Stamping {
     fn fill(&mut self, entry: &mut OpenEntry, last: Lane, now: Duration, parts: &mut Parts) {
         let (history, takes_new_work) = (parts.history, last == Lane::NewWork);
         let max_weight = if takes_new_work { MAX_ENTRY_WEIGHT } else { MAX_EARLY_WEIGHT };
+        history.tags.prefetch(self.new_tags.drain(..));
         let earlier_weight = history.open.weight() + self.weight_in_flight();
         while entry.weight < max_weight && !entry.draft.is_ended() {
             let timestamp = entry.draft.next_timestamp();
@@ -345,9 +351,7 @@ impl Stamping {
             (draft.next_timestamp(), waiting.origin, &waiting.submission);
         let (sender, class) = (origin.sender, submission.class);
         self.resends.insert(Reached { timestamp, origin, class });
-        if let Some(tag) = submission.once {
-            self.tags_in_flight.insert(Tagged { timestamp, sender, tag });
-        }
+        self.tags_in_flight.extend(submission.once.map(|tag| Tagged { timestamp, sender, tag }));
         admission.count(timestamp, sender, submission, &self.policy);
         if class == Class::Registry {
             self.policy.amend(submission);
