@@ -104,6 +104,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [The bytes of the log](bytes-of-the-log.md) | Smaller records, verdicts that are archived once and recycled files took the sequencers' writes from 17.1 KB a trade to 13.4. | current |
 | [Quiet members](quiet-members.md) | A member says when nothing of its own waits for the time, and then gets half as many empty batches. | current |
 | [One copy for each site](one-copy-for-each-site.md) | Four to six replicas keep the followers' shortcut, and one replica of a site passes the log on to the other. | current |
+| [One mediator sends](one-mediator-sends.md) | The primary logs how far it has sent, and a standby sends only the verdicts that no such note covers. | current |
 
 ### Sequencers that lose or forget their disks
 
