@@ -118,7 +118,8 @@ impl Applier {
             let work = core.look_ahead(batch);
             let wanted = batch.deliveries.len().div_ceil(DELIVERIES_PER_OPENER).min(MAX_OPENERS);
             wake_openers(work, wanted, helpers, &self.openers);
-            if batch.deliveries.len() >= WORTH_BOOKING_LATER {
+            // No other thread waits as long for a [backup](crate::fetcher), and one that gives up stops the node.
+            if batch.deliveries.len() >= WORTH_BOOKING_LATER && serving.store.is_whole() {
                 core.book_later();
             }
         }
