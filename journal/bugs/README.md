@@ -543,7 +543,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4500: altered bytes in the archive raise no alarm](4500-altered-bytes-in-the-archive-raise-no-alarm.md)
 - [5086: a store that takes no more notes raised no alarm](5086-notes-failed-in-silence.md)
 
-## Dates, deadlines and statements (65)
+## Dates, deadlines and statements (66)
 
 - [781: a candidate's questions made each of its elections fail](781-a-candidate-voided-its-own-canvass.md)
 - [871: `--settle-by` passed over a time's zone](871-a-time-zone-was-passed-over.md)
@@ -608,6 +608,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [6500: two offers for one offset never matched](6500-two-offers-for-one-offset-never-matched.md)
 - [6650: an instruction that comes late shows an opening that had been moved](6650-a-late-instruction-shows-an-opening-that-was-moved.md)
 - [7000: an offer's span counted from the node's offset](7000-an-offers-span-counted-from-the-nodes-offset.md)
+- [7402: a ring's batches never reached the log](7402-a-rings-batches-never-reached-the-log.md)
 - [7500: a closed day was given other hours, and the command succeeded](7500-a-closed-day-was-given-other-hours-without-a-word.md)
 - [7501: a first calendar was refused for a false reason](7501-a-first-calendar-was-refused-for-a-false-reason.md)
 
