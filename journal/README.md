@@ -153,6 +153,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [One thread for a quiet participant](one-thread-for-a-participant.md) | Link, core and API share one thread while a node is quiet, and spread over three under load, with no setting. | current |
 | [The participant's pipeline](the-participants-pipeline.md) | Other threads open and prefetch ahead of a busy core, and assemble after it, while the core still decides on encoded rows. | partly replaced by [speculation](speculation-in-the-participant.md) |
 | [Speculation in the participant](speculation-in-the-participant.md) | Helpers run the rules of single trades on drafts, and the core validates and adopts those in order. | current |
+| [Filters for a store that ages](filters-for-a-store-that-ages.md) | The merger builds a filter in memory for each large run that is often asked in vain, within a budget. | current |
 | [The bookkeeper](the-bookkeeper.md) | The core keeps only balances and reservations, and a second stage writes contracts and updates a batch behind it. | current |
 | [Twins that cost no capacity](twins-that-cost-no-capacity.md) | The quicker twin sends the attempts, the other stands by, and one that lags has no trade refused. | current |
 | [The full width](the-full-width.md) | A million instruments cost a trade little once cold rows are cheap to find. A governor skims the directory, and sequencers store it in pieces. | current |

@@ -42,6 +42,7 @@ pub use self::listing::RunHead;
 use self::manifest::Manifest;
 use self::merge::Merge;
 use self::prefetch::Lookup;
+use self::resident::FilterBuilder;
 use self::run::RunWriter;
 pub use self::run::{Mark, Run};
 pub use self::table::Table;
@@ -55,7 +56,7 @@ const LATEST_RUNS: usize = 2;
 pub struct Limits {
     /// A sync is due once writes take this much memory. At twice that, a write syncs by itself.
     pub buffer_bytes: usize,
-    /// Indexes and filters count against it too, so memory does not grow with the data.
+    /// Indexes and filters count against it too. A busy store may use a multiple of it for [more](Self::filter_bytes).
     pub cache_bytes: usize,
     pub table_bytes: usize,
     pub block_bytes: usize,
@@ -76,6 +77,11 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// For the large filters that stay in memory, at two bytes a key. Beyond it, some reads take longer.
+    fn filter_bytes(&self) -> usize {
+        8 * self.cache_bytes
+    }
+
     /// A series of this size gets tables of its own.
     fn series_bytes(&self) -> usize {
         self.table_bytes / 16
@@ -92,6 +98,7 @@ pub struct LsmStore {
     /// Held by whoever changes the manifest.
     retired: Mutex<VecDeque<Retired>>,
     merging: Mutex<Merging>,
+    filtering: Mutex<Option<FilterBuilder>>,
 }
 
 /// What one merge or discarding replaced. A reader may still have the runs.
@@ -204,6 +211,7 @@ impl LsmStore {
             syncing: Mutex::default(),
             retired: Mutex::default(),
             merging: Mutex::default(),
+            filtering: Mutex::default(),
         })
     }
 
@@ -293,7 +301,18 @@ impl LsmStore {
             self.sync()?;
         }
         self.remove_needless_tables()?;
-        self.merge_a_step()
+        Ok(self.filter_a_step()? | self.merge_a_step()?)
+    }
+
+    fn filter_a_step(&self) -> Result<bool, StoreError> {
+        let (mut filtering, files) = (self.filtering.lock(), &*self.files);
+        if filtering.is_none() {
+            *filtering =
+                FilterBuilder::next(self.view().runs(), files, self.limits.filter_bytes())?;
+        }
+        let Some(builder) = filtering.take() else { return Ok(false) };
+        *filtering = builder.step(files)?;
+        Ok(true)
     }
 
     fn merge_a_step(&self) -> Result<bool, StoreError> {

@@ -221,6 +221,11 @@ impl<'a> Index<'a> {
         parse().ok_or_else(malformed)
     }
 
+    /// For so many keys its filter has room.
+    pub fn most_keys(&self) -> usize {
+        self.filter.len() * 8 / FILTER_BITS_PER_KEY
+    }
+
     pub fn may_have(&self, hash: u64) -> bool {
         let is_set = |(byte, bit)| self.filter.get(byte).is_none_or(|it: &u8| it & bit != 0);
         filter_bits(hash, self.filter.len()).all(is_set)

@@ -51,6 +51,13 @@ impl Table {
                 .is_some_and(|it| it.children().all(|it| index(it).is_some_and(is_sound)))
     }
 
+    /// It has no more keys than this. Only its indexes are read.
+    pub(super) fn most_keys(&self, files: &Files) -> Result<usize, StoreError> {
+        let root = files.block(self, self.root, false)?;
+        let of_section = |it| Ok(Index::new(&files.block(self, it, false)?)?.most_keys());
+        Index::new(&root)?.children().map(of_section).sum()
+    }
+
     /// The outer `None` means that it says nothing of `key`, which is between its first and last.
     pub(super) fn get(
         &self,
