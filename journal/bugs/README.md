@@ -895,7 +895,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3440: a long absent sequencer could not come back empty](3440-a-long-absent-sequencer-cannot-come-back-empty.md)
 - [3922: members were stranded if the surviving sequencer had been down](3922-members-were-stranded-by-a-sequencer-that-had-been-down.md)
 
-## Calls, reads and the operator's tools (78)
+## Calls, reads and the operator's tools (79)
 
 - [101: a head was taken for a commit](101-a-head-taken-for-a-commit.md)
 - [118: new folders were synced without their parent](118-folders-synced-without-their-parent.md)
@@ -975,3 +975,4 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4465: an exact read omits an emptied account of lots](4465-an-exact-read-omits-an-emptied-account-of-lots.md)
 - [4501: a token that may not read refills a total](4501-a-token-that-may-not-read-refills-a-total.md)
 - [5088: after a stall, the node hung up on a client whose calls have deadlines](5088-a-stall-made-the-node-hang-up-on-a-client-with-deadlines.md)
+- [7403: a read got an earlier offset than it asked for](7403-a-read-got-an-earlier-offset-than-it-asked-for.md)

@@ -181,11 +181,16 @@ impl Shared {
         self.health.subscribe()
     }
 
-    pub fn report(&self, offset: Offset, waiting_for: Option<&str>) {
+    /// Every snapshot from now on has this offset.
+    pub fn note_reached(&self, offset: Offset) {
         self.offset.send_if_modified(|reached| {
             *reached = offset;
             self.offset.receiver_count() > 0
         });
+    }
+
+    pub fn report(&self, offset: Offset, waiting_for: Option<&str>) {
+        self.note_reached(offset);
         self.health.send_if_modified(|health| health.set_state(offset.0, waiting_for));
     }
 

@@ -173,7 +173,9 @@ impl Applier {
         };
         let (position, head) = (core.position().offset, serving.link.log_time());
         shared.set_clock(position, head);
-        shared.report(position, waiting_for);
+        // The bookkeeper may be behind, and a call that waits for an offset must then find it.
+        let shown = if core.has_caught_up() { shared.signals.raised_through() } else { position };
+        shared.report(position.min(shown), waiting_for);
         shared.set_need(Need::of_reader(&serving.store, core.has_caught_up(), position, head));
         Ok(self.vitals.take_if_due(core, &serving.link, shared)?)
     }
@@ -236,7 +238,7 @@ fn apply(
     batch: &Batch,
     own_votes: OwnVotes,
     serving: &Arc<Serving>,
-    shared: &Shared,
+    shared: &Arc<Shared>,
     (threads, announcements): (Option<&Threads>, &Arc<SerialQueue>),
 ) -> Result<bool, Fault> {
     let had_caught_up = core.has_caught_up();
@@ -285,8 +287,8 @@ fn apply(
         shared.set_serving(Some(serving.clone()));
         shared.set_alarm(Alarm::ArchiveGap, None);
     }
-    let (signals, mut touched, through) =
-        (shared.signals.clone(), effects.touched, core.position().offset);
+    let (listeners, mut touched, through) =
+        (shared.clone(), effects.touched, core.position().offset);
     let unbooked = effects.unbooked;
     announcements.push(threads.map(|it| &it.bookkeeper), move || {
         // The core meets a failure with its next batch.
@@ -294,7 +296,8 @@ fn apply(
         touched.extend(booked);
         touched.sort_unstable();
         touched.dedup();
-        signals.raise(&touched, through);
+        listeners.signals.raise(&touched, through);
+        listeners.note_reached(through);
     });
     // What it reads again after a start has been counted before.
     if had_caught_up {
