@@ -29,6 +29,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [The first version](first-version.md) | The baseline locked whole contracts, wrapped a key for each recipient of each trade, and waited for a silent node. | replaced by [hot contracts](hot-contracts.md), [delivering keys](delivering-keys.md) and [a paused node](a-paused-node.md) |
 | [The driver](the-driver.md) | The driver counts its own lateness against the ledger, and cuts nodes off with TCP relays, so that no node has a switch for tests. | partly replaced by [a driver that streams](a-driver-that-streams.md) |
 | [A driver that streams](a-driver-that-streams.md) | The driver records to disk and judges the record afterwards, a part at a time, so its memory does not grow with the trades. | current |
+| [Orders in bulk](orders-in-bulk.md) | The library sends a list of calls under one timer and encodes each once, and a busy driver gives each node one list every 2 ms. |
 | [Figures and plots of a fault](figures-and-plots-of-a-fault.md) | A report gives each fault its gap between commits and the waits of the trades that did not need the node, and plots draw infinite waits too. | current |
 | [Workloads for a national market](workloads-for-a-national-market.md) | A central counterparty, bursts, width, waves and members that are down are options of `peak`, so that they combine. | current |
 | [A wave with a known optimum](a-wave-with-a-known-optimum.md) | The generator plants the best settlement together with a dual certificate, so judging a wave needs no solver. | current |

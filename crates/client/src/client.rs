@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use api::v1;
 use api::v1::exchange_request::Call;
 use api::v1::ledger_client::LedgerClient;
+use bytes::BytesMut;
 use ledger::{Code, Offset, Problem, Ticket};
 use prost::Message;
 use seal::{Channels, Registry, SealingKey};
@@ -21,8 +22,8 @@ use tonic::{Request, Response, Status};
 use crate::cached::Cached;
 use crate::clock::Reading;
 use crate::doubt::Doubt;
-use crate::exchange::{Answered, Lane};
-use crate::replica::{Connection, Replica};
+use crate::exchange::{Answered, Encoded};
+use crate::replica::{Connection, MAX_CONNECTIONS, Replica};
 use crate::retry::Backoff;
 use crate::{Profile, problems, selection};
 
@@ -35,8 +36,8 @@ const PATIENCE_WITH_A_STANDBY: Duration = Duration::from_secs(1);
 /// And if there is none, in which case giving up early would gain nothing.
 const PATIENCE_ALONE: Duration = Duration::from_secs(5);
 
-/// The most that its number and its time add to a call on an exchange.
-const NUMBER_BYTES: usize = 22;
+/// An instruction of two legs fits.
+pub(crate) const USUAL_CALL_BYTES: usize = 320;
 
 /// Names a method of the generated client, for [`Client::call`].
 macro_rules! rpc {
@@ -51,6 +52,7 @@ pub(crate) use rpc;
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
     timeout: Duration,
+    connections: usize,
     brief: bool,
     closes_ids: bool,
     ticket: Option<Ticket>,
@@ -77,6 +79,16 @@ pub(crate) struct Shared {
     pub clock: Cached<Reading>,
     pub registry: Cached<Arc<parking_lot::RwLock<crate::registry::KnownNames>>>,
     pub whole_registry: Cached<(Arc<Registry>, Instant)>,
+}
+
+/// Where and until when a call is tried.
+pub(crate) struct Try {
+    pub turn: usize,
+    /// Which of each replica's connections it takes.
+    pub slot: usize,
+    pub deadline: Instant,
+    /// How it went, if it has been made together with other calls.
+    pub miss: Option<Miss>,
 }
 
 /// How one replica failed to answer.
@@ -135,6 +147,7 @@ impl Client {
         Self {
             shared,
             timeout: DEFAULT_TIMEOUT,
+            connections: 1,
             brief: false,
             closes_ids: false,
             ticket: None,
@@ -145,6 +158,12 @@ impl Client {
     /// A handle on the same connections, whose calls give up after `timeout` rather than 60 s.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// A handle that spreads its trades over up to 8 connections to each replica, by their ids. One thread at each end
+    /// serves a connection, and it has room for 32,768 waiting calls. Take one for each 10,000 calls a second.
+    pub fn with_connections(&self, count: usize) -> Self {
+        Self { connections: count.clamp(1, MAX_CONNECTIONS), ..self.clone() }
     }
 
     /// A handle on the same connections, for an application that [follows](Self::follow) its
@@ -199,7 +218,10 @@ impl Client {
     where
         F: Future<Output = Result<Response<A>, Status>>,
     {
-        self.within_bounds(message.encoded_len(), doubt, move |connection| {
+        if message.encoded_len() > api::MAX_REQUEST_BYTES {
+            return Err(api::request_too_large());
+        }
+        self.within_bounds(self.first_try(0), doubt, move |connection| {
             let mut request = self.authorized(message.clone());
             if let Some(ticket) = self.ticket {
                 let value = ticket.to_string().parse().expect("it is hexadecimal");
@@ -214,9 +236,15 @@ impl Client {
     /// As [`Self::change`], on the stream that the connection keeps for trades.
     pub(crate) async fn hand_in<A: Answered>(
         &self,
-        mut call: Call,
+        call: Call,
         doubt: &Doubt,
     ) -> Result<A, Problem> {
+        let call = self.encode(call, &mut BytesMut::with_capacity(USUAL_CALL_BYTES))?;
+        let (first, floor) = (self.first_try(self.slot_of(&call)), self.floor());
+        self.hand_in_from(first, floor, &call, doubt).await
+    }
+
+    pub(crate) fn encode(&self, mut call: Call, buffer: &mut BytesMut) -> Result<Encoded, Problem> {
         if let Call::Submit(v1::SubmitRequest { close_if_refused, .. })
         | Call::SubmitSealed(v1::SubmitSealedRequest { close_if_refused, .. })
         | Call::Instruct(v1::InstructRequest { close_if_refused, .. })
@@ -224,7 +252,6 @@ impl Client {
         {
             *close_if_refused = self.closes_ids;
         }
-        let lane = Lane::of(&call, self.highest_offset());
         let request = v1::ExchangeRequest {
             number: 0,
             call: Some(call),
@@ -233,23 +260,49 @@ impl Client {
             patient: self.timeout >= PATIENT_FROM,
             ticket: self.ticket.map(String::from).unwrap_or_default(),
         };
-        let (bytes, floor) =
-            (request.encoded_len() + NUMBER_BYTES, self.floor().unwrap_or_default());
+        let encoded = Encoded::new(&request, self.highest_offset(), buffer);
+        if encoded.request_bytes() > api::MAX_REQUEST_BYTES {
+            return Err(api::request_too_large());
+        }
+        Ok(encoded)
+    }
+
+    pub(crate) fn slot_of(&self, call: &Encoded) -> usize {
+        (call.id_hash >> 32) as usize % self.connections
+    }
+
+    pub(crate) fn first_try(&self, slot: usize) -> Try {
+        // No clock overflows within that time.
+        let deadline = Instant::now() + self.timeout.min(Duration::from_secs(u32::MAX.into()));
+        Try { turn: self.turn(), slot, deadline, miss: None }
+    }
+
+    /// `floor` is as of when the call began.
+    pub(crate) async fn hand_in_from<A: Answered>(
+        &self,
+        mut next: Try,
+        floor: Option<Offset>,
+        call: &Encoded,
+        doubt: &Doubt,
+    ) -> Result<A, Problem> {
+        let send = |it: &Connection| it.exchange(call.lane, || self.authorized(())).call(call);
         loop {
-            let answer: A = self
-                .within_bounds(bytes, doubt, |connection| {
-                    let (exchange, request) =
-                        (connection.exchange(lane, || self.authorized(())), &request);
-                    async move { exchange.call(request).await }
-                })
-                .await?;
-            // A replica answers a repeat from what it has read, which may be less than the client has seen.
-            if answer.open_as_of().is_none_or(|offset| floor <= offset) {
+            let answer = self.within_bounds(next, doubt, &send).await?;
+            if !is_behind(&answer, floor) {
                 return Ok(answer);
             }
-            doubt.raise();
-            Box::pin(self.offset()).await?;
+            next = Box::pin(self.try_after_catching_up(call, doubt)).await?;
         }
+    }
+
+    /// For a call whose answer [is behind](is_behind). Returns its next try.
+    pub(crate) async fn try_after_catching_up(
+        &self,
+        call: &Encoded,
+        doubt: &Doubt,
+    ) -> Result<Try, Problem> {
+        doubt.raise();
+        self.offset().await.map(|_| self.first_try(self.slot_of(call)))
     }
 
     /// Repeats a read that takes no minimum offset, until its answer is not from before the [floor](Self::floor).
@@ -280,44 +333,41 @@ impl Client {
 
     async fn within_bounds<A, F: Future<Output = Result<A, Miss>>>(
         &self,
-        request_bytes: usize,
+        first: Try,
         doubt: &Doubt,
         send: impl Fn(&Connection) -> F,
     ) -> Result<A, Problem> {
-        if request_bytes > api::MAX_REQUEST_BYTES {
-            return Err(api::request_too_large());
-        }
-        let turn = self.turn();
+        let Try { turn, deadline, .. } = first;
         // Boxed, so that callers' futures stay small.
-        let answer = Box::pin(self.try_each_replica(turn, doubt, send));
-        tokio::time::timeout(self.timeout, answer).await.unwrap_or_else(|_| {
-            self.move_over(turn);
-            doubt.raise();
-            Err(problems::unreachable(format!("{:?} have passed", self.timeout)))
-        })
+        let answer = Box::pin(self.try_each_replica(first, doubt, send));
+        let answer = tokio::time::timeout_at(deadline.into(), answer).await;
+        answer.unwrap_or_else(|_| Err(self.time_out(turn, doubt)))
+    }
+
+    pub(crate) fn time_out(&self, turn: usize, doubt: &Doubt) -> Problem {
+        self.move_over(turn);
+        doubt.raise();
+        problems::unreachable(format!("{:?} have passed", self.timeout))
     }
 
     /// Fails with the problem of the last try at a replica that may know the call.
     async fn try_each_replica<A, F: Future<Output = Result<A, Miss>>>(
         &self,
-        mut turn: usize,
+        Try { mut turn, slot, miss: mut made, .. }: Try,
         doubt: &Doubt,
         send: impl Fn(&Connection) -> F,
     ) -> Result<A, Problem> {
         let (mut tries_left, mut has_broken) = (self.shared.replicas.len(), false);
         let mut earlier = None;
         loop {
-            let replica = &self.shared.replicas[turn % self.shared.replicas.len()];
-            let miss = match replica.connection().await {
-                Err(problem) => Miss::CannotServe(problem),
-                Ok(connection) => match self.try_once(&connection, doubt, &send).await {
-                    Ok(answer) => return Ok(answer),
-                    Err(miss) => {
-                        if matches!(miss, Miss::Broken(_)) {
-                            replica.discard(&connection);
-                        }
-                        miss
-                    }
+            let miss = match made.take() {
+                Some(miss) => miss,
+                None => match self.replica_in(turn).connection(slot).await {
+                    Err(problem) => Miss::CannotServe(problem),
+                    Ok(connection) => match send(&connection).await {
+                        Ok(answer) => return Ok(answer),
+                        Err(miss) => self.note_miss(miss, (turn, &connection), doubt),
+                    },
                 },
             };
             let problem = match miss {
@@ -348,19 +398,26 @@ impl Client {
         }
     }
 
-    async fn try_once<A, F: Future<Output = Result<A, Miss>>>(
+    /// For a try that has gone out on that connection, in that turn.
+    pub(crate) fn note_miss(
         &self,
-        connection: &Connection,
+        miss: Miss,
+        (turn, connection): (usize, &Arc<Connection>),
         doubt: &Doubt,
-        send: &impl Fn(&Connection) -> F,
-    ) -> Result<A, Miss> {
-        send(connection).await.inspect_err(|miss| {
-            let (Miss::Broken(problem)
-            | Miss::CannotServe(problem)
-            | Miss::Outdated(problem)
-            | Miss::Final(problem)) = miss;
-            doubt.note(problem);
-        })
+    ) -> Miss {
+        let (Miss::Broken(problem)
+        | Miss::CannotServe(problem)
+        | Miss::Outdated(problem)
+        | Miss::Final(problem)) = &miss;
+        doubt.note(problem);
+        if matches!(miss, Miss::Broken(_)) {
+            self.replica_in(turn).discard(connection);
+        }
+        miss
+    }
+
+    pub(crate) fn replica_in(&self, turn: usize) -> &Replica {
+        &self.shared.replicas[turn % self.shared.replicas.len()]
     }
 
     pub(crate) fn has_twins(&self) -> bool {
@@ -389,7 +446,7 @@ impl Client {
     /// How far one replica says that it is behind the log, if it answers.
     pub(crate) async fn lag_of(&self, replica: usize) -> Option<Duration> {
         let replica = &self.shared.replicas[replica];
-        let connection = replica.connection().await.ok()?;
+        let connection = replica.connection(0).await.ok()?;
         let answer =
             connection.stub().get_offset(self.authorized(v1::GetOffsetRequest::default())).await;
         let answer = answer.map_err(|status| {
@@ -416,6 +473,11 @@ impl Client {
         let may_be_behind = self.shared.replicas.len() > 1 || self.shared.has_resumed.load(Relaxed);
         may_be_behind.then(|| self.highest_offset())
     }
+}
+
+/// A replica answers a repeat from what it has read, which may be less than the client had seen.
+pub(crate) fn is_behind(answer: &impl Answered, floor: Option<Offset>) -> bool {
+    answer.open_as_of().zip(floor).is_some_and(|(offset, floor)| offset < floor)
 }
 
 /// The node's own answer.

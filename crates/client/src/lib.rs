@@ -33,6 +33,7 @@
 
 mod accounts;
 mod amend;
+mod bulk;
 mod cached;
 mod client;
 mod clock;
@@ -57,6 +58,7 @@ mod trades;
 pub use crate::amend::new_change_id;
 pub use accounts::AccountPages;
 pub use api::ReadAt;
+pub use bulk::{Answered, Prepared, Standing};
 pub use client::Client;
 pub use clock::DEFAULT_LIFETIME;
 pub use follow::{AllUpdatesBatch, Subscription, UpdateBatch};

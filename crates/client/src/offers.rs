@@ -17,9 +17,8 @@ impl Client {
     /// Answers once the offer is in the log, or with [`Wait::ForOutcome`] once it has ended. It is safe to
     /// repeat, so store the offer before you make it.
     pub async fn make_offer(&self, offer: &Offer, wait: Wait) -> Result<OfferStatus, Problem> {
-        let request = v1::MakeOfferRequest { wait: wait != Wait::No, ..offer.into() };
         let doubt = Doubt::default();
-        self.accept_offer(self.hand_in(Call::MakeOffer(request.into()), &doubt).await, &doubt)
+        self.accept_offer(self.hand_in(make_offer_call(offer, wait), &doubt).await, &doubt)
     }
 
     /// The same, with a settle-by time that is `span` from now. A repeat keeps the time of the first call.
@@ -160,14 +159,21 @@ impl Client {
         self.accept_offer(self.hand_in(Call::AmendOffer(request), &doubt).await, &doubt)
     }
 
-    fn accept_offer(
+    pub(crate) fn accept_offer(
         &self,
         answer: Result<v1::Offer, Problem>,
         doubt: &Doubt,
     ) -> Result<OfferStatus, Problem> {
-        let subject = "Make the same call again, or read the offer, to find out where it stands.";
-        let offer = answer.map_err(|last| doubt.explain(last, subject))?;
+        let offer = answer.map_err(|last| explain(last, doubt))?;
         self.observe(offer.offset);
         offer.try_into()
     }
+}
+
+pub(crate) fn make_offer_call(offer: &Offer, wait: Wait) -> Call {
+    Call::MakeOffer(v1::MakeOfferRequest { wait: wait != Wait::No, ..offer.into() }.into())
+}
+
+pub(crate) fn explain(last: Problem, doubt: &Doubt) -> Problem {
+    doubt.explain(last, "Make the same call again, or read the offer, to find out where it stands.")
 }

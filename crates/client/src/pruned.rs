@@ -47,7 +47,7 @@ impl Client {
         Offset(after): Offset,
         Subscription { allegements, instructions, offers, accounts }: Subscription,
     ) -> Option<Problem> {
-        let mut stub = self.shared.replicas[replica].connection().await.ok()?.stub();
+        let mut stub = self.shared.replicas[replica].connection(0).await.ok()?.stub();
         match party.map(Party::to_string) {
             Some(party) => {
                 let request = v1::FollowUpdatesRequest {

@@ -26,29 +26,34 @@ const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 /// second that a dead node causes would each make a socket.
 const LEAST_TIME_BETWEEN_DIALS: Duration = Duration::from_millis(10);
 
+pub(crate) const MAX_CONNECTIONS: usize = 8;
+
 pub(crate) struct Replica {
     address: Arc<str>,
     endpoint: Arc<Endpoint>,
     patience: Duration,
-    connection: Cached<Arc<Connection>>,
+    /// The first serves every call that is not on an exchange. The others are dialled only if they are wanted.
+    connections: [Cached<Arc<Connection>>; MAX_CONNECTIONS],
     next_dial_at: Arc<Mutex<Instant>>,
 }
 
 pub(crate) struct Connection {
-    stub: LedgerClient<Channel>,
+    channel: Channel,
     exchanges: [Mutex<Option<Arc<Exchange>>>; 2],
 }
 
 impl Connection {
     pub fn stub(&self) -> LedgerClient<Channel> {
-        self.stub.clone()
+        LedgerClient::new(self.channel.clone()).max_decoding_message_size(api::MAX_RESPONSE_BYTES)
     }
 
     /// Opened when it is first wanted, and again if the node has refused or ended it.
     pub fn exchange(&self, lane: Lane, authorized: impl FnOnce() -> Request<()>) -> Arc<Exchange> {
         let mut exchange = self.exchanges[lane as usize].lock();
         exchange.take_if(|exchange| exchange.has_ended());
-        exchange.get_or_insert_with(|| Arc::new(Exchange::open(self.stub(), authorized()))).clone()
+        exchange
+            .get_or_insert_with(|| Arc::new(Exchange::open(self.channel.clone(), authorized())))
+            .clone()
     }
 }
 
@@ -77,18 +82,19 @@ impl Replica {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .http2_keep_alive_interval(patience / 2)
             .keep_alive_timeout(patience);
-        let (connection, next_dial_at) = (Cached::default(), Arc::new(Mutex::new(Instant::now())));
+        let (connections, next_dial_at) =
+            (Default::default(), Arc::new(Mutex::new(Instant::now())));
         Ok(Self {
             address: address.into(),
             endpoint: Arc::new(endpoint),
             patience,
-            connection,
+            connections,
             next_dial_at,
         })
     }
 
-    pub async fn connection(&self) -> Result<Arc<Connection>, Problem> {
-        if let Some(connection) = self.connection.get() {
+    pub async fn connection(&self, slot: usize) -> Result<Arc<Connection>, Problem> {
+        if let Some(connection) = self.connections[slot].get() {
             return Ok(connection);
         }
         let (address, endpoint) = (self.address.clone(), self.endpoint.clone());
@@ -103,12 +109,12 @@ impl Replica {
             let dialled = dialled.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
             dialled.map_err(|error| problems::cannot_dial(&address, &error))
         };
-        self.connection.refresh(dialling).await
+        Box::pin(self.connections[slot].refresh(dialling)).await
     }
 
     /// Makes the next call dial again, unless another call has done so already.
     pub fn discard(&self, broken: &Arc<Connection>) {
-        self.connection.forget_if(|current| Arc::ptr_eq(current, broken));
+        self.connections.iter().for_each(|it| it.forget_if(|current| Arc::ptr_eq(current, broken)));
     }
 }
 
@@ -122,6 +128,5 @@ async fn dial(address: &str, endpoint: &Endpoint) -> io::Result<Arc<Connection>>
         std::future::ready(socket.take().ok_or(io::Error::from(io::ErrorKind::ConnectionReset)))
     });
     let channel = endpoint.connect_with_connector(connector).await.map_err(io::Error::other)?;
-    let stub = LedgerClient::new(channel).max_decoding_message_size(api::MAX_RESPONSE_BYTES);
-    Ok(Arc::new(Connection { stub, exchanges: Default::default() }))
+    Ok(Arc::new(Connection { channel, exchanges: Default::default() }))
 }

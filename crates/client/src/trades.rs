@@ -463,7 +463,7 @@ impl Client {
         self.status(answer?)
     }
 
-    fn status(&self, answer: v1::TradeStatus) -> Result<TradeStatus, Problem> {
+    pub(crate) fn status(&self, answer: v1::TradeStatus) -> Result<TradeStatus, Problem> {
         self.observe(answer.offset);
         answer.try_into()
     }
@@ -481,7 +481,7 @@ fn submit_call(trade: &Trade, expires_at: Offset, net_funding: bool, wait: Wait)
     })
 }
 
-fn instruct_call(
+pub(crate) fn instruct_call(
     instruction: &Instruction,
     term: Term,
     controls: Controls,
@@ -515,7 +515,7 @@ fn instruct_call(
     }))
 }
 
-fn coordinate_call(
+pub(crate) fn coordinate_call(
     coordination: &Coordination,
     term: Term,
     controls: Controls,

@@ -12,6 +12,7 @@ mod close;
 mod context;
 mod crew;
 mod earlier;
+mod errands;
 mod error;
 mod follow;
 mod link;
@@ -138,7 +139,7 @@ pub async fn replay(
     if let Some(supervisor) = testbed.supervisor() {
         supervisor.start_all().await?;
     }
-    let hosts = Host::connect_all(&testbed.cluster, &trace.world).await?;
+    let hosts = Host::connect_all(&testbed.cluster, &trace).await?;
     let earlier = match venue {
         Venue::Own { .. } => Earlier::default(),
         Venue::Running { .. } => Earlier::read(&trace.world, &hosts).await?,

@@ -211,6 +211,12 @@ impl Trade {
         sorted_set(self.parties(world).into_iter().map(|party| world[party].participant))
     }
 
+    /// The sides that make a call beside the submitter's own. A receiver's offer also coordinates.
+    pub fn instructing_sides(&self) -> impl Iterator<Item = PartyId> {
+        let sides = if self.blind { self.sides() } else { Vec::new() };
+        sides.into_iter().filter(|side| !(self.controls.offers && *side == self.submitter))
+    }
+
     /// Every party that sends or receives, sorted, each once.
     pub fn sides(&self) -> Vec<PartyId> {
         sorted_set(self.legs.iter().flat_map(|leg| [leg.from, leg.to]))

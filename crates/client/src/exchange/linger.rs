@@ -45,7 +45,7 @@ impl AnswerTime {
 
 /// Gives what is queued in bursts. The connection writes each burst as one frame.
 pub struct Lingering<T> {
-    queue: mpsc::Receiver<T>,
+    queue: mpsc::UnboundedReceiver<T>,
     answer_time: Arc<AnswerTime>,
     is_in_burst: bool,
     rests_until: Option<Instant>,
@@ -54,7 +54,7 @@ pub struct Lingering<T> {
 }
 
 impl<T> Lingering<T> {
-    pub fn new(queue: mpsc::Receiver<T>, answer_time: Arc<AnswerTime>) -> Self {
+    pub fn new(queue: mpsc::UnboundedReceiver<T>, answer_time: Arc<AnswerTime>) -> Self {
         Self { queue, answer_time, is_in_burst: false, rests_until: None, first: None }
     }
 }
@@ -106,11 +106,11 @@ mod tests {
 
     #[tokio::test]
     async fn a_first_call_leaves_at_once_and_those_that_follow_leave_together_after_the_rest() {
-        let ((calls, queue), began) = (mpsc::channel(8), Instant::now());
+        let ((calls, queue), began) = (mpsc::unbounded_channel(), Instant::now());
         let mut bursts = Lingering::new(queue, after_answers(&[900]).into()).ready_chunks(8);
-        calls.try_send(1).unwrap();
+        calls.send(1).unwrap();
         assert_eq!(bursts.next().now_or_never(), Some(Some(vec![1])));
-        [2, 3].into_iter().for_each(|call| calls.try_send(call).unwrap());
+        [2, 3].into_iter().for_each(|call| calls.send(call).unwrap());
         drop(calls);
         assert_eq!(bursts.collect::<Vec<_>>().await, [[2, 3]]);
         assert!(began.elapsed() >= Duration::from_micros(LONGEST_REST_US));

@@ -3,12 +3,13 @@
 //! While a node sheds new work, it refuses every retry of what it has refused. Most calls are then such
 //! retries, so the client gives that answer itself. It is as true as the node's: this send did not go out.
 
-use std::collections::HashMap;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use api::v1::exchange_request::Call;
 use ledger::{Code, Problem};
+use rustc_hash::FxHashMap;
 
 /// The node's word that it is shedding holds for this long.
 const BELIEVED_FOR: Duration = Duration::from_millis(200);
@@ -20,14 +21,15 @@ const MAX_REMEMBERED: usize = 1 << 18;
 #[derive(Default)]
 pub struct Throttle {
     /// The marks of the calls that the node has refused, each with how often it has been refused here since.
-    refused: HashMap<u64, u8>,
+    refused: FxHashMap<u64, u8>,
     latest: Option<(Instant, Problem)>,
 }
 
 impl Throttle {
     /// The mark is the same for every try of a call. Only calls that bring new work have one.
-    pub fn mark(&self, call: &Call) -> Option<u64> {
-        let hasher = self.refused.hasher();
+    pub fn mark(call: &Call) -> Option<u64> {
+        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        let hasher = &*HASHER;
         match call {
             Call::Submit(it) => Some(hasher.hash_one((&it.submitter, &it.trade_id))),
             Call::SubmitSealed(it) => Some(hasher.hash_one(it.sealed.last_chunk::<64>()?)),

@@ -8,6 +8,7 @@ mod support;
 
 mod accounts;
 mod bad_input;
+mod bulk;
 mod command_line;
 mod controls;
 mod curl;

@@ -102,7 +102,7 @@ async fn open(
         let message = "its cluster.toml is not the leader's. Copy the same one to every driver.";
         return Err(ReplayError::new("CLUSTER_DOES_NOT_FIT", message));
     }
-    let hosts = Host::connect_all(&cluster, &trace.world).await?;
+    let hosts = Host::connect_all(&cluster, &trace).await?;
     let context = Arc::new(Context::new(trace, hosts, part, scratch.clone(), epoch));
     now(&context).await?;
     for (place, (submitter, id)) in opening.others.iter().enumerate() {

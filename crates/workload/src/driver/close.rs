@@ -57,7 +57,14 @@ async fn ask(context: &Context, unknown: Unknown, offset: Offset) -> Result<(), 
         };
         persist(|| client.trade(&query)).await.map(Told::from)
     };
-    send::note(context, index, submitter, (Request::GetTrade, expires_at), began, &answer);
+    send::note(
+        context,
+        index,
+        submitter,
+        (Request::GetTrade, expires_at),
+        (began, Instant::now()),
+        &answer,
+    );
     let told = answer.map_err(|problem| format!("Cannot ask after {}: {problem}", key.id))?;
     told.failure.into_iter().for_each(|code| context.note_reason(index, code));
     Ok(())

@@ -9,7 +9,7 @@ use ledger::{Code, Offset, Problem};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::ReplayError;
 use super::names::{Ids, Names};
@@ -19,14 +19,19 @@ use super::share::{Part, index_of_other};
 use crate::audit::Auditor;
 use crate::check::{Call, Node};
 use crate::spill::Scratch;
-use crate::trace::{PartyId, Trace, TradeIndex, World};
+use crate::trace::{PartyId, Trace, TradeIndex};
 
-/// A call that waits for its answer holds some 10 KB. Beyond these numbers a send waits its turn,
+/// A call that waits for its answer holds 1 to 10 KB. Beyond these numbers a send waits its turn,
 /// which counts against the ledger. A few nodes that are frozen cannot take all the turns.
-const MAX_CALLS: usize = 40_000;
-const MAX_CALLS_PER_HOST: usize = 8_000;
-/// One frozen replica holds up no calls. A counterparty across sites needs this many for 20,000 trades a second.
+const MAX_CALLS: usize = 120_000;
+const MAX_CALLS_PER_CONNECTION: usize = 8_000;
+/// One frozen replica holds up no calls.
 const MAX_CALLS_WITH_TWINS: usize = 24_000;
+/// A node gets another connection for each so many calls a second.
+const CALLS_PER_CONNECTION_S: f64 = 10_000.0;
+const MAX_CONNECTIONS: usize = 8;
+/// They are counted in the first trades alone.
+const SAMPLED_TRADES: usize = 50_000;
 const FIRST_DELAY: Duration = Duration::from_millis(20);
 const LONGEST_DELAY: Duration = Duration::from_millis(500);
 /// For a call before or after the timed part, when no fault is to be waited out.
@@ -56,7 +61,8 @@ pub struct Host {
 
 impl Host {
     /// One for each participant. Each has connected, and has the registry that it will seal with.
-    pub async fn connect_all(cluster: &Cluster, world: &World) -> Result<Vec<Self>, ReplayError> {
+    pub async fn connect_all(cluster: &Cluster, trace: &Trace) -> Result<Vec<Self>, ReplayError> {
+        let (world, rates) = (&trace.world, calls_per_s(trace));
         let hosts = world.participant_ids().map(async |participant| {
             let name = &world[participant].name;
             let failed = |problem| ReplayError::call(&format!("connect to {name}"), &problem);
@@ -67,16 +73,34 @@ impl Host {
                 let client = connect(&alone).await.map_err(failed)?;
                 replicas.push(Line { client, node: Some(Node { participant, replica }) });
             }
-            let any = match &replicas[..] {
+            let mut any = match &replicas[..] {
                 [only] => only.clone(),
                 _ => Line { client: connect(&profile).await.map_err(failed)?, node: None },
             };
             persist(|| any.client.prepare_to_seal()).await.map_err(failed)?;
-            let calls = if replicas.len() > 1 { MAX_CALLS_WITH_TWINS } else { MAX_CALLS_PER_HOST };
+            let connections = (rates[participant.index()] / CALLS_PER_CONNECTION_S).ceil() as usize;
+            let connections = connections.clamp(1, MAX_CONNECTIONS);
+            any.client = any.client.with_connections(connections);
+            let calls = connections * MAX_CALLS_PER_CONNECTION;
+            let calls =
+                if replicas.len() > 1 { MAX_CALLS_WITH_TWINS.max(2 * calls) } else { calls };
             Ok(Self { any, replicas, calls: turns(calls) })
         });
         futures::future::try_join_all(hosts).await
     }
+}
+
+/// By participant.
+fn calls_per_s(trace: &Trace) -> Vec<f64> {
+    let (world, mut span_s) = (&trace.world, 1.0_f64);
+    let mut calls = vec![0.0; world.participants().len()];
+    for (_, trade) in trace.trades().take(SAMPLED_TRADES) {
+        for party in trade.instructing_sides().chain([trade.submitter]) {
+            calls[world[party].participant.index()] += 1.0;
+        }
+        span_s = span_s.max(trade.at_ms / 1e3);
+    }
+    calls.into_iter().map(|it| it / span_s).collect()
 }
 
 /// What a trade moved is taken from each party's updates.
@@ -161,6 +185,18 @@ impl Context {
         (self.host(party).calls[kind].acquire().await, self.calls[kind].acquire().await)
     }
 
+    /// So many turns at once, if they are free.
+    pub fn turns_now(
+        &self,
+        party: PartyId,
+        can_wait: bool,
+        count: usize,
+    ) -> Option<[SemaphorePermit<'_>; 2]> {
+        let (kind, count) = (usize::from(can_wait), count.try_into().ok()?);
+        let at_host = self.host(party).calls[kind].try_acquire_many(count).ok()?;
+        Some([at_host, self.calls[kind].try_acquire_many(count).ok()?])
+    }
+
     /// A moment on the clock of the checker's record.
     pub fn time_us(&self, moment: Instant) -> u64 {
         (moment - self.epoch).as_micros() as u64
@@ -168,14 +204,25 @@ impl Context {
 
     /// Describes a call that has just ended.
     pub fn call(&self, line: &Line, began: Instant, offset: Option<Offset>) -> Call {
-        let (began_us, ended_us) = (self.time_us(began), self.time_us(Instant::now()) + 1);
+        self.call_within(line, (began, Instant::now()), offset)
+    }
+
+    pub fn call_within(
+        &self,
+        line: &Line,
+        (began, ended): (Instant, Instant),
+        offset: Option<Offset>,
+    ) -> Call {
+        let (began_us, ended_us) = (self.time_us(began), self.time_us(ended) + 1);
         offset.into_iter().for_each(|offset| self.observe(offset));
         Call { node: line.node, began_us, ended_us, offset: offset.map(|offset| offset.0) }
     }
 
     pub fn observe(&self, offset: Offset) {
         self.first_head.get_or_init(|| offset);
-        self.head.fetch_max(offset.0, Relaxed);
+        if offset > self.head() {
+            self.head.fetch_max(offset.0, Relaxed);
+        }
     }
 
     /// The highest offset that any node has reported.

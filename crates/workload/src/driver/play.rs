@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use super::context::Context;
+use super::errands::Lists;
 use super::follow::Followers;
 use super::scribe::Note;
 use super::send::{Sending, Sent};
@@ -38,7 +39,10 @@ const RECENT_SENDS: usize = 32;
 const MAX_OPEN_SENDS: usize = 200_000;
 const HOLD_BACK: Duration = Duration::from_millis(1);
 /// A burst is begun so many sends at a time, so that the trades which fall due next do not queue behind all of it.
-const SENDS_PER_TURN: usize = 64;
+const SENDS_PER_TURN: usize = 128;
+/// While so many instructed trades have fallen due in so long, sends wait for the next beat, which counts against the ledger.
+const BUSY: (u32, f64) = (250, 100.0);
+const BEAT_MS: f64 = 2.0;
 
 /// Zero on the trace's clock.
 #[derive(Clone, Copy)]
@@ -128,6 +132,7 @@ impl Player {
             runtime: Handle::current(),
             handed_over: 0,
             faults_passed: 0,
+            beat: Beat::default(),
         };
         tasks.spawn_blocking(move || pacer.run(batches.into_iter().flatten()));
         tasks.close();
@@ -194,6 +199,30 @@ struct Pacer {
     runtime: Handle,
     handed_over: usize,
     faults_passed: usize,
+    beat: Beat,
+}
+
+/// It follows from the trace alone, so the ledger's pace has no part in it.
+#[derive(Default)]
+struct Beat {
+    counted_from_ms: f64,
+    instructed: u32,
+    is_on: bool,
+}
+
+impl Beat {
+    fn count(&mut self, due: &Due) {
+        self.instructed += u32::from(due.trade.blind);
+        let (is_full, has_passed) =
+            (self.instructed >= BUSY.0, due.at_ms > self.counted_from_ms + BUSY.1);
+        if is_full || has_passed {
+            *self = Self { counted_from_ms: due.at_ms, instructed: 0, is_on: !has_passed };
+        }
+    }
+
+    fn send_ms(&self, due_ms: f64) -> f64 {
+        if self.is_on { (due_ms / BEAT_MS).ceil() * BEAT_MS } else { due_ms }
+    }
 }
 
 impl Pacer {
@@ -203,7 +232,7 @@ impl Pacer {
         let (mut sends, start) = (sends.peekable(), self.start);
         while let Some(next) = sends.peek() {
             self.pass_faults(next.at_ms);
-            if !self.wait_until(start.moment(next)) {
+            if !self.wait_until(start.moment + since_start(self.beat.send_ms(next.at_ms))) {
                 return;
             }
             let (now, mut batch) = (Instant::now(), Vec::new());
@@ -211,20 +240,16 @@ impl Pacer {
             while let Some(due) =
                 sends.next_if(|due| batch.len() < room && start.moment(due) <= now)
             {
-                batch.extend(self.take(due));
+                batch.extend(self.take(due).map(|due| OpenSend {
+                    shared: self.shared.clone(),
+                    start,
+                    due,
+                    _open: self.tasks.token(),
+                }));
             }
-            let mut batch = batch.into_iter().map(|due| (due, self.tasks.token()));
-            let Some((first, token)) = batch.next() else { continue };
-            let (shared, others) = (self.shared.clone(), Vec::from_iter(batch));
-            self.runtime.spawn(async move {
-                for (number, (due, token)) in (1..).zip(others) {
-                    tokio::spawn(send(shared.clone(), start, due, token));
-                    if number % SENDS_PER_TURN == 0 {
-                        tokio::task::yield_now().await;
-                    }
-                }
-                send(shared, start, first, token).await;
-            });
+            if !batch.is_empty() {
+                self.runtime.spawn(begin(self.shared.clone(), batch));
+            }
         }
         self.pass_faults(f64::INFINITY);
     }
@@ -244,6 +269,7 @@ impl Pacer {
     /// `None` if this process has no part in the send.
     fn take(&mut self, due: Arc<Due>) -> Option<Arc<Due>> {
         self.pass_faults(due.at_ms);
+        self.beat.count(&due);
         let mut recent = self.shared.recent.lock();
         recent.truncate(RECENT_SENDS - 1);
         recent.push_front(due.clone());
@@ -265,40 +291,104 @@ impl Pacer {
     }
 }
 
-/// The send counts as open for as long as `_open` lives.
-async fn send(shared: Arc<Shared>, start: Start, due: Arc<Due>, _open: TaskTrackerToken) {
-    let (context, moment, Due { index, trade, .. }) = (&*shared.context, start.moment(&due), &*due);
-    context.scribe.note(Note::Late(moment.elapsed()));
-    // Telling nobody is not free, and only a fault ever listens.
-    shared.progress.send_if_modified(|progress| {
-        progress.begun += 1;
-        shared.progress.receiver_count() > 0
-    });
-    // A retry keeps the expiry of the first send, even if it is a line of its own.
-    let lasts_until =
-        trade.settle_by_ms.map_or(since_start(trade.at_ms) + TRADE_LIFETIME, since_start);
-    let expires_at = start.offset.plus(lasts_until);
-    let deadline = trade.settle_by_ms.map(|_| start.moment + lasts_until);
-    let submit_at = trade.controls.submit_at_ms.map(|it| start.moment + since_start(it));
-    let moment = submit_at.unwrap_or(moment).max(moment);
-    let until =
-        (moment + TRADE_LIFETIME).max(deadline.unwrap_or(moment).min(moment + LONGEST_HAND_IN));
-    let sending = Sending { context, trade: *index, expires_at, until, deadline, submit_at };
-    let count = match sending.traded(trade).await {
-        None => return,
-        Some(Sent::Committed) => &shared.committed,
-        Some(Sent::Failed(problem)) => {
-            context.note_reason(*index, problem.code);
-            &shared.failed
+async fn begin(shared: Arc<Shared>, sends: Vec<OpenSend>) {
+    let mut sends = sends.into_iter();
+    loop {
+        let (now, count, mut lists) =
+            (Instant::now(), sends.len().min(SENDS_PER_TURN), Lists::default());
+        for send in sends.by_ref().take(count) {
+            shared.context.scribe.note(Note::Late(now - send.start.moment(&send.due)));
+            if send.due.trade.blind {
+                lists.add(send, now);
+            } else {
+                tokio::spawn(
+                    async move { send.conclude(send.sending().whole(&send.due.trade).await) },
+                );
+            }
         }
-        Some(Sent::Unknown) => {
-            let (unknown, open_until) = &mut *shared.unknown.lock();
-            let (submitter, key) = (trade.submitter, context.names.key(trade));
-            let is_offered = trade.controls.offers;
-            unknown.push(Unknown { index: *index, submitter, key, expires_at, is_offered });
-            *open_until = Some(expires_at).max(*open_until);
-            &shared.failed
+        lists.spawn();
+        // Telling nobody is not free, and only a fault ever listens.
+        shared.progress.send_if_modified(|progress| {
+            progress.begun += count;
+            shared.progress.receiver_count() > 0
+        });
+        if sends.len() == 0 {
+            return;
         }
-    };
-    count.fetch_add(1, Relaxed);
+        tokio::task::yield_now().await;
+    }
+}
+
+/// A send counts as open for as long as this lives.
+pub(super) struct OpenSend {
+    shared: Arc<Shared>,
+    pub start: Start,
+    pub due: Arc<Due>,
+    _open: TaskTrackerToken,
+}
+
+impl OpenSend {
+    pub fn context(&self) -> &Context {
+        &self.shared.context
+    }
+
+    pub fn sending(&self) -> Sending<'_> {
+        let (start, Due { at_ms, index, trade }) = (self.start, &*self.due);
+        let moment =
+            start.moment + since_start(at_ms.max(trade.controls.submit_at_ms.unwrap_or(0.0)));
+        // A retry keeps the expiry of the first send, even if it is a line of its own.
+        let lasts_until = trade
+            .settle_by_ms
+            .map_or_else(|| since_start(trade.at_ms) + TRADE_LIFETIME, since_start);
+        let expires_at = start.offset.plus(lasts_until);
+        let deadline = trade.settle_by_ms.map(|_| start.moment + lasts_until);
+        let until =
+            (moment + TRADE_LIFETIME).max(deadline.unwrap_or(moment).min(moment + LONGEST_HAND_IN));
+        Sending { context: self.context(), trade: *index, expires_at, until, deadline }
+    }
+
+    /// With the end of the submitter's call.
+    pub fn conclude(&self, sent: Sent) {
+        let (shared, Due { index, trade, .. }) = (&self.shared, &*self.due);
+        let count = match sent {
+            Sent::Committed => &shared.committed,
+            Sent::Failed(problem) => {
+                shared.context.note_reason(*index, problem.code);
+                &shared.failed
+            }
+            Sent::Unknown => {
+                let (submitter, key) = (trade.submitter, shared.context.names.key(trade));
+                let (expires_at, is_offered) = (self.sending().expires_at, trade.controls.offers);
+                let (unknown, open_until) = &mut *shared.unknown.lock();
+                unknown.push(Unknown { index: *index, submitter, key, expires_at, is_offered });
+                *open_until = Some(expires_at).max(*open_until);
+                &shared.failed
+            }
+        };
+        count.fetch_add(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::trace::Peak;
+
+    fn longest_hold_ms(mut peak: Peak) -> f64 {
+        (peak.participants, peak.contracts, peak.seconds) = (Some(3), Some(100_000), 1.0);
+        let (trace, mut beat) =
+            (peak.generate(&indicatif::ProgressBar::hidden()).unwrap(), Beat::default());
+        let held_ms = trace.sends().map(|due| {
+            beat.count(&due);
+            beat.send_ms(due.at_ms) - due.at_ms
+        });
+        held_ms.inspect(|it| assert!(*it > -1e-6, "it is sent early")).fold(0.0, f64::max)
+    }
+
+    #[test]
+    fn only_many_instructed_trades_wait_for_a_beat() {
+        assert_eq!(longest_hold_ms(Peak::default()), 0.0);
+        let busy = longest_hold_ms(Peak { blind: 1.0, rate: Some(8000.0), ..Peak::default() });
+        assert!((BEAT_MS / 2.0..=BEAT_MS).contains(&busy), "{busy}");
+    }
 }

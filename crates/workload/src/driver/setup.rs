@@ -116,7 +116,6 @@ async fn issue(
             expires_at,
             until: Instant::now() + ISSUE_PATIENCE,
             deadline: None,
-            submit_at: None,
         };
         match sending.sealed(issue.issuer, ledger::Trade { key, legs }).await {
             Sent::Committed => return Ok(()),

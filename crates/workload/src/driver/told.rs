@@ -1,5 +1,6 @@
 //! What an answer says of a trade, whichever way that was handed in.
 
+use client::Standing;
 use ledger::{Code, InstructionState, OfferStatus, Offset, TradeState, TradeStatus};
 
 use super::names;
@@ -20,6 +21,15 @@ impl Told {
 
     pub fn is_final(&self) -> bool {
         !matches!(self.said, Said::Pending | Said::Unknown)
+    }
+}
+
+impl From<Standing> for Told {
+    fn from(standing: Standing) -> Self {
+        match standing {
+            Standing::Trade(status) => status.into(),
+            Standing::Offer(status) => (*status).into(),
+        }
     }
 }
 
