@@ -192,7 +192,8 @@ impl Trio {
                         self.replies.push((connection, reply));
                         (from, Input::Flushed { connection, weight })
                     }
-                    Output::Close(_) => continue,
+                    // Three replicas that are side by side have no fronts.
+                    Output::Close(_) | Output::Trunk(..) => continue,
                 };
                 self.replicas[to].0.handle(self.now, input);
             }

@@ -1,4 +1,4 @@
-//! An event loop for both of a member's connections, with one timer between them.
+//! An event loop for all of a member's connections, with one timer between them.
 //!
 //! Most of what a member costs is waking up. So its owner reads, acts and writes in one turn, and
 //! whatever arrives is the clock: the timer goes off only when a batch is overdue.
@@ -38,6 +38,8 @@ pub struct Driver {
     changes: Option<ChangeFolder>,
     reading: Socket,
     sending: Socket,
+    /// To the second front.
+    reporting: Socket,
     /// The question that is being put to a replica from which it would rather read.
     scout: JoinSet<io::Result<Reply>>,
     heard_at: Duration,
@@ -54,6 +56,7 @@ impl Driver {
             changes: None,
             reading: Socket::Closed,
             sending: Socket::Closed,
+            reporting: Socket::Closed,
             scout: JoinSet::new(),
             heard_at: Duration::ZERO,
             sample_at: Duration::ZERO,
@@ -90,6 +93,7 @@ impl Driver {
     pub fn move_here(&mut self) {
         self.reading.move_here();
         self.sending.move_here();
+        self.reporting.move_here();
         self.timer = None;
     }
 
@@ -192,6 +196,7 @@ impl Driver {
         // Reading a backlog may have used up the task's budget, which must not keep votes back.
         let send = poll_fn(|context| {
             self.send(context, now);
+            self.report_again(context, now);
             if let Socket::Open(reading) = &mut self.reading {
                 // If the connection has failed, the next read says so.
                 let _ = reading.poll_send(context, || self.subscription.next_request());
@@ -224,6 +229,7 @@ impl Driver {
             let mut outbox = self.link.outbox();
             self.sending.check_silence(outbox.route(), now);
             outbox.tick(now);
+            outbox.follow(now, &mut self.subscription);
             outbox.set_wall_clock(wall_clock());
             if !outbox.route().is_open() {
                 self.sending = Socket::Closed;
@@ -252,6 +258,29 @@ impl Driver {
         // The lock is not held while a request is encoded.
         ready!(socket.poll_send(context, || self.link.outbox().next_request()))?;
         Poll::Pending
+    }
+
+    fn report_again(&mut self, context: &mut Context, now: Duration) {
+        let mut outbox = self.link.outbox();
+        if !outbox.second_front().is_open() || self.link.broken.load(Ordering::Relaxed) {
+            self.reporting = Socket::Closed;
+            let Some(replica) = outbox.second_front().dial(now) else { return };
+            self.reporting = Socket::Dialling(Box::pin(self.link.clone().dial(replica)));
+        }
+        drop(outbox);
+        let has_ended = match self.reporting.poll_open(context) {
+            Poll::Pending => false,
+            Poll::Ready(Err(_)) => true,
+            Poll::Ready(Ok(socket)) => {
+                let next = || self.link.outbox().second_front().next_request(now);
+                socket.poll_reply(context, || ()).is_ready()
+                    || matches!(socket.poll_send(context, next), Poll::Ready(Err(_)))
+            }
+        };
+        if has_ended {
+            self.reporting = Socket::Closed;
+            self.link.outbox().second_front().close(now);
+        }
     }
 
     /// A timer is replaced and not reset, since tokio would still wake up at its old time.

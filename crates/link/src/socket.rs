@@ -1,4 +1,4 @@
-//! One of a member's two connections, as a state machine that is polled and never awaited.
+//! One of a member's connections, as a state machine that is polled and never awaited.
 
 use std::io;
 use std::mem::MaybeUninit;

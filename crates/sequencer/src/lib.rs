@@ -29,5 +29,6 @@ pub use config::{Config, REPLICA_COUNTS, Retention, Seat};
 pub use consensus::PeerMessage;
 pub use entry::{Entry, Stamp};
 pub use node::run;
+pub use replica::fronts::{Bundle, Trunk, TrunkAction, TrunkEvent};
 pub use replica::{ConnectionId, Input, Now, Output, Replica, TICK};
 pub use storage::{Directory, Disk, Log, Recovered, Sequenced, Write, found, inspect, read_page};

@@ -13,8 +13,10 @@ mod metrics;
 mod peers;
 mod pool;
 mod storage;
+mod trunks;
 mod watchdog;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -24,7 +26,7 @@ use handshakes::Handshakes;
 use io_threads::IoThreads;
 use members::{FromMember, ToMember};
 use metrics::{METRICS, PRESSURES_EVERY_US};
-use peers::{Dialler, Peers};
+use peers::{Dialler, Opening, Peers};
 use pool::{Offloader, Pool, run_on};
 use rustc_hash::FxHashMap;
 use shell::tls::Tls;
@@ -36,16 +38,22 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, timeout};
 use tokio_util::sync::CancellationToken;
+use trunks::ToTrunk;
 use watchdog::Watchdog;
 
 use crate::archive::Key;
-use crate::{Config, ConnectionId, Directory, Input, Log, Now, Output, Replica, Seat, TICK};
+use crate::{
+    Config, ConnectionId, Directory, Input, Log, Now, Output, Replica, Seat, TICK, Trunk,
+    TrunkAction, TrunkEvent,
+};
 
 /// Senders wait their turn when a queue is full, and the wait reaches the far end through TCP.
 const QUEUE_CAPACITY: usize = 1024;
 /// How many inputs of each queue are taken before the core is polled.
 const INPUTS_PER_POLL: usize = 256;
 const MAX_HANDSHAKES: usize = 2048;
+/// Room for an address.
+const MAX_OPENING_BYTES: usize = 4 << 10;
 const HAND_OVER_WITHIN: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -97,10 +105,11 @@ pub async fn run(
     dialler.moved_to.iter().for_each(|it| dialler.addresses.learn(seat.replica, it));
     tasks.spawn(accept(
         listener,
+        seat,
         dialler.clone(),
         offloader.clone(),
         inputs.clone(),
-        member_inputs,
+        member_inputs.clone(),
         io_threads.clone(),
     ));
     let (alarm, damage) = watch::channel(None);
@@ -114,10 +123,12 @@ pub async fn run(
         generation,
         damage,
         members: FxHashMap::default(),
+        trunks: BTreeMap::new(),
+        member_inputs,
         io_threads,
         peers: Peers::dial(seat, &dialler, &offloader, &mut tasks),
         seat,
-        addresses: dialler.addresses.clone(),
+        dialler,
         archiver,
         disk: DiskThread::start(log, data_dir, inputs)?,
         pool,
@@ -126,6 +137,7 @@ pub async fn run(
     let mut core = JoinSet::new();
     core.spawn(async move {
         let ended = node.serve(from_inside, from_members, &health, &shutdown).await;
+        node.trunks.clear();
         tasks.shutdown().await;
         node.archiver.stop().await;
         node.pool.stop().await;
@@ -148,10 +160,12 @@ struct Node {
     generation: Option<Generation>,
     damage: watch::Receiver<Option<String>>,
     members: FxHashMap<ConnectionId, ToMember>,
+    trunks: BTreeMap<Trunk, ToTrunk>,
+    member_inputs: mpsc::Sender<FromMember>,
     io_threads: Arc<IoThreads>,
     peers: Peers,
     seat: Seat,
-    addresses: Addresses,
+    dialler: Dialler,
     archiver: Archiver,
     disk: DiskThread,
     pool: Pool,
@@ -244,6 +258,11 @@ impl Node {
             FromMember::Disconnected(connection) => {
                 self.replica.handle(now, Input::Disconnected(connection));
             }
+            FromMember::TrunkOpened(trunk, to_trunk) => {
+                self.trunks.insert(trunk, to_trunk);
+                self.replica.handle(now, Input::Trunk(trunk, TrunkEvent::Opened));
+            }
+            FromMember::Trunk(trunk, event) => self.replica.handle(now, Input::Trunk(trunk, event)),
         }
     }
 
@@ -258,6 +277,17 @@ impl Node {
                 self.members.remove(&connection);
                 self.archiver.abandon_read(connection);
             }
+            Output::Trunk(trunk, TrunkAction::Dial) => {
+                let (dialler, inputs) = (self.dialler.clone(), self.member_inputs.clone());
+                self.trunks
+                    .insert(trunk, trunks::dial(trunk, dialler, self.pool.offloader(), inputs));
+            }
+            Output::Trunk(trunk, TrunkAction::Send(bundle)) => {
+                if let Some(to_trunk) = self.trunks.get(&trunk) {
+                    to_trunk.send(bundle);
+                }
+            }
+            Output::Trunk(trunk, TrunkAction::Close) => _ = self.trunks.remove(&trunk),
             Output::Peer { to, message } => self.peers.send(to, message),
             Output::Write(write) => self.disk.send(write),
             Output::ReadPage(index) => self.disk.read_page(index),
@@ -267,7 +297,8 @@ impl Node {
 
     fn publish(&self, health: &watch::Sender<Health>) {
         let mut new = self.replica.health(self.now());
-        (new.sequencers, new.replica) = (self.addresses.all(), Some(self.seat.replica.into()));
+        (new.sequencers, new.replica) =
+            (self.dialler.addresses.all(), Some(self.seat.replica.into()));
         let damage = self.damage.borrow().clone();
         new.alarms.extend(damage.map(|what| (Alarm::LogDamaged.code().to_owned(), what)));
         let old = health.send_replace(new.clone());
@@ -295,6 +326,7 @@ impl Node {
 /// The certificate alone decides whether a caller is heard as a member or as a replica.
 async fn accept(
     listener: TcpListener,
+    seat: Seat,
     dialler: Dialler,
     offloader: Offloader,
     inputs: mpsc::Sender<Input>,
@@ -319,11 +351,22 @@ async fn accept(
             (handshakes.accept(tls, socket, source.ip()), offloader.clone());
         let threads = io_threads.clone();
         tasks.spawn(async move {
-            let (identity, socket) =
+            let (identity, mut socket) =
                 timeout(HANDSHAKE_TIMEOUT, run_on(&offloader.pool, handshake)).await??;
             let ended = match identity {
                 Identity::Sequencer(from) => {
-                    offloader.by_load(peers::listen(from, socket, addresses, inputs)).await
+                    let moved_to =
+                        match shell::frame::read_one(&mut socket, MAX_OPENING_BYTES).await? {
+                            Opening::Peer => None,
+                            Opening::Moved(address) => Some(address),
+                            Opening::Trunk(number) => {
+                                let trunk = Trunk { front: from, leader: seat.replica, number };
+                                return trunks::serve(trunk, socket, &threads).await;
+                            }
+                        };
+                    offloader
+                        .by_load(peers::listen(from, moved_to, socket, addresses, inputs))
+                        .await
                 }
                 Identity::Member(member) => {
                     let member = MemberId(member);

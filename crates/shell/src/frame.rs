@@ -32,6 +32,16 @@ pub fn empty(buffer: &mut Vec<u8>) {
     buffer.shrink_to(16 * READ_BYTES);
 }
 
+/// Reads one message and nothing beyond it, so that the source can be handed on.
+pub async fn read_one<T: DeserializeOwned>(
+    source: &mut (impl AsyncRead + Unpin),
+    max_frame_bytes: usize,
+) -> io::Result<T> {
+    let length = source.read_u32_le().await?.to_le_bytes();
+    let frame = AsyncReadExt::chain(&length[..], source.take(u32::from_le_bytes(length).into()));
+    Reader::new(frame, max_frame_bytes).next().await
+}
+
 pub struct Reader<R> {
     source: R,
     buffer: BytesMut,

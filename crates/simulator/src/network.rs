@@ -1,11 +1,11 @@
-//! The network. A member's connection behaves like TCP: it keeps order, stalls while its path is
+//! The network. A member's connection behaves like TCP, and so does a front's trunk: it keeps order, stalls while its path is
 //! cut, and may break. Between replicas, a message may also be lost, repeated or overtaken.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use commit::codec::with_encoded;
-use sequencer::{ConnectionId, PeerMessage};
+use sequencer::{Bundle, ConnectionId, PeerMessage, Trunk};
 use stream::MemberId;
 use stream::wire::{Reply, Request};
 
@@ -28,6 +28,9 @@ pub enum Packet {
     Reply(Reply, usize),
     /// Replies of this much weight have arrived.
     Acknowledge(usize),
+    /// The front has the member's end.
+    OpenTrunk(Trunk),
+    Bundle(Bundle),
     Close,
 }
 
@@ -36,7 +39,8 @@ impl Packet {
         let bytes = match self {
             Self::Request(request) => with_encoded(request, <[u8]>::len),
             Self::Reply(reply, _) => with_encoded(reply, <[u8]>::len),
-            Self::Open(..) | Self::Acknowledge(_) | Self::Close => 0,
+            Self::Bundle(bundle) => with_encoded(bundle, <[u8]>::len),
+            Self::Open(..) | Self::OpenTrunk(_) | Self::Acknowledge(_) | Self::Close => 0,
         };
         bytes > SMALL_PACKET_BYTES
     }
@@ -208,6 +212,11 @@ impl Environment<'_> {
     }
 
     pub fn dial(&mut self, process: ProcessId, member: MemberId, replica: u8) -> ConnectionId {
+        let opening = Packet::Open(member, certificate(self.scenario.listed_replica(process)));
+        self.dial_with(process, replica, opening)
+    }
+
+    pub fn dial_with(&mut self, process: ProcessId, replica: u8, opening: Packet) -> ConnectionId {
         let socket = |process, life| Socket {
             process,
             life,
@@ -219,11 +228,7 @@ impl Environment<'_> {
         let life = self.schedule.life(process);
         let sockets = [socket(process, Some(life)), socket(self.route(process, replica), None)];
         self.network.connections.push(sockets);
-        self.send(
-            connection,
-            End::Member,
-            Packet::Open(member, certificate(self.scenario.listed_replica(process))),
-        );
+        self.send(connection, End::Member, opening);
         connection
     }
 
@@ -271,7 +276,7 @@ impl Environment<'_> {
         }
         let socket = self.network.socket(connection, to);
         let (_, packet) = socket.inbound.pop_front()?;
-        if matches!(packet, Packet::Open(..)) {
+        if matches!(packet, Packet::Open(..) | Packet::OpenTrunk(_)) {
             socket.life = Some(self.schedule.life(receiver));
         }
         let life = socket.life.filter(|life| self.schedule.is_alive(*life));

@@ -71,6 +71,7 @@ fn run(scenario: Scenario, mut dice: Dice) -> Checked<Run> {
             harmless_requests: Vec::new(),
             calendars: Default::default(),
             late_copies: 0,
+            in_trunks: Vec::new(),
         },
         tally: Tally::default(),
     };

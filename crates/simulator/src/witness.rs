@@ -34,6 +34,8 @@ pub struct Witness {
     pub calendars: calendars::Calendars,
     /// How many changes are under way that no client waits for.
     pub late_copies: usize,
+    /// All that fronts and leaders have said to each other.
+    pub in_trunks: Vec<u8>,
 }
 
 impl Witness {

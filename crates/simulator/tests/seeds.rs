@@ -181,6 +181,8 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
         (Group::Faults, "torn write"),
         (Group::Recovery, "leaders that found that they limp"),
         (Group::Recovery, "followers that found that they limp"),
+        (Group::Recovery, "outboxes invited to a front"),
+        (Group::Recovery, "outboxes reopened at their fronts"),
         (Group::Recovery, "sequencer disks repaired"),
         (Group::Recovery, "segments read from the archive"),
         (Group::Recovery, "steps that pruned history"),

@@ -4,7 +4,8 @@
 //! Nothing here can name a party or a contract: payloads are bytes.
 //!
 //! A member keeps two connections: one to the leader, driven by an [`Outbox`], and one to any replica,
-//! driven by a [`Subscription`]. Both are cores without I/O, which the crate `link` puts on sockets.
+//! driven by a [`Subscription`]. Where the first goes through a front, it keeps a third, to its [`SecondFront`].
+//! All are cores without I/O, which the crate `link` puts on sockets.
 
 mod admission;
 mod charter;
@@ -21,6 +22,7 @@ mod quota;
 mod resumption;
 mod rotation_secret;
 pub mod route;
+mod second_front;
 mod subscription;
 pub mod wire;
 
@@ -39,5 +41,6 @@ pub use quota::{LEAST_ENVELOPE_BYTES, LeakyBucket, Quota, QuotaUsage, quota_byte
 pub use resumption::{LastResumption, NoTicket, Ticket};
 pub use rotation_secret::{MAX_PASSES, RotationHash, RotationHashes, RotationSecret};
 pub use route::{Route, TICK};
+pub use second_front::SecondFront;
 pub use subscription::{Event, Subscription};
 pub use wire::{Promise, StreamError};

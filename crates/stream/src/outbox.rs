@@ -27,8 +27,8 @@ use crate::wire::{
 };
 use crate::{
     AdmissionError, AdmissionRequest, Batch, Class, DedupKey, Delivery, EpochHistory, Liveness,
-    MemberId, OverloadMark, Position, Premise, Preview, QuotaUsage, Route, Submission, Timestamp,
-    Work,
+    MemberId, OverloadMark, Position, Premise, Preview, QuotaUsage, Route, SecondFront, Submission,
+    Subscription, Timestamp, Work,
 };
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
@@ -147,6 +147,9 @@ pub struct Outbox {
     id: u64,
     last_number: u64,
     route: Route,
+    /// Whether this connection is to a front, which follows the leader for it.
+    is_fronted: bool,
+    second_front: SecondFront,
     stage: Stage,
     queues: [Queue; 3],
     fallbacks: Fallbacks,
@@ -208,6 +211,8 @@ impl Outbox {
             id,
             last_number: 0,
             route,
+            is_fronted: false,
+            second_front: SecondFront::default(),
             stage: Stage::Dialled,
             queues: Default::default(),
             fallbacks: Fallbacks::default(),
@@ -413,9 +418,11 @@ impl Outbox {
     /// taken over, as a leader that is frozen would never say so.
     pub fn has_read(&mut self, batch: &Batch) -> bool {
         let Position { offset, epoch, .. } = batch.through;
-        if self.stage == Stage::Welcomed && offset > self.log_time && epoch != self.epoch {
+        let is_at_leader = self.stage == Stage::Welcomed && !self.is_fronted;
+        if is_at_leader && offset > self.log_time && epoch != self.epoch {
             self.route.leave();
         }
+        self.second_front.read_through = offset;
         // A member may read again what it had already told its clients of, and is still a witness of that.
         (self.read_through, self.position) = (offset, batch.through.max(self.position));
         if let Some(change) = batch.deliveries.iter().rfind(|it| it.sender == MemberId::GOVERNANCE)
@@ -588,6 +595,17 @@ impl Outbox {
         &mut self.route
     }
 
+    pub fn second_front(&mut self) -> &mut SecondFront {
+        &mut self.second_front
+    }
+
+    /// Call it in every turn. It moves to the replica that the member reads from, if that has invited it.
+    pub fn follow(&mut self, now: Duration, subscription: &mut Subscription) {
+        if let Some(replica) = subscription.invitation.take() {
+            self.route.accept_invitation(now, replica);
+        }
+    }
+
     /// A tick can make a request due.
     pub fn tick(&mut self, now: Duration) {
         self.now = now;
@@ -599,7 +617,12 @@ impl Outbox {
     /// The replica to connect to, if it is time for a new connection.
     pub fn dial(&mut self, now: Duration) -> Option<u8> {
         let replica = self.route.dial(now)?;
-        self.stage = Stage::Dialled;
+        self.begin_again(now);
+        Some(replica)
+    }
+
+    fn begin_again(&mut self, now: Duration) {
+        (self.stage, self.is_fronted) = (Stage::Dialled, false);
         self.is_promise_due |= self.backed_up.through > Timestamp::ZERO;
         self.unreported_for = REPEAT_REPORT_AFTER;
         self.is_saturation_due |= self.admission.is_saturated
@@ -616,7 +639,6 @@ impl Outbox {
             queue.unsent_weight += std::mem::take(&mut queue.sent_weight);
             queue.settled = 0;
         }
-        Some(replica)
     }
 
     /// What to write next on the open connection.
@@ -677,7 +699,16 @@ impl Outbox {
         }
         self.route.heard();
         match reply {
+            Reply::Alive => {}
+            Reply::Reopen => self.begin_again(now),
+            Reply::SecondFront(replica) => {
+                self.is_fronted = true;
+                self.second_front.name(now, Some(self.route.checked(replica)));
+            }
             Reply::Status(status) => {
+                if !self.is_fronted {
+                    self.second_front.name(now, None);
+                }
                 if self.stage != Stage::Welcomed {
                     self.admission.deferral.in_flight.note_new_leader(now);
                 }

@@ -64,6 +64,8 @@ pub struct Route {
     /// Where the replica that it is connected to would rather that it went.
     suggested: Option<u8>,
     scout_at: Duration,
+    /// When it last accepted an invitation.
+    moved_at: Option<Duration>,
 }
 
 impl Route {
@@ -88,11 +90,30 @@ impl Route {
             home: None,
             suggested: None,
             scout_at: Duration::ZERO,
+            moved_at: None,
         }
     }
 
     pub fn is_open(&self) -> bool {
         self.open
+    }
+
+    /// The one that it is connected to, or will dial next.
+    pub fn replica(&self) -> u8 {
+        self.replica
+    }
+
+    /// A replica's number, as a replica has given it.
+    pub(crate) fn checked(&self, replica: u8) -> u8 {
+        replica % self.replica_count
+    }
+
+    /// Leaves a replica that has not failed, unless it has only just done so.
+    pub(crate) fn accept_invitation(&mut self, now: Duration, replica: u8) {
+        if replica != self.replica && self.moved_at.is_none_or(|at| now >= at + SCOUT_EVERY) {
+            (self.open, self.replica, self.dial_at) = (false, replica, now);
+            self.moved_at = Some(now);
+        }
     }
 
     /// Another replica that it would do better to be connected to.

@@ -63,6 +63,8 @@ pub struct Subscription {
     /// What the replica has asked for, until it is answered.
     wanted: Option<Vec<WantedChange>>,
     answer: Option<Request>,
+    /// The replica that has invited the member's outbox, until that is [told](crate::Outbox::follow).
+    pub(crate) invitation: Option<u8>,
 }
 
 impl Subscription {
@@ -88,6 +90,7 @@ impl Subscription {
             attested: None,
             wanted: None,
             answer: None,
+            invitation: None,
         }
     }
 
@@ -197,6 +200,10 @@ impl Subscription {
         let fork = StreamError::Fork { at: self.position.offset };
         match (reply, self.head) {
             (Reply::Alive, _) => None,
+            (Reply::Invitation, _) => {
+                self.invitation = Some(self.route.replica());
+                None
+            }
             (Reply::Prefer(replica), _) => {
                 self.route.suggest(now, replica);
                 None

@@ -117,6 +117,8 @@ pub enum Request {
     LogEnds,
     /// In answer to [`Reply::WantsChanges`]: the first of them that the member has.
     HandIn(Option<AttestedChange>),
+    /// As `HasRead`, on a connection of its own to the [`SecondFront`](crate::SecondFront). It counts only against silence.
+    SecondReport(Timestamp),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,6 +172,12 @@ pub enum Reply {
     Attestation(Attestation),
     /// In place of a head, from a halted replica that is about to resume the log.
     WantsChanges(Vec<WantedChange>),
+    /// From a replica that passes an outbox on to the leader, before the first status and whenever it changes.
+    SecondFront(u8),
+    /// From such a front: its way to the leader has ended. Begin again, as on a new connection to the same replica.
+    Reopen,
+    /// To a reader whose outbox is elsewhere: this replica would take that too.
+    Invitation,
 }
 
 /// How far an operator's order to resume the log has got.

@@ -192,6 +192,11 @@ impl FailSlowDetector {
         self.peers[usize::from(peer)].usual_round_trip.unwrap_or_default()
     }
 
+    /// The longest of the last round.
+    pub fn latest_round_trip(&self, peer: u8) -> Duration {
+        self.round_trip(peer) + self.last_round.late[usize::from(peer)]
+    }
+
     /// Whether a sync hangs here, while those of some peer are quick.
     pub fn has_hung_alone(&self, now: Duration) -> bool {
         self.last_round.sync >= HUNG_SYNC

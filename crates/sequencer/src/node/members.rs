@@ -14,12 +14,13 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::io_threads::IoThreads;
 use super::pool::{Offloader, run_on, run_while};
-use crate::ConnectionId;
+use super::trunks::ToTrunk;
+use crate::{ConnectionId, Trunk, TrunkEvent};
 
 /// Well inside the core's window, and rare enough to cost it nothing.
 const REPORT_FLUSHED_WEIGHT: usize = 128 << 10;
 /// What one read brought goes to the core together, up to this many.
-const REQUESTS_PER_INPUT: usize = 32;
+pub const REQUESTS_PER_INPUT: usize = 32;
 const REPORT_RECEIVING_EVERY: Duration = Duration::from_millis(500);
 /// How long a closed connection has to write its last word.
 const LAST_WORD: Duration = Duration::from_millis(200);
@@ -38,6 +39,8 @@ pub enum FromMember {
         weight: usize,
     },
     Disconnected(ConnectionId),
+    TrunkOpened(Trunk, ToTrunk),
+    Trunk(Trunk, TrunkEvent),
 }
 
 impl FromMember {

@@ -10,7 +10,7 @@
 use std::io;
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use shell::tls::{Connection, Tls};
 use shell::{Addresses, frame};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -23,7 +23,7 @@ use crate::consensus::MAX_APPENDS_IN_FLIGHT;
 use crate::{Input, PeerMessage, Seat};
 
 /// A snapshot's first frame holds a window of tags.
-const MAX_MESSAGE_BYTES: usize = 1 << 30;
+pub const MAX_MESSAGE_BYTES: usize = 1 << 30;
 const QUEUE_CAPACITY: usize = 256;
 /// On a slow link, probes would fill the queue. An append that is dropped wastes all that follow it.
 const KEPT_FOR_ENTRIES: usize = 2 * MAX_APPENDS_IN_FLIGHT;
@@ -37,6 +37,16 @@ const TURN: Duration = Duration::from_secs(1);
 /// The pulse passes even where large packets do not, and TCP would go on trying for a quarter of an hour.
 #[cfg(target_os = "linux")]
 const STUCK_AFTER: Duration = Duration::from_secs(15);
+
+/// What a replica says first on a connection to another.
+#[derive(Serialize, Deserialize)]
+pub enum Opening {
+    Peer,
+    /// The same, from one that has moved to this address.
+    Moved(String),
+    /// With [`Trunk::number`](crate::Trunk::number).
+    Trunk(u64),
+}
 
 pub struct Peers {
     /// By replica, and then by whether the message is bulk.
@@ -98,7 +108,7 @@ async fn send(
     let (mut reader, mut writer) = tokio::io::split(socket);
     let write = async {
         let mut buffer = Vec::new();
-        frame::put(&mut buffer, &dialler.moved_to);
+        frame::put(&mut buffer, &dialler.moved_to.clone().map_or(Opening::Peer, Opening::Moved));
         frame::flush(&mut writer, &mut buffer).await?;
         while let Some(message) = queue.recv().await {
             put(&mut writer, &mut buffer, message).await?;
@@ -127,6 +137,7 @@ async fn send(
 
 pub async fn listen(
     from: u8,
+    moved_to: Option<String>,
     socket: Connection,
     addresses: Addresses,
     inputs: mpsc::Sender<Input>,
@@ -134,7 +145,7 @@ pub async fn listen(
     let (reader, mut writer) = tokio::io::split(socket);
     let read = async {
         let mut messages = frame::Reader::new(reader, MAX_MESSAGE_BYTES);
-        let (moved_to, mut displaced_at) = (messages.next::<Option<String>>().await?, None);
+        let mut displaced_at = None;
         moved_to.iter().for_each(|it| addresses.learn(from, it));
         while inputs.send(Input::Peer { from, message: next(&mut messages).await? }).await.is_ok() {
             match moved_to.as_ref().filter(|it| addresses.latest(from) != **it) {
@@ -268,9 +279,14 @@ mod tests {
             peers_tls.connect(&own, Identity::Sequencer(0))
         );
         let (addresses, (inputs, mut heard)) = (Addresses::new(vec![own; 2]), mpsc::channel(1));
-        tokio::spawn(listen(1, accepted.unwrap().1, addresses.clone(), inputs));
+        tokio::spawn(listen(
+            1,
+            Some("127.0.0.3:1".to_owned()),
+            accepted.unwrap().1,
+            addresses.clone(),
+            inputs,
+        ));
         let (mut socket, mut buffer) = (dialled.unwrap(), Vec::new());
-        frame::put(&mut buffer, &Some("127.0.0.3:1"));
         let speaking = async {
             for _ in 0..2 {
                 addresses.learn(1, "127.0.0.2:1");

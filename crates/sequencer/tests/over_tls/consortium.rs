@@ -1,6 +1,8 @@
 //! Real replicas in this process, each on a thread of its own so that it can be frozen.
 
 use std::future::Future;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread::JoinHandle;
@@ -47,8 +49,35 @@ fn unused_address() -> String {
     let [_, high, middle, low] = std::process::id().to_be_bytes();
     let free = std::iter::repeat_with(|| NEXT_PORT.fetch_add(1, Ordering::Relaxed))
         .map(|port| format!("127.{}.{middle}.{low}:{port}", high + 100))
-        .find(|address| std::net::TcpListener::bind(address).is_ok());
+        .find(|address| TcpListener::bind(address).is_ok());
     free.unwrap()
+}
+
+/// Passes each connection on to `target`, and whatever its caller sends this much later.
+fn relay_to(target: String, delay: Duration) -> String {
+    let address = unused_address();
+    let listener = TcpListener::bind(&address).unwrap();
+    let copy = |mut from: TcpStream, mut to: TcpStream, delay| {
+        std::thread::spawn(move || {
+            let mut buffer = vec![0; 1 << 20];
+            while let Ok(count @ 1..) = from.read(&mut buffer) {
+                std::thread::sleep(delay);
+                if to.set_nodelay(true).and_then(|()| to.write_all(&buffer[..count])).is_err() {
+                    break;
+                }
+            }
+            to.shutdown(Shutdown::Both)
+        })
+    };
+    std::thread::spawn(move || {
+        for caller in listener.incoming().flatten() {
+            if let Ok(callee) = TcpStream::connect(&target) {
+                copy(caller.try_clone().unwrap(), callee.try_clone().unwrap(), delay);
+                copy(callee, caller, Duration::ZERO);
+            }
+        }
+    });
+    address
 }
 
 struct Running {
@@ -96,10 +125,25 @@ impl Consortium {
     }
 
     pub async fn started(replica_count: u8, retention: Retention) -> Self {
-        let mut consortium = Self::found(replica_count, retention);
-        (0..replica_count.into()).for_each(|replica| consortium.start(replica));
-        consortium.all_ready().await;
-        consortium
+        Self::found(replica_count, retention).start_all().await
+    }
+
+    /// Each replica is in a site of its own.
+    pub async fn in_three_sites() -> Self {
+        let mut consortium = Self::found(3, Retention::default());
+        let far = consortium
+            .configs
+            .iter()
+            .map(|it| relay_to(it.listen.clone(), Duration::from_millis(5)));
+        let far = Vec::from_iter(far);
+        consortium.configs.iter_mut().for_each(|it| it.replicas = far.clone());
+        consortium.start_all().await
+    }
+
+    async fn start_all(mut self) -> Self {
+        (0..self.configs.len()).for_each(|replica| self.start(replica));
+        self.all_ready().await;
+        self
     }
 
     pub fn start(&mut self, replica: usize) {

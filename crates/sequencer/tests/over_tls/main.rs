@@ -283,7 +283,51 @@ async fn an_unreachable_store_refuses_new_work_and_loses_nothing() {
 
 #[tokio::test]
 async fn nothing_is_lost_or_reordered_when_the_replica_in_a_site_freezes_and_then_stops() {
-    let mut consortium = Consortium::started(3, Retention::default()).await;
+    lose_the_replica_at_home(Consortium::started(3, Retention::default()).await).await;
+}
+
+#[tokio::test]
+async fn nothing_is_lost_or_reordered_when_a_front_freezes_and_then_stops() {
+    lose_the_replica_at_home(Consortium::in_three_sites().await).await;
+}
+
+/// The test plays a member that only ever talks to one follower.
+#[tokio::test]
+async fn a_front_has_a_submission_ordered_and_keeps_its_connection_when_the_leader_stops() {
+    let mut consortium = Consortium::in_three_sites().await;
+    let (tls, mut reader) =
+        (Tls::load(&consortium.tls(3)).unwrap(), consortium.member_from_the_beginning(2));
+    let mut attempt = async || -> Option<()> {
+        consortium.all_ready().await;
+        let leader = consortium.leader().await;
+        let (front, mut bytes) = ((leader + 1) % 3, Vec::new());
+        let socket =
+            tls.connect(&consortium.configs[front].listen, Identity::Sequencer(front as u8));
+        let mut line = frame::Reader::new(socket.await.ok()?, MAX_REPLY_BYTES);
+        frame::put(&mut bytes, &Request::OpenOutbox { outbox: 1 });
+        frame::flush(line.source(), &mut bytes).await.ok()?;
+        while !matches!(line.next().await.ok()?, Reply::SecondFront(_)) {}
+        while !matches!(line.next().await.ok()?, Reply::Status(_)) {}
+        let submission = submission(Class::Completion, "through the front", &[2]);
+        frame::put(&mut bytes, &Request::Submit { number: 1, submission });
+        frame::flush(line.source(), &mut bytes).await.ok()?;
+        while !matches!(line.next().await.ok()?, Reply::Status(it) if it.settled[0] == 1) {}
+        consortium.stop(leader);
+        consortium.start(leader);
+        while line.next::<Reply>().await.ok()? != Reply::Reopen {}
+        frame::put(&mut bytes, &Request::OpenOutbox { outbox: 1 });
+        frame::flush(line.source(), &mut bytes).await.ok()?;
+        while !matches!(line.next().await.ok()?, Reply::Status(_)) {}
+        Some(())
+    };
+    // A replica sends members on until it has a trunk, and again if an election takes long.
+    eventually("one connection has two leaders", async { while attempt().await.is_none() {} })
+        .await;
+    reader.read_until("through the front").await.unwrap();
+    assert_eq!(reader.read.last().unwrap().sender, MemberId(3));
+}
+
+async fn lose_the_replica_at_home(mut consortium: Consortium) {
     let home = (consortium.leader().await + 1) % 3;
     let (mut member, mut sent) = (consortium.member_near(2, home), Vec::new());
     say(&mut member, "before").await;

@@ -1,4 +1,4 @@
-//! A member's two connections to the sequencer.
+//! A member's connections to the sequencer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -29,6 +29,7 @@ pub struct Link {
     sending: Option<ConnectionId>,
     reading: Option<ConnectionId>,
     scouting: Option<ConnectionId>,
+    reporting: Option<ConnectionId>,
     unacknowledged_weight: [usize; 2],
     inbox: VecDeque<Event>,
     /// As of the last event that was taken from the inbox.
@@ -53,6 +54,7 @@ impl Link {
             sending: None,
             reading: None,
             scouting: None,
+            reporting: None,
             unacknowledged_weight: [0; 2],
             inbox: VecDeque::new(),
             is_connected: false,
@@ -172,6 +174,10 @@ impl Link {
             }
             return self.pump(env);
         }
+        if self.reporting == Some(connection) {
+            self.outbox.second_front().close(now);
+            return self.pump(env);
+        }
         let is_reading = self.reading == Some(connection);
         if !is_reading && self.sending != Some(connection) {
             return;
@@ -259,9 +265,26 @@ impl Link {
         connection
     }
 
-    /// Hangs up, dials and writes, as the two cores wish.
+    fn report_again(&mut self, env: &mut Environment, now: Duration) {
+        if let Some(connection) = self.reporting.take_if(|_| !self.outbox.second_front().is_open())
+        {
+            env.send(connection, End::Member, Packet::Close);
+        }
+        if let Some(replica) = self.outbox.second_front().dial(now) {
+            self.reporting = Some(self.dial(env, replica));
+        }
+        if let Some((connection, request)) =
+            self.reporting.zip(self.outbox.second_front().next_request(now))
+        {
+            env.send(connection, End::Member, Packet::Request(request));
+        }
+    }
+
+    /// Hangs up, dials and writes, as the cores wish.
     fn pump(&mut self, env: &mut Environment) {
         let now = env.schedule.uptime(self.process);
+        self.outbox.follow(now, &mut self.subscription);
+        self.report_again(env, now);
         if let Some(connection) = self.sending.take_if(|_| !self.outbox.route().is_open()) {
             env.send(connection, End::Member, Packet::Close);
         }

@@ -51,6 +51,8 @@ pub fn search_for_canaries(
     };
 
     search(&sent, "sequencer", "the log", &in_the_clear(env));
+    // A front also sees what never reaches the log.
+    search(&sent, "sequencer", "the fronts' trunks", &env.witness.in_trunks);
 
     for (name, object) in nodes.backups.objects() {
         search(&stored, "the object store", &name, &object);

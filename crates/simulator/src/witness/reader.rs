@@ -120,6 +120,9 @@ impl Reader {
             | Reply::Retired(_) => {}
             Reply::Alive
             | Reply::Recalled(_)
+            | Reply::SecondFront(_)
+            | Reply::Reopen
+            | Reply::Invitation
             | Reply::LogEnds(_)
             | Reply::Redirect(_)
             | Reply::Refused(_)

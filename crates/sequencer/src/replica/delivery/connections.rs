@@ -6,15 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use base::Fingerprint;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use stream::wire::{MAX_REPLAY_WEIGHT, Refusal, Reply};
+use stream::wire::{MAX_REPLAY_WEIGHT, Refusal, Reply, Request};
 use stream::{
-    Approval, Attestation, Delivery, MAX_PASSES, MemberId, Policy, Position, RotationHash,
-    RotationHashes, RotationSecret, StreamError, Submission,
+    Approval, Attestation, Delivery, EpochHistory, MAX_PASSES, MemberId, Policy, Position,
+    RotationHash, RotationHashes, RotationSecret, StreamError, Submission,
 };
 
 use crate::Output;
 
-/// Two for each of a member's replicas, and room for some that died without a word.
+/// Three for each of a member's replicas, and room for some that died without a word.
 const MAX_PER_MEMBER: usize = 16;
 const MAX_UNFLUSHED_WEIGHT: usize = 1 << 20;
 const REPLY_WEIGHT: usize = 128;
@@ -23,6 +23,14 @@ const REPLY_WEIGHT: usize = 128;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ConnectionId(pub u64);
 
+/// Who has called a front. It holds no pass, only what the leader needs to check one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Introduction {
+    pub member: MemberId,
+    certificate: Fingerprint,
+    shown: Vec<RotationHash>,
+}
+
 struct Connection {
     member: MemberId,
     certificate: Fingerprint,
@@ -30,7 +38,7 @@ struct Connection {
     approval: Approval,
     replay: Vec<Submission>,
     replay_weight: usize,
-    basis: Position,
+    basis: Option<(Position, EpochHistory)>,
     unflushed_weight: usize,
 }
 
@@ -78,6 +86,16 @@ impl Connections {
         };
         self.open.insert(connection, open);
         self.by_member.insert((member, connection));
+    }
+
+    pub fn introduction(&self, connection: ConnectionId) -> Option<Introduction> {
+        let Connection { member, certificate, shown, .. } = self.open.get(&connection)?;
+        Some(Introduction { member: *member, certificate: *certificate, shown: shown.clone() })
+    }
+
+    pub fn open_for(&mut self, connection: ConnectionId, caller: Introduction, policy: &Policy) {
+        self.open(connection, caller.member, caller.certificate, policy);
+        self.open.entry(connection).and_modify(|open| open.shown = caller.shown);
     }
 
     pub fn of(&self, member: MemberId) -> impl Iterator<Item = ConnectionId> {
@@ -142,15 +160,22 @@ impl Connections {
         }
     }
 
-    pub fn base_on(&mut self, connection: ConnectionId, position: Position) {
+    pub fn base_on(&mut self, connection: ConnectionId, position: Position, epochs: EpochHistory) {
         if let Some(open) = self.open.get_mut(&connection) {
-            open.basis = position;
+            open.basis = Some((position, epochs));
         }
     }
 
     /// See [`Request::BasedOn`].
     pub fn basis(&self, connection: ConnectionId) -> Position {
-        self.open.get(&connection).map(|open| open.basis).unwrap_or_default()
+        let basis = self.open.get(&connection).and_then(|open| open.basis.as_ref());
+        basis.map(|(position, _)| *position).unwrap_or_default()
+    }
+
+    /// That request, if it has come.
+    pub fn based_on(&self, connection: ConnectionId) -> Option<Request> {
+        let (position, epochs) = self.open.get(&connection)?.basis.clone()?;
+        Some(Request::BasedOn(position, epochs))
     }
 
     pub fn lacks_pass(&self, connection: ConnectionId, wanted: &RotationHashes) -> bool {

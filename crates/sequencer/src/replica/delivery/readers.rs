@@ -85,6 +85,11 @@ impl Readers {
         self.arrivals.contains_key(&connection) || self.readers.contains_key(&connection)
     }
 
+    /// Those that have been given a head.
+    pub fn admitted(&self) -> impl Iterator<Item = ConnectionId> {
+        self.readers.keys().copied()
+    }
+
     pub fn subscribe(
         &mut self,
         connection: ConnectionId,

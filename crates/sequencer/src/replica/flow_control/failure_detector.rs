@@ -26,10 +26,15 @@ const HELD_UP: Duration = Duration::from_millis(200);
 /// For members to give up on the replica that they had, and to find this one.
 const GRACE: Duration = Duration::from_secs(2);
 
+/// A member's second reports keep it present for this long without a first. That is enough to leave two fronts that are silent.
+const SECOND_REPORTS_COUNT_FOR: Duration = Duration::from_millis(1200);
+
 /// What is known of the reports of a member that is present.
 struct Reports {
     latest_at: Duration,
     longest_gap: Duration,
+    /// The latest that came by the way that its votes take.
+    first_at: Duration,
 }
 
 impl Reports {
@@ -60,8 +65,20 @@ impl FailureDetector {
     pub fn hear(&mut self, now: Duration, member: MemberId, lag: Duration) {
         let limit = if self.present.contains_key(&member) { FAR_BEHIND } else { CAUGHT_UP };
         if lag <= limit {
-            let first = Reports { latest_at: now, longest_gap: Duration::ZERO };
-            self.present.entry(member).or_insert(first).add(now);
+            let first = Reports { latest_at: now, longest_gap: Duration::ZERO, first_at: now };
+            let reports = self.present.entry(member).or_insert(first);
+            reports.add(now);
+            reports.first_at = now;
+        }
+    }
+
+    /// The same by way of its second front, which shows that it lives, but not that it can vote.
+    pub fn hear_again(&mut self, now: Duration, member: MemberId, lag: Duration) {
+        if let Some(reports) = self.present.get_mut(&member)
+            && lag <= FAR_BEHIND
+            && now < reports.first_at + SECOND_REPORTS_COUNT_FOR
+        {
+            reports.add(now);
         }
     }
 

@@ -136,6 +136,11 @@ impl Leader {
         self.admission.has_read(now, member, head, through);
     }
 
+    /// See [`Request::SecondReport`](stream::wire::Request::SecondReport).
+    pub fn hear_second_report(&mut self, now: Duration, member: MemberId, lag: Duration) {
+        self.admission.failure_detector.hear_again(now, member, lag);
+    }
+
     pub fn wants_entry(&mut self, now: Duration, backlog: Backlog) -> bool {
         self.admission.backlog = backlog;
         self.stamping.wants_entry(now, self.admission.has_work())

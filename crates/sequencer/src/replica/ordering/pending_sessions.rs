@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use stream::MemberId;
 use stream::wire::Reply;
 
 use crate::replica::delivery::connections::{ConnectionId, Connections};
@@ -31,6 +32,17 @@ impl PendingSessions {
 
     pub fn next(&mut self) -> Option<(ConnectionId, u64)> {
         self.waiting.pop_first()
+    }
+
+    /// Each with its member and its outbox.
+    pub fn take_participants(
+        &mut self,
+        connections: &Connections,
+    ) -> Vec<(ConnectionId, MemberId, u64)> {
+        let participant =
+            |it| connections.member(it).filter(|it| *it >= MemberId::FIRST_PARTICIPANT);
+        let taken = self.waiting.extract_if(.., |it, _| participant(*it).is_some());
+        taken.filter_map(|(it, outbox)| Some((it, participant(it)?, outbox))).collect()
     }
 
     pub fn send_on(&mut self, leader: u8, connections: &mut Connections) {
