@@ -20,3 +20,11 @@ The roofline is about 5 µs: two small messages decoded, one notice encrypted, t
 So there is one logic, and the simulator still drives the very commands. No event says that a call was filed: a rival from a twin has the same id and tag, so only the stored terms can say so.
 
 Sealed trades keep a task each. Opening a view costs more than the task, and tasks spread over the workers.
+
+## What followed from one task
+
+| problem | remedy |
+| --- | --- |
+| The end of a packet can part a coordinator's two calls, which then cost two notices | The last call of a read waits 2 ms for its partner, if this client has ever sent a pair |
+| An amendment has a task of its own, which on a worker could start before the table had sent the order before it | It starts at the end of the turn |
+| One table can be full while the workers' mean looks idle | An exchange that leaves calls unread for 0.5 s marks the node as saturated |

@@ -29,6 +29,8 @@ use crate::service::{Caller, Service};
 const TIME_EVERY: Duration = Duration::from_millis(2);
 /// One turn reads no more calls than this, and then lets the thread's other tasks have theirs.
 const CALLS_PER_TURN: usize = 128;
+/// An exchange is full if it has left calls unread in every turn for this long.
+const FULL_AFTER: Duration = Duration::from_millis(500);
 /// It asks this often whether it should run on the API's thread or on a worker.
 const PLACE_EVERY: Duration = Duration::from_millis(100);
 
@@ -42,6 +44,7 @@ pub fn serve(service: Service, opener: Caller, requests: Streaming<ExchangeReque
         expiry: Box::pin(sleep(opener.claims.time_left())),
         ages: CallAges::of(&opener.claims),
         time_next_at: Duration::ZERO,
+        behind_since: None,
         table: Table::new(service, opener),
         requests,
         outlet: PollSender::new(outlet),
@@ -68,6 +71,8 @@ struct Exchange {
     expiry: Pin<Box<Sleep>>,
     ages: Option<CallAges>,
     time_next_at: Duration,
+    /// Since then it has not read all the calls that had arrived.
+    behind_since: Option<Duration>,
     /// Set once no more calls are read.
     end: Option<End>,
 }
@@ -91,6 +96,7 @@ impl Exchange {
     fn turn(&mut self, until: Duration, context: &mut Context) -> Poll<Result<(), End>> {
         self.check_token(context);
         let has_more = self.hand_over(context) && self.read(context).map_err(Err)?;
+        self.note_backlog(has_more);
         let has_more = self.table.go_on(context) || has_more;
         self.hand_over(context);
         match self.end.take_if(|_| self.table.is_empty()) {
@@ -136,6 +142,14 @@ impl Exchange {
         let is_full = batch.len() == CALLS_PER_TURN;
         self.table.take(batch).map_err(api::to_status)?;
         Ok(is_full)
+    }
+
+    fn note_backlog(&mut self, is_behind: bool) {
+        let now = self.table.uptime();
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+        if self.behind_since.is_some_and(|since| since + FULL_AFTER <= now) {
+            self.table.service.shared.workers.note_full_exchange();
+        }
     }
 
     fn note_age(&mut self, sent_us: u64) {

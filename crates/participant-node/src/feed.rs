@@ -103,7 +103,9 @@ impl Feed {
     fn try_turn(&mut self, context: &mut Context, now: Instant) -> Result<(), Stop> {
         let (pool, is_stuck) = (self.shared.workers.pool(), || self.serving.link.is_stuck());
         if let Some(is_saturated) = self.saturation.sample_if_due(now, pool, is_stuck) {
-            self.serving.link.set_saturated(is_saturated);
+            self.serving
+                .link
+                .set_saturated(is_saturated | self.shared.workers.take_full_exchange());
         }
         let _applied = self.take_back(context)?;
         self.read(context);

@@ -5,6 +5,7 @@
 
 use std::num::NonZero;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -29,6 +30,8 @@ pub struct Workers {
     /// It holds `None` if the threads could not be started.
     pool: OnceLock<Option<Runtime>>,
     load: Mutex<Load>,
+    /// An exchange is one task, which can be full although most of the pool is idle.
+    has_full_exchange: AtomicBool,
 }
 
 struct Load {
@@ -43,7 +46,12 @@ impl Workers {
         let has_threads = |api: &Handle| api.runtime_flavor() == RuntimeFlavor::MultiThread;
         let spent = cpu_time(ClockId::ThreadCPUTime);
         let load = Load { measured_at: Instant::now(), spent, is_high: false }.into();
-        Self { given: Handle::try_current().ok().filter(has_threads), pool: OnceLock::new(), load }
+        Self {
+            given: Handle::try_current().ok().filter(has_threads),
+            pool: OnceLock::new(),
+            load,
+            has_full_exchange: false.into(),
+        }
     }
 
     /// Call it on the API's thread. Dropping the future gives the work up, wherever it runs.
@@ -60,7 +68,7 @@ impl Workers {
     }
 
     /// Call it on the API's thread too.
-    pub fn pool_if_busy(&self) -> Option<&Handle> {
+    fn pool_if_busy(&self) -> Option<&Handle> {
         if self.given.is_some() {
             return self.given.as_ref();
         }
@@ -79,6 +87,15 @@ impl Workers {
     /// Returns the pool once it has been started.
     pub fn pool(&self) -> Option<&Handle> {
         self.pool.get()?.as_ref().map(Runtime::handle)
+    }
+
+    pub fn note_full_exchange(&self) {
+        self.has_full_exchange.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether one has been noted since the last call.
+    pub fn take_full_exchange(&self) -> bool {
+        self.has_full_exchange.swap(false, Ordering::Relaxed)
     }
 
     fn busy_time(&self) -> Duration {

@@ -26,6 +26,7 @@ use participant::{Node, Rider};
 use prost::Message;
 use tokio::task::{self, JoinSet};
 use tokio::time::{Sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 use super::order::{Order, Running};
 use crate::calls::Metered;
@@ -36,6 +37,9 @@ use crate::service::{Caller, Service, admit_outcome};
 use crate::shared::{Shared, View};
 use crate::signals::{TopicHash, Watcher};
 
+/// The last call of a read may have been parted from its partner by the end of a packet.
+const WAIT_FOR_PARTNER: Duration = Duration::from_millis(2);
+
 pub type Answered = (ExchangeResponse, Unsent);
 
 pub struct Table {
@@ -45,6 +49,10 @@ pub struct Table {
     pub answers: Vec<Answered>,
     calls: HashMap<Number, Unanswered>,
     serials: u64,
+    /// Only a client that sends partners together has one waited for.
+    has_paired: bool,
+    /// It goes on alone at that uptime.
+    lone: Option<(Duration, Group<Applicant>)>,
     /// What has been admitted and has yet to begin.
     admitted: Vec<Group>,
     /// The calls to poll in this turn.
@@ -55,6 +63,8 @@ pub struct Table {
     watcher: Watcher,
     waits: FuturesUnordered<BoxFuture<'static, Event>>,
     tasks: JoinSet<(Id, Answered)>,
+    /// It opens at the end of the turn, so that no amendment or cancellation overtakes an order that came before it.
+    gate: Option<CancellationToken>,
 }
 
 /// The client's name for a call.
@@ -96,10 +106,12 @@ struct Entrant {
     admitted: Result<Admitted, Problem>,
 }
 
+/// Whether an order would ride, and what its partner must share with it: the id and the settle-by time. Each waits
+/// for as long as the other is held, so they must be equally patient too.
+type PartnerTerms<'a> = (bool, (&'a TradeKey, Offset, bool));
+
 impl Entrant {
-    /// Whether it would ride, and what its partner must share with it. Each waits for as long as the other is
-    /// held, so they must be equally patient.
-    fn as_partner(&self) -> Option<(bool, (&TradeKey, Offset, bool))> {
+    fn as_partner(&self) -> Option<PartnerTerms<'_>> {
         let (rides, key, settle_by) = self.order.as_trade()?.as_partner()?;
         Some((rides, (key, settle_by, self.terms.caller.is_patient)))
     }
@@ -137,6 +149,9 @@ impl Table {
             answers,
             calls,
             serials,
+            has_paired: false,
+            gate: None,
+            lone: None,
             admitted,
             due,
             patience,
@@ -160,7 +175,9 @@ impl Table {
         if requests.is_empty() {
             return Ok(());
         }
-        let (directory_size, mut groups) = (self.service.shared.directory_size(), Vec::new());
+        let directory_size = self.service.shared.directory_size();
+        let mut groups = Vec::from_iter(self.lone.take().map(|(_, group)| group));
+        let held = groups.len();
         for request in requests {
             let number = request.number;
             if let Some(Call::Cancel(_)) = request.call {
@@ -197,6 +214,10 @@ impl Table {
             };
             self.calls.insert(number, Unanswered { serial: id.1, state });
         }
+        self.has_paired |= groups.iter().any(|group| matches!(group, (Some(_), Some(_))));
+        let may_wait = self.has_paired && held < groups.len() && self.gate.is_none();
+        let lone = groups.pop_if(|group| may_wait && seeker(group).is_some());
+        self.lone = lone.map(|group| (self.uptime() + WAIT_FOR_PARTNER, group));
         groups.into_iter().for_each(|it| self.admit(it));
         Ok(())
     }
@@ -222,8 +243,11 @@ impl Table {
 
     fn spawn(&mut self, id: Id, caller: Caller, call: Option<Call>) -> task::AbortHandle {
         let (service, unsent) = (self.service.clone(), caller.unsent.clone());
+        let is_trade = matches!(call, Some(Call::Submit(_) | Call::SubmitSealed(_)));
+        let gate = (!is_trade).then(|| self.gate.get_or_insert_default().clone().cancelled_owned());
         // The future is large, and spawning would otherwise copy it several times.
         self.tasks.spawn(Box::pin(async move {
+            OptionFuture::from(gate).await;
             let result = service.take(caller, call).await;
             (id, answer(&service.shared, id.0, result, unsent))
         }))
@@ -247,6 +271,10 @@ impl Table {
 
     /// Does all that can be done now. Returns whether that has left more to do.
     pub fn go_on(&mut self, context: &mut Context) -> bool {
+        let now = self.uptime();
+        if let Some((_, group)) = self.lone.take_if(|(until, _)| *until <= now) {
+            self.admit(group);
+        }
         self.hear(context);
         // It listens first and looks second, so that nothing can happen unnoticed in between.
         let mut admitted = std::mem::take(&mut self.admitted);
@@ -255,7 +283,6 @@ impl Table {
         let entrants = admitted.iter().flat_map(|(first, rider)| [first, rider]).flatten();
         self.watcher.watch(entrants.map(|it| (it.order.topic(), it.id.0)));
         self.watcher.take_touched(context, &mut self.due);
-        let now = self.uptime();
         self.due.extend(self.patience.range(..=(now, Number::MAX)).map(|it| it.1));
         if !(admitted.is_empty() && self.due.is_empty()) {
             let shared = self.service.shared.clone();
@@ -264,12 +291,14 @@ impl Table {
             self.hear(context);
         }
         self.watcher.flush();
+        self.gate.take().inspect(|it| it.cancel());
         self.set_timer(context) || !self.admitted.is_empty()
     }
 
     /// Returns whether it has run out already.
     fn set_timer(&mut self, context: &mut Context) -> bool {
-        let Some(&(first, _)) = self.patience.first() else {
+        let lone = self.lone.as_ref().map(|it| it.0);
+        let Some(first) = self.patience.first().map(|it| it.0).into_iter().chain(lone).min() else {
             self.timer = None;
             return false;
         };
@@ -466,15 +495,18 @@ type At<'a> = (&'a Shared, Option<&'a View<'a>>);
 
 type Done = (Number, Answer, Caller);
 
+/// The terms of a group that lacks a partner.
+fn seeker(group: &Group<Applicant>) -> Option<PartnerTerms<'_>> {
+    match group {
+        (Some((it, _)), None) | (None, Some((it, _))) => it.as_partner(),
+        _ => None,
+    }
+}
+
 /// Adds an order to the group of its partner, or else to a new one.
 fn pair(groups: &mut Vec<Group<Applicant>>, new: Applicant) {
     let Some((rides, own)) = new.0.as_partner() else { return groups.push((Some(new), None)) };
-    let partner = groups.iter_mut().rev().find(|group| match group {
-        (Some((other, _)), None) | (None, Some((other, _))) => {
-            other.as_partner() == Some((!rides, own))
-        }
-        _ => false,
-    });
+    let partner = groups.iter_mut().rev().find(|group| seeker(group) == Some((!rides, own)));
     match (partner, rides) {
         (Some(group), true) => group.1 = Some(new),
         (Some(group), false) => group.0 = Some(new),
