@@ -974,5 +974,6 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4461: a change failed as unknown while one of its tries was still out](4461-a-change-failed-as-unknown-while-one-of-its-tries-was-still-out.md)
 - [4465: an exact read omits an emptied account of lots](4465-an-exact-read-omits-an-emptied-account-of-lots.md)
 - [4501: a token that may not read refills a total](4501-a-token-that-may-not-read-refills-a-total.md)
+- [5003: a flood of calls starved streams, reads and cancellations](5003-a-flood-of-calls-starved-streams-and-reads.md)
 - [5088: after a stall, the node hung up on a client whose calls have deadlines](5088-a-stall-made-the-node-hang-up-on-a-client-with-deadlines.md)
 - [7403: a read got an earlier offset than it asked for](7403-a-read-got-an-earlier-offset-than-it-asked-for.md)

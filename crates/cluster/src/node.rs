@@ -54,6 +54,9 @@ fn runtime(threads: NonZero<usize>) -> std::io::Result<Runtime> {
     let threads = threads.min(cores).get();
     let mut builder =
         if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    // Tasks that other threads have woken take turns with this thread's own. By default they get one turn in 31,
+    // so under a flood of new calls every answer would wait for seconds.
+    builder.global_queue_interval(2);
     builder.worker_threads(threads).max_blocking_threads(MAX_BLOCKING_THREADS).enable_all().build()
 }
 
@@ -167,4 +170,29 @@ pub fn raise_open_files_limit() {
 fn out_of_resources(error: std::io::Error) -> ClusterError {
     let message = format!("cannot start: {error}. Raise the limits on threads and open files.");
     ClusterError::new("OUT_OF_RESOURCES", message).retryable()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use super::*;
+
+    /// Bug 5003.
+    #[test]
+    fn what_other_threads_wake_does_not_wait_for_a_flood_of_the_threads_own_tasks() {
+        let (runtime, flood) =
+            (runtime(NonZero::<usize>::MIN).unwrap(), Arc::new(AtomicUsize::new(0)));
+        let count = |step| {
+            let flood = flood.clone();
+            async move { flood.fetch_add(step, Relaxed) }
+        };
+        let last_of_others = (0..100).map(|_| runtime.spawn(count(0))).reduce(|_, it| it).unwrap();
+        let ran_before = runtime.block_on(async {
+            (0..10_000).for_each(|_| drop(tokio::spawn(count(1))));
+            last_of_others.await.unwrap()
+        });
+        assert!(ran_before <= 100, "{ran_before}");
+    }
 }

@@ -5,27 +5,43 @@
 //!
 //! **Invariant:** bytes that were flushed leave before the connection's task next sleeps, unless the socket is
 //! full. It holds because a flush wakes the task again, and HTTP/2 reads in every turn.
+//!
+//! It also reads only so much in one turn. HTTP/2 makes a task of each call that it reads, so a flood would otherwise
+//! put its whole backlog in front of every other connection's work. Now that backlog stays in its own socket.
 
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::JoinHandle;
 use tonic::transport::server::Connected;
 
 /// This fills one record of TLS.
 const MAX_BYTES: usize = 16 << 10;
+/// Two hundred small calls, or so.
+const READ_BYTES_PER_TURN: usize = 32 << 10;
 
 pub struct Coalesced<S> {
     stream: S,
     /// This is zero for HTTP/1.1, which need not read after it has written.
     capacity: usize,
     gathered: Vec<u8>,
+    /// Since a read was last pending.
+    read_bytes: usize,
+    /// It ends once all other tasks have had a turn. One pending read would not do, as HTTP/2 reads again for each call that it hands on.
+    pause: Option<JoinHandle<()>>,
 }
 
 impl<S: AsyncWrite + Unpin> Coalesced<S> {
     pub fn new(stream: S, is_http2: bool) -> Self {
-        Self { stream, capacity: if is_http2 { MAX_BYTES } else { 0 }, gathered: Vec::new() }
+        Self {
+            stream,
+            capacity: if is_http2 { MAX_BYTES } else { 0 },
+            gathered: Vec::new(),
+            read_bytes: 0,
+            pause: None,
+        }
     }
 
     fn poll_write_gathered(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
@@ -49,7 +65,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Coalesced<S> {
             // A full socket wakes the task once it has room, and must not keep it from reading.
             let _ = Pin::new(&mut self.stream).poll_flush(context)?;
         }
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        if self.capacity > 0 && self.read_bytes >= READ_BYTES_PER_TURN {
+            let pause = self.pause.get_or_insert_with(|| tokio::spawn(tokio::task::yield_now()));
+            let _ = ready!(Pin::new(pause).poll(context));
+            (self.pause, self.read_bytes) = (None, 0);
+        }
+        let before = buffer.filled().len();
+        let read = Pin::new(&mut self.stream).poll_read(context, buffer);
+        let count = buffer.filled().len() - before;
+        self.read_bytes = if read.is_ready() { self.read_bytes + count } else { 0 };
+        read
     }
 }
 
@@ -111,5 +136,19 @@ mod tests {
         tokio::spawn(async move { near.read_u8().await });
         far.read_exact(&mut received).await.unwrap();
         assert_eq!(&received, b"onetwo");
+    }
+
+    /// Bug 5003.
+    #[tokio::test]
+    async fn a_flood_is_read_a_little_at_a_time_and_whole() {
+        let (near, mut far) = duplex(64 * READ_BYTES_PER_TURN);
+        far.write_all(&vec![0; 64 * READ_BYTES_PER_TURN]).await.unwrap();
+        let (mut near, mut piece) = (Coalesced::new(near, true), [0; READ_BYTES_PER_TURN / 4]);
+        for _ in 0..64 {
+            let mut read = near.read(&mut piece).await.unwrap();
+            read +=
+                (0..100).filter_map(|_| near.read(&mut piece).now_or_never()?.ok()).sum::<usize>();
+            assert_eq!(read, READ_BYTES_PER_TURN);
+        }
     }
 }
