@@ -539,7 +539,7 @@ mod tests {
     use std::sync::Arc;
 
     use api::token::{Claims, Parties, Revocations, id_of};
-    use api::v1::{CoordinateRequest, InstructRequest};
+    use api::v1::{CoordinateRequest, InstructRequest, Leg};
 
     use super::*;
 
@@ -557,7 +557,7 @@ mod tests {
         let mut table = Table::new(service, opener);
 
         let [party, coordinator, trade_id] = ["a", "a", "t"].map(String::from);
-        let (sides, settle_by) = (vec![party.clone()], u64::MAX);
+        let (sides, settle_by) = (vec![party.clone(), "b".into()], u64::MAX);
         let coordination = CoordinateRequest {
             coordinator: coordinator.clone(),
             trade_id: trade_id.clone(),
@@ -565,8 +565,10 @@ mod tests {
             settle_by,
             ..Default::default()
         };
+        let [sender, receiver, instrument] = ["a", "b", "EUR"].map(String::from);
+        let legs = vec![Leg { sender, receiver, instrument, amount: 1, ..Default::default() }];
         let instruction =
-            InstructRequest { party, coordinator, trade_id, settle_by, ..Default::default() };
+            InstructRequest { party, coordinator, trade_id, legs, settle_by, ..Default::default() };
         let calls = (1..).zip([Call::Coordinate(coordination), Call::Instruct(instruction)]);
         let request =
             |(number, call)| ExchangeRequest { number, call: Some(call), ..Default::default() };
