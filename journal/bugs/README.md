@@ -847,7 +847,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3682: a burst waited for idle entries](3682-a-burst-waited-for-idle-entries.md)
 - [4540: the default quota let a member fill others' disks](4540-the-default-quota-lets-a-member-fill-others-disks.md)
 
-## Elections, time and links (45)
+## Elections, time and links (46)
 
 - [104: time stayed behind after an outage](104-time-stayed-behind-after-an-outage.md)
 - [113: a short stop destroyed a replica's longer history](113-a-restart-loses-the-longer-history.md)
@@ -894,6 +894,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [2460: a minimum offset kept a call at a replica that was cut off](2460-a-minimum-offset-kept-a-call-at-a-cut-off-replica.md)
 - [3440: a long absent sequencer could not come back empty](3440-a-long-absent-sequencer-cannot-come-back-empty.md)
 - [3922: members were stranded if the surviving sequencer had been down](3922-members-were-stranded-by-a-sequencer-that-had-been-down.md)
+- [5084: a name's second address is never tried](5084-a-names-second-address-is-never-tried.md)
 
 ## Calls, reads and the operator's tools (79)
 

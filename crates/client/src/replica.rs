@@ -8,7 +8,6 @@ use api::v1::ledger_client::LedgerClient;
 use hyper_util::rt::TokioIo;
 use ledger::Problem;
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
 use tokio::time::Instant;
 use tonic::Request;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
@@ -119,7 +118,7 @@ impl Replica {
 }
 
 async fn dial(address: &str, endpoint: &Endpoint) -> io::Result<Arc<Connection>> {
-    let socket = TcpStream::connect(address).await?;
+    let socket = dial::connect(address).await?;
     socket.set_nodelay(true)?;
     // Left to itself, a channel dials again for each queued call in turn. This one has a single
     // socket, so that when it breaks, all of its calls hear of it at once.

@@ -16,7 +16,7 @@ use base::version::{Mismatch, Version};
 use base::{Fingerprint, NodeError};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use crate::secret::Secret;
@@ -192,7 +192,7 @@ pub async fn scrape(address: &str) -> io::Result<String> {
 
 async fn fetch(address: &str, path: &str) -> io::Result<String> {
     let exchange = async {
-        let mut socket = TcpStream::connect(address).await?;
+        let mut socket = dial::connect(address).await?;
         socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
         let mut response = String::new();
         socket.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await?;

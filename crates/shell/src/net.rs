@@ -35,7 +35,7 @@ fn bind(address: &str) -> io::Result<TcpListener> {
 }
 
 pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
-    let socket = TcpStream::connect(&crate::names::resolve(address).await?[..]).await?;
+    let socket = dial::race(crate::names::resolve(address).await?).await?;
     socket.set_nodelay(true)?;
     send_unpaced(SockRef::from(&socket));
     Ok(socket)

@@ -9,7 +9,6 @@ use sequencer::archive::{Key, Rekeyed, rekey};
 use shell::Identity;
 use shell::secret::Secret;
 use shell::tls::Tls;
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::files::{self, Readers};
@@ -70,7 +69,7 @@ async fn is_running(tls: &Tls, replica: u8, address: &str) -> bool {
         Ok(Err(error)) => error.kind() == ErrorKind::PermissionDenied,
         Ok(Ok(_)) => true,
         Err(_) => {
-            matches!(timeout(HANDSHAKE_PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_)))
+            matches!(timeout(HANDSHAKE_PATIENCE, dial::connect(address)).await, Ok(Ok(_)))
         }
     }
 }
