@@ -132,6 +132,22 @@ fn a_front_that_fails_silences_nobody_and_has_its_members_back_once_it_is_well()
     }
 }
 
+/// One of their members has two silences to sit out before it finds a front.
+#[test]
+fn the_loss_of_both_replicas_of_a_site_silences_none_of_its_members() {
+    for phase_ms in (0..150).step_by(30) {
+        let (mut world, leader) = three_sites();
+        let (front, watcher) = far_from(leader);
+        world.run_ms(phase_ms);
+        [front, front ^ 1].iter().for_each(|it| world.machines[*it].is_frozen = true);
+        for _ in 0..3_000 {
+            world.run_ms(1);
+            let silent = (0..REPLICAS).find(|it| is_silent(&mut world, watcher, *it));
+            assert_eq!(silent, None, "at {:?}", world.now);
+        }
+    }
+}
+
 #[test]
 fn a_silent_member_is_noticed_as_soon_whether_or_not_its_site_is_lost_with_it() {
     for (is_site_lost, phase_ms) in
