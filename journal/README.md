@@ -29,7 +29,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [The first version](first-version.md) | The baseline locked whole contracts, wrapped a key for each recipient of each trade, and waited for a silent node. | replaced by [hot contracts](hot-contracts.md), [delivering keys](delivering-keys.md) and [a paused node](a-paused-node.md) |
 | [The driver](the-driver.md) | The driver counts its own lateness against the ledger, and cuts nodes off with TCP relays, so that no node has a switch for tests. | partly replaced by [a driver that streams](a-driver-that-streams.md) |
 | [A driver that streams](a-driver-that-streams.md) | The driver records to disk and judges the record afterwards, a part at a time, so its memory does not grow with the trades. | current |
-| [Orders in bulk](orders-in-bulk.md) | The library sends a list of calls under one timer and encodes each once, and a busy driver gives each node one list every 2 ms. |
+| [Orders in bulk](orders-in-bulk.md) | The library sends a list of calls under one timer and encodes each once, and a busy driver gives each node one list every 2 ms. | current |
 | [Figures and plots of a fault](figures-and-plots-of-a-fault.md) | A report gives each fault its gap between commits and the waits of the trades that did not need the node, and plots draw infinite waits too. | current |
 | [Workloads for a national market](workloads-for-a-national-market.md) | A central counterparty, bursts, width, waves and members that are down are options of `peak`, so that they combine. | current |
 | [A wave with a known optimum](a-wave-with-a-known-optimum.md) | The generator plants the best settlement together with a dual certificate, so judging a wave needs no solver. | current |
@@ -124,7 +124,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Odd counts of sequencers are only for tests](odd-counts-only-for-tests.md) | `init` founds three or five sequencers only if the consortium's file begins with `for_tests = true`. | current |
 | [Rewinding a stranded node](rewinding-a-stranded-node.md) | Nothing was built: a stranded node still waits, and 4496, 4497 and 942 stay open. | current |
 | [A mediator keeps its position](a-mediator-keeps-its-position.md) | A mediator now saves how far it has read once a second, and shows that at its next start, so that old disks halt before they fork beside it. | current |
-| [Members hand back lost changes](members-hand-back-lost-changes.md) | Nodes keep each change of governance with the replicas' MAC of it, so a resumed log gets it back without any governor's copy. |
+| [Members hand back lost changes](members-hand-back-lost-changes.md) | Nodes keep each change of governance with the replicas' MAC of it, so a resumed log gets it back without any governor's copy. | current |
 | [Syncing before telling](syncing-before-telling.md) | A participant now syncs how far it has read before it tells a client of a change, so that a kill or a loss of power cannot make it vouch for a log that lacks that change. | current |
 | [What a member cannot get back](what-a-member-cannot-get-back.md) | Four known issues of the members become stated limits, since no rule can do better. | current |
 | [What no rule can tell apart](what-no-rule-can-tell-apart.md) | Thirteen known issues of the sequencers become stated limits, since for each a harmless run and a lossy run leave the same bytes within reach. | current |
@@ -153,6 +153,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Reconciling from the disk](reconciling-from-the-disk.md) | Owner and issuer compare digests that are made from the stored rows, off the core's thread, and remembered by range. | current |
 | [One thread for a quiet participant](one-thread-for-a-participant.md) | Link, core and API share one thread while a node is quiet, and spread over three under load, with no setting. | current |
 | [The participant's pipeline](the-participants-pipeline.md) | Other threads open and prefetch ahead of a busy core, and assemble after it, while the core still decides on encoded rows. | partly replaced by [speculation](speculation-in-the-participant.md) |
+| [Offers on helpers](offers-on-helpers.md) | Helpers file, pair and review offers on drafts, with foreseen numbers, and leave the shared counts to the core. | current |
 | [Speculation in the participant](speculation-in-the-participant.md) | Helpers run the rules of single trades on drafts, and the core validates and adopts those in order. | current |
 | [Filters for a store that ages](filters-for-a-store-that-ages.md) | The merger builds a filter in memory for each large run that is often asked in vain, within a budget. | current |
 | [The bookkeeper](the-bookkeeper.md) | The core keeps only balances and reservations, and a second stage writes contracts and updates a batch behind it. | current |
