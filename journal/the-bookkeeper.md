@@ -79,6 +79,7 @@ The scheduler fell from 13.2 and 15.4 µs to 7.4 and 8.2. The two builds also ha
 
 **Live, count two threads as the serial stage.** A batch of under 96 deliveries is decided on the thread `core`, which also has the link. At 9,000 trades a second on a quiet machine, at `d1f5083f`, the counterparty's `decider` took 33 µs a trade and `core` 51.
 On a starved machine, where batches are large, `core` took 8.5 µs for each trade offered. So most of the 51 is probably deciding, and the decider's 33 alone understates the stage.
+With young trades at 15,000 a second, the two took 36 to 42 µs and 18.
 
 ## Wrong guesses
 

@@ -10,3 +10,4 @@ I had looked for every reader of the rows, and not for every reader of the posit
 **The fix.** A node reports only as far as it has finished and announced its batches, and the bookkeeper wakes those who wait.
 
 **Which test shows it.** Any run of `bench` in which a node's batches have 48 envelopes, by the violation `offset_went_back`.
+Two runs without the fix, on a starved machine, had 16 and 27. Fifteen runs with it, on quieter machines, had none. No deterministic test covers it.
