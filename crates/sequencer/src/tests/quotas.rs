@@ -31,7 +31,7 @@ fn has_left() -> MemberPolicy {
     MemberPolicy { is_archive_released: true, is_suspended: true, ..MemberPolicy::default() }
 }
 
-fn govern(world: &mut World, terms: MemberPolicy) {
+pub fn govern(world: &mut World, terms: MemberPolicy) {
     let governance = send_terms(world, terms);
     world.until("the terms are in the log", |world| world.members[governance].outbox.is_empty());
     world.members[governance].is_frozen = true;
