@@ -74,3 +74,27 @@ fn a_busy_log_soon_goes_on_without_the_leaders_neighbour_or_a_site() {
         }
     }
 }
+
+/// The log takes half of the leader's link.
+#[test]
+fn a_site_that_comes_back_catches_up_without_holding_up_commits() {
+    let (mut world, member, leader) = heavily_loaded();
+    world.between_sites_ms = 10;
+    world.machines[leader].bytes_per_ms = Some(200_000);
+    let away = [0, 1].map(|it| (leader / 2 * 2 + 2) % 6 + it);
+    away.iter().for_each(|it| world.machines[*it].is_cut_off = true);
+    carry(&mut world, member, leader, 4000);
+    away.iter().for_each(|it| world.machines[*it].is_cut_off = false);
+    let (mut longest, began) = (Duration::ZERO, world.now);
+    let lag = |world: &World, replica| {
+        world.true_time().since(stream::Timestamp(world.health(replica).offset))
+    };
+    while away.iter().any(|it| lag(&world, *it) > Duration::from_millis(100)) {
+        carry(&mut world, member, leader, 10);
+        longest = longest.max(lag(&world, leader));
+        assert!(world.now - began < Duration::from_secs(20));
+    }
+    println!("commits took up to {longest:?}, and it caught up in {:?}", world.now - began);
+    assert!(longest < Duration::from_millis(100));
+    assert_eq!(world.leader(), leader);
+}
