@@ -11,7 +11,8 @@ const BUSY_BYTES_PER_S: f64 = 16e6;
 const MAX_STRETCH: f64 = 10.0;
 /// These are the gaps when the log is just heavy. They grow with the cube of the flow.
 const ENTRY_GAP: Duration = Duration::from_micros(500);
-const BATCH_GAP: Duration = Duration::from_millis(2);
+/// A trade waits out two of these. At the longest, a reader between sites gets every second entry.
+const BATCH_GAP: Duration = Duration::from_micros(800);
 /// The flow of an overloaded ledger swings widely.
 const NEAR_THE_HIGHEST: f64 = 0.5;
 /// About 11,000 trades a second. Below it there is no gap. The log is heavy from then until it is no longer busy.
@@ -107,6 +108,6 @@ mod tests {
             }
             (batching.batch_gap().as_millis(), batching.queueing_factor() as u32)
         });
-        assert_eq!(gaps_and_factors, [(0, 1), (0, 2), (12, 7), (20, 10), (0, 10)]);
+        assert_eq!(gaps_and_factors, [(0, 1), (0, 2), (4, 7), (8, 10), (0, 10)]);
     }
 }
