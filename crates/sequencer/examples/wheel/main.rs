@@ -41,9 +41,12 @@ struct Options {
     rate: u32,
     #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u16).range(40..=4000))]
     members: u16,
-    /// The first three are not counted.
-    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(5..=3600))]
+    /// After the warm-up.
+    #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u16).range(1..=3600))]
     seconds: u16,
+    /// In seconds, during the first half of which the rate rises. Memory and files grow until the log is 10 s and `archive_ms` long.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=600))]
+    warm_up: u16,
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(3..=6))]
     sequencers: u8,
     #[arg(long, default_value_t = 20)]
@@ -110,8 +113,8 @@ fn measure(traffic: &Traffic, processes: &[Child], options: &Options) {
     let names = names.chain(["relays", "members"].map(str::to_owned));
     let pids = processes.iter().map(Child::id).chain([std::process::id()]);
     let named = Vec::from_iter(names.zip(pids));
-    let end = traffic.began() + Duration::from_secs(options.seconds.into());
-    sleep_until(traffic.began() + traffic::WARM_UP);
+    let end = traffic.began() + traffic.warm_up + Duration::from_secs(options.seconds.into());
+    sleep_until(traffic.began() + traffic.warm_up);
     println!("measuring {named:?}");
     let before = Usage::of(&named);
     while let next = Instant::now() + Duration::from_secs(10)

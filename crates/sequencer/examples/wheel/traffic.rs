@@ -18,9 +18,6 @@ pub const CASH_ISSUER: MemberId = MemberId(3);
 const FIRST_BANK: u16 = 4;
 /// The busiest banks also issue the securities.
 const ISSUERS: u16 = 37;
-pub const WARM_UP: Duration = Duration::from_secs(3);
-/// The rate rises evenly for this many seconds.
-const RAMP_S: f64 = 2.0;
 pub const MOST_VOTES: usize = 64;
 
 pub fn participants(banks: u16) -> impl Iterator<Item = MemberId> {
@@ -54,6 +51,7 @@ struct Progress {
 
 pub struct Traffic {
     began: OnceLock<Instant>,
+    pub warm_up: Duration,
     rate: f64,
     /// Zipf's law, as a table.
     banks: Vec<MemberId>,
@@ -68,9 +66,11 @@ impl Traffic {
         let sum: f64 = (1..=options.members).map(|rank| 1.0 / f64::from(rank)).sum();
         let places = |rank: u16| (65_536.0 / sum / f64::from(rank + 1)).ceil() as usize;
         let banks = (0..options.members).map(|it| vec![MemberId(FIRST_BANK + it); places(it)]);
-        let count = options.rate * (u32::from(options.seconds) - RAMP_S as u32 / 2);
+        let count =
+            u64::from(options.rate) * u64::from(4 * options.seconds + 3 * options.warm_up) / 4;
         Self {
             began: OnceLock::new(),
+            warm_up: Duration::from_secs(options.warm_up.into()),
             rate: options.rate.into(),
             banks: banks.flatten().collect(),
             trades: (0..count).map(|_| Progress::default()).collect(),
@@ -97,8 +97,8 @@ impl Traffic {
 
     /// Since it began.
     pub fn due(&self, trade: u32) -> Duration {
-        let s = f64::from(trade) / self.rate;
-        let s = if s < RAMP_S / 2.0 { (2.0 * RAMP_S * s).sqrt() } else { s + RAMP_S / 2.0 };
+        let (s, ramp_s) = (f64::from(trade) / self.rate, self.warm_up.as_secs_f64() / 2.0);
+        let s = if s < ramp_s / 2.0 { (2.0 * ramp_s * s).sqrt() } else { s + ramp_s / 2.0 };
         Duration::from_secs_f64(s)
     }
 
@@ -149,7 +149,7 @@ impl Traffic {
 
     /// Waits count from when a trade was due. One whose verdict some confirmer never read has waited for ever.
     pub fn print_waits(&self) {
-        let counted = Vec::from_iter((0..self.count()).filter(|it| self.due(*it) >= WARM_UP));
+        let counted = Vec::from_iter((0..self.count()).filter(|it| self.due(*it) >= self.warm_up));
         let is_final = |trade: u32| {
             self.trades[trade as usize].told.load(Relaxed) as usize == self.confirmers(trade).len()
         };
@@ -159,6 +159,12 @@ impl Traffic {
             let wait_ms = read_ms / 100.0 - self.due(trade).as_secs_f64() * 1e3;
             if is_final(trade) { wait_ms } else { f64::INFINITY }
         };
+        let mut longest = vec![0f64; self.due(self.count() - 1).as_secs() as usize + 1];
+        for trade in 0..self.count() {
+            let of_second = &mut longest[self.due(trade).as_secs() as usize];
+            *of_second = of_second.max(wait_ms(trade, Kind::Verdict));
+        }
+        println!("the longest wait of each second, with the warm-up: {longest:.0?}");
         let stages = [Kind::Notice, Kind::Request, Kind::Verdict];
         for (kind, name) in stages.into_iter().zip(["notices", "the request", "the verdict"]) {
             let mut waits = Vec::from_iter(counted.iter().map(|it| wait_ms(*it, kind)));

@@ -15,7 +15,7 @@ type Sockets = BTreeMap<String, [u64; SOCKET_FIELDS.len()]>;
 
 pub struct Usage {
     at: Instant,
-    processes: Vec<(String, Threads, Sockets)>,
+    processes: Vec<(String, Threads, Sockets, u64)>,
 }
 
 impl Usage {
@@ -25,8 +25,9 @@ impl Usage {
         let listing = Command::new("ss").arg("-tinpHO").output().map(|it| it.stdout);
         let listing = String::from_utf8(listing.unwrap_or_default()).unwrap_or_default();
         let processes = processes.iter().zip(threads);
-        let processes =
-            processes.map(|((name, pid), it)| (name.clone(), it, sockets(&listing, *pid)));
+        let processes = processes.map(|((name, pid), it)| {
+            (name.clone(), it, sockets(&listing, *pid), page_faults(*pid).unwrap_or(0))
+        });
         Self { at, processes: processes.collect() }
     }
 
@@ -34,7 +35,7 @@ impl Usage {
         let seconds = (self.at - before.at).as_secs_f64();
         let rate =
             |now: u64, then: Option<u64>| now.saturating_sub(then.unwrap_or(0)) as f64 / seconds;
-        for ((name, threads, sockets), (_, old_threads, old_sockets)) in
+        for ((name, threads, sockets, faults), (_, old_threads, old_sockets, old_faults)) in
             self.processes.iter().zip(&before.processes)
         {
             let (mut cores, mut busiest) = (0.0, String::new());
@@ -52,7 +53,8 @@ impl Usage {
             });
             let (out, into) = (sent / 1e6, received / 1e6);
             println!(
-                "{name}: {cores:.2} cores |{busiest} | {} sockets, out {out:.0} MB/s in {packets_out:.0} packets, in {into:.0} MB/s in {packets_in:.0}",
+                "{name}: {cores:.2} cores |{busiest} | {:.0} faults/s | {} sockets, out {out:.0} MB/s in {packets_out:.0} packets, in {into:.0} MB/s in {packets_in:.0}",
+                rate(*faults, Some(*old_faults)),
                 sockets.len()
             );
         }
@@ -73,6 +75,11 @@ fn threads(pid: u32) -> Threads {
         }
     }
     threads
+}
+
+fn page_faults(pid: u32) -> Option<u64> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit_once(") ")?.1.split(' ').nth(7)?.parse().ok()
 }
 
 fn sockets(listing: &str, pid: u32) -> Sockets {
