@@ -34,12 +34,14 @@ impl SectorWriter {
         let start = offset - offset % self.sector_bytes as u64;
         let length = (offset - start) as usize + bytes.len();
         let padded = length.next_multiple_of(self.sector_bytes);
-        let mut buffer = vec![0; MEMORY_ALIGNMENT + padded];
+        // To zero a large one, the allocator has the kernel unmap its pages, which interrupts every thread.
+        let mut buffer = Vec::<u8>::with_capacity(MEMORY_ALIGNMENT + padded);
         let skipped = buffer.as_ptr().addr().wrapping_neg() % MEMORY_ALIGNMENT;
-        let sectors = &mut buffer[skipped..][..padded];
-        let (old, new) = sectors[..length].split_at_mut(length - bytes.len());
-        self.read_at(start, old)?;
-        new.copy_from_slice(bytes);
+        buffer.resize(skipped + length - bytes.len(), 0);
+        self.read_at(start, &mut buffer[skipped..])?;
+        buffer.extend_from_slice(bytes);
+        buffer.resize(skipped + padded, 0);
+        let sectors = &buffer[skipped..];
         self.file.write_all_at(sectors, start)?;
         let kept_from = padded.saturating_sub(2 * self.sector_bytes);
         self.tail = (start + kept_from as u64, sectors[kept_from..].to_vec());

@@ -601,7 +601,8 @@ impl<D: Disk> Log<D> {
                 self.disk.sync(&name)?;
                 segment.ends.truncate(kept);
             }
-            let mut buffer = Vec::new();
+            // With room for the headers and the end, so that it is not moved for those.
+            let mut buffer = Vec::with_capacity(run.iter().map(|it| it.data.len() + 128).sum());
             for entry in run {
                 files::put_entry(&mut buffer, segment.salt, entry);
                 segment.ends.push(start + buffer.len() as u64);
