@@ -847,7 +847,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3682: a burst waited for idle entries](3682-a-burst-waited-for-idle-entries.md)
 - [4540: the default quota let a member fill others' disks](4540-the-default-quota-lets-a-member-fill-others-disks.md)
 
-## Elections, time and links (46)
+## Elections, time and links (48)
 
 - [104: time stayed behind after an outage](104-time-stayed-behind-after-an-outage.md)
 - [113: a short stop destroyed a replica's longer history](113-a-restart-loses-the-longer-history.md)
@@ -895,8 +895,10 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3440: a long absent sequencer could not come back empty](3440-a-long-absent-sequencer-cannot-come-back-empty.md)
 - [3922: members were stranded if the surviving sequencer had been down](3922-members-were-stranded-by-a-sequencer-that-had-been-down.md)
 - [5084: a name's second address is never tried](5084-a-names-second-address-is-never-tried.md)
+- [7700: a leader that often freezes keeps the lead](7700-a-leader-that-often-freezes-keeps-the-lead.md)
+- [7701: a follower that catches up holds up commits](7701-a-follower-that-catches-up-holds-up-commits.md)
 
-## Calls, reads and the operator's tools (79)
+## Calls, reads and the operator's tools (80)
 
 - [101: a head was taken for a commit](101-a-head-taken-for-a-commit.md)
 - [118: new folders were synced without their parent](118-folders-synced-without-their-parent.md)
