@@ -9,13 +9,14 @@ use std::time::Duration;
 /// About 7,000 trades a second. Above it, queues are expected to grow with the square of the flow.
 const BUSY_BYTES_PER_S: f64 = 16e6;
 const MAX_STRETCH: f64 = 10.0;
-/// These are the gaps when the log is just heavy. They grow with the cube of the flow.
-const ENTRY_GAP: Duration = Duration::from_micros(500);
-/// A trade waits out two of these. At the longest, a reader between sites gets every second entry.
+/// The gap between the entries of a heavy log. In a lighter one it shrinks with the square of the flow.
+const BEAT: Duration = Duration::from_millis(5);
+/// A reader's rest when the log is just heavy, which grows with the cube of the flow. A trade waits out two.
+/// At the longest, a reader gets every second entry.
 const BATCH_GAP: Duration = Duration::from_micros(800);
 /// The flow of an overloaded ledger swings widely.
 const NEAR_THE_HIGHEST: f64 = 0.5;
-/// About 11,000 trades a second. Below it there is no gap. The log is heavy from then until it is no longer busy.
+/// About 11,000 trades a second. Below it no reader rests. The log is heavy from then until it is no longer busy.
 const HEAVY_BYTES_PER_S: f64 = 24e6;
 /// A shorter delay is one slow sync, and no sign that processors are short.
 const SHORT_DELAY: Duration = Duration::from_millis(10);
@@ -71,7 +72,8 @@ impl Batching {
     }
 
     pub fn entry_gap(&self) -> Duration {
-        ENTRY_GAP.mul_f64(stretch(self.bytes_per_s)).max(self.gap_for_queues)
+        let load = (self.bytes_per_s / HEAVY_BYTES_PER_S).min(1.0);
+        BEAT.mul_f64(load * load).max(self.gap_for_queues)
     }
 
     pub fn is_entry_due(&self, now: Duration) -> bool {
@@ -97,6 +99,16 @@ fn smooth(bytes_per_s: f64, over: Duration, bytes: usize, elapsed: Duration) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn entries_keep_a_beat_only_as_the_log_gets_busy() {
+        let gaps_ms = [1_000, 12_500, 25_000, 100_000].map(|bytes_per_ms| {
+            let mut batching = Batching::default();
+            (0..3_000).for_each(|ms| batching.note_entry(Duration::from_millis(ms), bytes_per_ms));
+            batching.entry_gap().as_millis()
+        });
+        assert_eq!(gaps_ms, [0, 1, 5, 5]);
+    }
 
     #[test]
     fn the_gap_follows_the_flow_up_to_a_bound_and_back_to_nothing() {
