@@ -23,6 +23,7 @@ since a leader that was put back may have made two entries with one id. The cost
 | **Sites from the round trips that the replicas measure anyway** | Chosen |
 
 If a relayed entry is not acknowledged within 100 ms and two round trips, the leader sends directly for 5 s. Raft answers a heartbeat with an empty append, which would overtake the relayed entries and be rejected, so those are dropped meanwhile.
+That rule turned relays off at saturation, and [has been replaced](the-log-at-twice-the-target.md).
 
 ## What was checked
 

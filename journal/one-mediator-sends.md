@@ -28,3 +28,4 @@ A shorter trial would misjudge them, since a replica can use previews only once 
 `wheel` counts 1.05 to 1.06 verdicts a trade, against 3.00. Its mediators run the real `Standby`.
 
 **What it costs.** A primary that freezes, or whose site is cut off while the leader stays, now delays the trades of that moment by up to 250 ms, where it cost a round trip before. One that dies is replaced with the leader's next entry.
+The simulator runs this under its faults. No run on real processes has yet killed the primary under load.

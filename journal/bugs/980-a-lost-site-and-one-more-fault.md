@@ -24,3 +24,6 @@ L may be only cut off from B, so it can commit with V in any gap in which B does
 
 The store takes a note once a second, so it may have missed such a commit. Two halts go beyond the argument. A step of under 0.6 s is shorter than a machine is assumed to take to be put back.
 And in 983 the word of every participant's nodes would be as good as it is [for four](3440-a-long-absent-sequencer-cannot-come-back-empty.md), but is not asked.
+
+**The short step of 981 stays.** A reading proposed to ignore a step that is shorter than a machine takes to be put back. But a peer sees a step less its message's delay, and a step may be only the part of a rollback that the monotonic clock missed.
+So a short one can belong to a long rollback, and to ignore it would weaken a guard of safety in order to end a wait that only the counts for tests have.

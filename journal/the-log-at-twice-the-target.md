@@ -1,0 +1,91 @@
+# The log at twice the target
+
+**The problem.** The target is 20,000 instructed trades a second over three sites, and its swing reaches 30,000. The participants cannot yet offer that, so nothing showed whether the log could carry it.
+The example `wheel` runs real sequencers, disks and archive under members that only read and answer. The goal was 40,000 a second for 500 members at a p99 of 250 ms, with the leader's loop under half busy.
+
+**The goal was missed.** With fronts the log holds 30,000 a second for 150 members, with the loop about 60% busy. These runs were on 32 quiet cores, with all files in memory, three alternate runs each.
+
+| trades/s, members | build | the leader's loop, % | its MB/s out | p50 and p99, ms |
+| --- | --- | --- | --- | --- |
+| 4,000, 150 | `28047151`, before fronts | 32 to 35 | | 89, 98 |
+| 20,000, 150 | the same | 42 to 55 | | 138, 274; 120, 172; 157, 411 |
+| | `d1f5083f`, with fronts | 48 | 114 | 121 to 122, 176 to 187 |
+| 30,000, 150 | `28047151` | 58 to 61 | | 127, 174; 135, 207; and one collapse |
+| | `d1f5083f` | 58 to 63 | 171 | 129 to 132, 178 to 186 |
+| 20,000, 1,000 | `28047151` | 58 to 61 | | 128, 183; 125, 201; 1,321, 3,005 |
+| | `d1f5083f` | 63 | | 125, 186; and two runs with medians of 651 and 1,026 |
+| 40,000, 500 | `4b82a051`, before this work | 51 to 80 | 210 to 308 | 33 to 73% of the trades ended |
+| | `28047151` | 55 to 69 | 362 to 450 | 65 to 77% ended |
+
+In each bad run with 1,000 members the lead had moved, and why is not known. At 40,000, replicas' loops stalled for 0.2 to 1.9 s, after which the relays were off and the leader sent up to five copies.
+**The cause of those stalls was not found.** The runs lasted 16 s, all of it while some 12 GB of memory and files were touched for the first time, so that is our suspect. `wheel` now has a warm-up, and shows page faults and each second's longest wait.
+It has not been run at 40,000 with fronts, nor with the last four changes below.
+
+## The roofline
+
+A trade is 4.3 records and 2,750 bytes. At 40,000 a second that is 110 MB/s into the leader, and 220 out if it sends the least, one copy to each other site. One core hashes that twice and copies it twice in under a tenth of its time.
+So the hardware's limit is the leader's link, and all of the loop's time beyond a tenth is bookkeeping: at half a core, 2.3 µs for each record.
+
+**A trade crosses between sites seven times, which is the least** for three commits in turn under one leader. The bank's notice goes to the leader (1). Each of the next two rounds takes two, wherever its member is: a far site knows of a commit after one crossing
+and needs one to answer, and the leader's site knows after two and needs none. The verdict then reaches a far party in one, and one in the leader's site in two.
+To count them on a busy machine, we took the slope. From a round trip of 40 ms to one of 140, the median of `bench` rose from 280 to 604 ms, which is 6.5 crossings, and that of `wheel` from 230 to 564, which is 6.7.
+
+We had believed in twelve, because a verdict seemed to take 37 ms from its timestamp to its first reader. But ledger time trails the wall clock by a crossing, since it follows the median of clocks that are heard that late: with 70 ms a crossing,
+the least such span was 145 ms. Fewer than seven would need the counterparty to act on previews of uncommitted notices, as the mediator does on votes.
+
+## What a study had tried
+
+These are its runs at 40,000 a second, on ten cores of a busy machine. **They wrote no log and no archive,** and a record of many trades had one tag and no timestamps of its own.
+
+| design | loop | thousand packets/s | MB/s out | p99, ms |
+| --- | --- | --- | --- | --- |
+| as it was, with 150 members | 67% | 61 | 306 | only 33,400/s settle |
+| wider windows | 72 to 80% | 80 | 340 | 270 to 343 |
+| and digests in place of payloads, emulated | 73% | 95 | 47 | 159 |
+| or fronts | 72% | 24 | 356 | 284 |
+| or up to 64 trades in a record | 49% | 85 | 320 | 186 |
+| fronts, such records and two copies | 44% | 23 | 235 | 158 to 203 |
+
+With the log written to memory, the last held 30,000 at a p99 of 210 ms and a loop of 40%. Without such records one run had 305 ms and 53%, and one collapsed.
+
+## What was built, and what each gains by itself
+
+| change | how we knew | gain |
+| --- | --- | --- |
+| **Windows follow the quota.** A member's unsettled weight may be an eighth of a second of it, and its unread requests have a floor | 4 MiB last a counterparty 55 ms, and each new leader began every reader at 512 requests | A sender of 80,000 submissions a second waits for no window, in simulated time. Not timed by itself |
+| [One mediator sends](one-mediator-sends.md) | | 1.06 verdicts a trade, from 3.00 |
+| **Tags are in hash chains,** as in LZ77, and are fetched in batches | They were a fifth of the loop's samples: six probes a tag, four keyed hashes, and a removal | A leader's work for one tag, in a window of 1.6 million, fell from 1,365 to 1,573 ns to 424 to 541, and with the batches to 234 to 325. Three alternate runs of that structure alone, on a busy machine |
+| **Two copies.** While the log is heavy the leader's neighbour passes one far site's on | The leader's link fills first | Two copies for three, in simulated time. A stall of that neighbour now holds up commits, until the leader sends directly after 140 ms |
+| **A relay is given up only if its follower has stopped,** while another goes on. No empty append overtakes it | A late answer switched relays off, so a saturated leader sent five copies | With far sites 150 ms late it stays under 2.3 copies, in simulated time. On a machine where replicas stall for longer than 140 ms, it still sent four or five |
+| **A follower that is far behind gets a narrow window,** which widens until it gains | On 20 machines a site's return cost more than its loss. Two full windows are 32 MB | In simulated time, with a link of 200 MB/s that the log half fills, commits took up to 50 ms and not 691. Catching up took 3.0 s and not 1.5. Whether this was what the machines suffered is not known |
+| **No zeroed buffer for a write** | The disk's thread spent most of its samples on page faults. jemalloc zeroes a large block by unmapping it | Timed only with the beat |
+| A reader rests for 8 ms at most, and not 20 | A trade waits out two rests | Not measured by itself. We reckon 13 ms off the median at the target, for a third more wake-ups of readers |
+| **A beat.** Entries are 5 ms apart from 9,000 trades a second, and 1 ms at 4,000 | Within one site each replica synced about a thousand entries a second | See below |
+
+The beat was timed with `bench`: four sequencers in one site, 12 participants and a counterparty, at 9,000 a second. In its one quiet run, sequencers took 236 µs a trade against 403, all nodes 924 against 1,241, and the p99 was 110 ms against 105 to 141.
+Two runs in which the host held processors back had 1,085 and 1,204 µs, and p99s of 150 and 179. The build had the three changes before it too, and the figures against it are from another machine of the same kind. Between sites entries were 5 ms apart already.
+
+Windows for everybody, eight times as wide, were the study's trial. They would let 500 members have 48 GB waiting at the leader, so the quota decides, which governance has already sized for the member's load.
+
+## Many trades in one record: not built
+
+The trial's gain came from what it left out. Real trades need a tag each, or twins could not lose to each other, and a timestamp, a place in each reader's window and a slot in the index. A profile of the loop with 10,000 trades a second gave these shares:
+
+| what | share | would a record of many save it? |
+| --- | --- | --- |
+| page faults, while memory was still growing | 23% | no |
+| tags | 21% | no. They are now a fifth of that |
+| copying and hashing | 18% | some of the copying |
+| first touches of submissions that another thread had decoded, the fair queue, and freeing | 17% | most |
+| decoding and indexing the committed entry | 8% | little |
+| quotas | 7% | most |
+| readers' windows and resends | 6% | little |
+
+So it would save about a quarter of that loop, and two fifths of what is left now. Packing only on the wire saves the fronts their decoding, but moves the leader's onto its loop.
+The gain needs admission to work on submissions that are borrowed from one buffer, with one turn of the fair queue and one charge for the lot. The log's own format need not change: a record's header is 5% of its bytes.
+
+## The archive's budget
+
+A member that was down held half an hour of log, which is 100 GB at the target. With `retention.archive_bytes`, pruning waits for no backup once half is used, so that member holds only its own envelopes.
+We left `MAX_KEPT_AT_ONCE` alone: it binds only while a member with a large share takes no backups, and then the kept envelopes fill the budget anyway. The backlog on the sequencers' disks does not count, since it is pruned as it is uploaded.
+There is no default, since no rule can know a bucket's size. It was tested only in simulated time, and with a budget of a megabyte.
