@@ -54,6 +54,7 @@ const FILES: &[File] = files![
     "pages/trade.js",
     "pages/trades.js",
     "pages/tree.js",
+    "pages/unconfirmed.js",
     "pages/warnings.js",
     "vendor/hooks.js",
     "vendor/htm.js",

@@ -30,6 +30,18 @@ export class Problem extends Error {
 export const leavesItOpen = ({ code, retryable }) =>
   retryable || ["UNAVAILABLE", "INTERNAL", "UNAUTHENTICATED"].includes(code);
 
+/**
+ * For a problem of a check that came before a send. A node's advice may say that the outcome is not known.
+ *
+ * @template {{code: string, message: string}} P
+ * @param {P} problem
+ * @returns {P}
+ */
+export const beforeTheSend = (problem) =>
+  problem.code === "UNAVAILABLE"
+    ? new Problem({ ...problem, message: "The node did not answer a check, so this was not sent. Try again." })
+    : problem;
+
 const unreachable = () =>
   new Problem({ code: "UNAVAILABLE", message: "The node does not answer.", retryable: true });
 

@@ -29,6 +29,20 @@ export const businessDay = (calendar, date) =>
   calendar.length ? calendar.find((it) => it.date === date) : wholeDay(date);
 
 /**
+ * @param {BusinessDay[]} calendar
+ * @param {string} lastDay
+ * @param {string} from The offset from which the offer is due.
+ * @param {string} now
+ * @returns {string | false} Why a node would refuse it as an offer's last day.
+ */
+export function faultOfLastDay(calendar, lastDay, from, now) {
+  const close = businessDay(calendar, lastDay)?.closes_at;
+  if (!close) return "That is not a business day.";
+  if (BigInt(close) <= BigInt(now)) return "That day has closed.";
+  return BigInt(close) <= BigInt(from) && "That is before the settlement date.";
+}
+
+/**
  * The date that opens or closes at an offset, if any. The offset's own date in UTC may be another.
  *
  * @param {BusinessDay[]} calendar

@@ -60,6 +60,15 @@ export function CheckedInput({ fault, ...rest }) {
 
 /**
  * @param {string} text
+ * @returns {string | false} Why a node would refuse it as an offer's reference.
+ */
+export function faultOfReference(text) {
+  if (!text || [...text].length > 64) return "A reference has 1 to 64 characters.";
+  return /[^\t\n\r -\ud7ff\ue000-\ufffd\u{10000}-\u{10ffff}]/u.test(text) && "It holds a character that cannot be printed.";
+}
+
+/**
+ * @param {string} text
  * @param {string} instrument
  */
 function faultOf(text, instrument) {
@@ -75,15 +84,17 @@ function faultOf(text, instrument) {
 /**
  * It holds its form back until the instrument's decimals are known.
  *
- * @param {{value: string, instrument: string, api: {call: import("./directory.js").Call}}} props
+ * @param {{value: string, instrument: string, most?: string, api: {call: import("./directory.js").Call}}} props
  */
-export function AmountInput({ api, instrument, ...rest }) {
+export function AmountInput({ api, instrument, most, ...rest }) {
   const [, setLookedUp] = useState("");
   useEffect(() => {
     if (!instrument || listingOf(instrument)) return;
     lookUp(api.call, [instrument]).then(() => setLookedUp(instrument), () => {});
   }, [instrument, rest.value]);
-  const fault = rest.value && faultOf(rest.value, instrument);
+  const isTooMuch = () =>
+    !!most && !faultOf(most, instrument) && BigInt(digitsOf(rest.value, instrument)) > BigInt(digitsOf(most, instrument));
+  const fault = rest.value && (faultOf(rest.value, instrument) || (isTooMuch() && `It is at most ${most}.`));
   return html`<${CheckedInput} inputmode="decimal" ...${rest} fault=${fault} />`;
 }
 

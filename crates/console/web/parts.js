@@ -18,6 +18,9 @@ const UNPUSHED_MS = 10_000;
 
 export const link = (...path) => `#/${path.map(encodeURIComponent).join("/")}`;
 
+/** @type {(part: string) => string} What `link` was given. Unlike `decodeURIComponent`, it takes any text. */
+export const fromAddress = (part) => new URLSearchParams(`it=${part}`).get("it");
+
 /**
  * Calls `load` now, and again `everyMs` after each answer, while the tab can be seen. The result has
  * the last `data` that came, and the `problem` if the latest call failed. If `nextChange` is given, it

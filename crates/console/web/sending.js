@@ -1,6 +1,6 @@
 // Changes that are safe to repeat. A lost answer is no failure, so they are sent until one comes.
 
-import { enterTicket, leavesItOpen, sleep } from "./api.js";
+import { beforeTheSend, enterTicket, leavesItOpen, sleep } from "./api.js";
 import { Failed, html } from "./parts.js";
 import { noteRetraction } from "./retractions.js";
 import { useEffect, useMemo, useState } from "./vendor/hooks.js";
@@ -50,7 +50,7 @@ export function useSend(api, path, conclusiveCodes) {
         if (hasLapsed) request = undefined;
         const isSending = hasLapsed || ((isInDoubt || !!retraction) && problem.retryable);
         if (!isSending && !isInDoubt && !page.signal.aborted && problem.code !== "UNAUTHENTICATED") strike?.();
-        setState({ isSending, isInDoubt, problem });
+        setState({ isSending, isInDoubt, problem: request || isSending || isInDoubt ? problem : beforeTheSend(problem) });
         if (!isSending) return undefined;
       }
     }

@@ -10,6 +10,7 @@ import { useMemo, useState } from "../vendor/hooks.js";
 import { awaitsParty, dueBy, legsOf, standing } from "./instructions.js";
 import { instructionOrNothing } from "./lookup.js";
 import { Legs, Review, SPANS } from "./review.js";
+import { Unconfirmed } from "./unconfirmed.js";
 
 const MAX_LEGS = 64;
 const WAYS = [
@@ -299,34 +300,6 @@ function Form({ api, party, registry, draft, onChange, onDone }) {
   `;
 }
 
-/** Above the form, since a user who has lost sight of a send may otherwise make it again under a new id. */
-export function Unconfirmed({ sends }) {
-  const [shown, setShown] = useState(sends.all);
-  const forget = (address) => (sends.forget(address), setShown(sends.all()));
-  const row = ([address, id]) => html`
-    <li class="actions">
-      <a href=${address}>${id}</a>
-      <${GuardedButton}
-        aria-label="Forget ${id}"
-        question="Forget that ${id} may have gone out?"
-        subject=${address}
-        onPress=${() => forget(address)}
-      >
-        Forget
-      <//>
-    </li>
-  `;
-  if (!shown.size) return null;
-  return html`
-    <${Card} title="Not confirmed">
-      <div class="tree">
-        <p>These may have gone out. Look each up, or send it again under the same id.</p>
-        <ul class="plain">${[...shown].map(row)}</ul>
-      </div>
-    <//>
-  `;
-}
-
 /** `given` follows what the others instruct, for as long as the page is open. */
 function Editor({ api, party, registry, given }) {
   const [edited, setEdited] = useState(() => ({ ...blankDraft(party), ...(given && { legs: [] }) }));
@@ -343,7 +316,7 @@ function Editor({ api, party, registry, given }) {
   const [isInReview, setInReview] = useState(draft.isMatch && !draft.namesSides);
   if (!isInReview) {
     return html`
-      <${Unconfirmed} sends=${sends} />
+      <${Unconfirmed} api=${api} party=${party} />
       <${Form}
         ...${{ api, party, registry, draft }}
         onChange=${(fields) => setEdited((latest) => ({ ...latest, ...fields }))}

@@ -1,4 +1,4 @@
-// Finding trades by an id alone. Each submitter has ids of its own, so one id can name several.
+// Finding trades by an id alone, and offers by their reference. Each submitter has ids of its own, so one id can name several.
 
 import * as format from "../format.js";
 import {
@@ -8,16 +8,19 @@ import {
   Loaded,
   Status,
   TradeLink,
+  fromAddress,
   html,
   link,
   usePolled,
 } from "../parts.js";
 import { useEffect } from "../vendor/hooks.js";
+import { withTypedReference } from "./offers.js";
 
 /** @import { Api, Instruction, Problem, Reference } from "../types.js" */
 /** @typedef {{api: Api, party: string, lag: {isBehind: boolean}}} Account */
 
 const SHOWN_REFERENCES = 20;
+const TRADE_ID = /^[A-Za-z0-9._-]{1,64}$/;
 
 /**
  * Every trade and instruction that the party has under one id, whoever entered it.
@@ -56,6 +59,21 @@ export async function instructionOrNothing(api, party, coordinator, trade_id, si
   }
 }
 
+/** @type {typeof tradesById} The same for what a user has typed, which may also be the reference of an offer. */
+async function search(api, party, typed, signal) {
+  const id = typed.trim();
+  const { offset, trades = [] } = TRADE_ID.test(id)
+    ? await tradesById(api, party, id, signal)
+    : await api.call("offset", {}, signal);
+  const offers = (await withTypedReference(api, party, typed, signal)).map(({ reference, state }) => ({
+    submitter: "",
+    trade_id: reference,
+    status: state,
+    isOffer: true,
+  }));
+  return { offset, trades: [...trades, ...offers] };
+}
+
 /** @type {(trade: Reference) => string} */
 const pageOf = ({ status }) => (status.startsWith("STATE_") ? "instructions" : "trades");
 
@@ -80,11 +98,11 @@ export const References = ({ trades }) => html`
  * @param {Account & {id: string, opensOnlyOne?: boolean}} props
  */
 export function Namesakes({ api, party, lag, id, opensOnlyOne }) {
-  const load = (/** @type {AbortSignal} */ signal) => tradesById(api, party, id, signal);
+  const load = (/** @type {AbortSignal} */ signal) => search(api, party, id, signal);
   const result = usePolled(load, [party, id]);
   const only = opensOnlyOne && result.data?.trades.length === 1 && result.data.trades[0];
   useEffect(() => {
-    if (only) location.replace(link(pageOf(only), only.submitter, id));
+    if (only) location.replace(only.isOffer ? link("offers", only.trade_id) : link(pageOf(only), only.submitter, only.trade_id));
   }, [only]);
 
   /** @param {{offset: string, trades: Reference[]}} found */
@@ -104,7 +122,8 @@ export function Namesakes({ api, party, lag, id, opensOnlyOne }) {
 }
 
 /** @param {Account & {route: string[]}} props */
-export function Lookup({ route: [id], ...account }) {
+export function Lookup({ route, ...account }) {
+  const id = fromAddress(route[0]);
   return html`
     <${Heading} title="Find ${id}" note="Each submitter or coordinator has ids of its own." />
     <${Namesakes} ...${account} id=${id} opensOnlyOne />

@@ -73,9 +73,9 @@ function Granted({ api, party, mayAct, result, onChanged }) {
     { title: "Grantee", cell: (row) => html`<strong>${row.grantee}</strong>` },
     { title: "Instruments", cell: instruments },
     { title: "Rights", cell: (row) => (row.frozen ? "Frozen: grant it again" : row.rights.map(format.words).join(", ")) },
-    { title: "Each trade", kind: "number", cell: (row) => quantityOfEach(row.limit, row.instruments) },
-    { title: "Sent", kind: "number", cell: used("sent") },
-    { title: "Received", kind: "number", cell: used("received") },
+    { title: "Each trade", kind: "number long", cell: (row) => quantityOfEach(row.limit, row.instruments) },
+    { title: "Sent", kind: "number long", cell: used("sent") },
+    { title: "Received", kind: "number long", cell: used("received") },
     { title: "Expires", cell: (row) => format.time(row.expires_at) },
     { title: "Change", cell: revoke },
   ];
@@ -127,6 +127,15 @@ function refill(mandate, { instrument, total_limit, renew }) {
   if (!total_limit) return `This removes the total limit of ${quantity(mandate.total_limit, instrument)}.`;
   if (!renew) return undefined;
   return `Renewing it starts the count at zero, so ${mandate.grantee} can move the whole total again.`;
+}
+
+/** What the user is asked before a grant is sent. */
+function termsInWords({ grantee, instrument, rights, limit, total_limit, seconds, expires_at }) {
+  const verbs = format.list(rights.map((it) => format.words(it).toLowerCase()));
+  const total = total_limit ? `${total_limit} in all` : "with no total limit";
+  const kept = format.isNever(expires_at) ? "with no end" : `until ${format.time(expires_at ?? 0)}`;
+  const span = seconds === SAME_EXPIRY ? kept : `for ${SPANS[seconds]}`;
+  return `Let ${grantee} ${verbs} ${instrument} in your name, up to ${limit} in each trade and ${total}, ${span}?`;
 }
 
 function Grant({ api, party, registry, mandates, onChanged }) {
@@ -249,8 +258,8 @@ function Grant({ api, party, registry, mandates, onChanged }) {
       <${GuardedButton}
         type="submit"
         class="primary"
-        alwaysAsks=${!!warning}
-        question="Grant ${instrument} to ${grantee}? ${warning ?? ""}"
+        alwaysAsks=${!!(grantee && instrument && fields.limit && rights.length)}
+        question="${termsInWords(fields)} ${warning ?? ""}"
         disabled=${sending.isSending}
         onPress=${() => form.current.requestSubmit()}
       >

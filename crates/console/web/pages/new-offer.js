@@ -2,18 +2,18 @@
 
 import { faultOfAccount, fullName } from "../accounts.js";
 import { Problem, unconfirmedSends } from "../api.js";
-import { businessDay } from "../days.js";
+import { businessDay, faultOfLastDay } from "../days.js";
 import { FIRST_PAGE, quantity } from "../directory.js";
-import { AmountInput, CheckedInput, NameInput, checkAmounts, digitsOf, typedAmount } from "../fields.js";
+import { AmountInput, CheckedInput, NameInput, checkAmounts, digitsOf, faultOfReference, typedAmount } from "../fields.js";
 import { GuardedButton } from "../guard.js";
 import { Card, Empty, Heading, Loaded, html, link, usePolled } from "../parts.js";
 import { SendProblem, useSend } from "../sending.js";
 import { useMemo, useState } from "../vendor/hooks.js";
 import { examineOffer, offerDuplicates } from "./cautions.js";
 import { announce, deliveryOf } from "./duplicates.js";
-import { Unconfirmed } from "./instruct.js";
 import { CALENDAR_EVERY_MS, PriorityOptions, Terms } from "./offer.js";
 import { OwnOffers, findAlleged } from "./offers.js";
+import { Unconfirmed } from "./unconfirmed.js";
 import { useCautions } from "./warnings.js";
 
 /** @import { Api, BusinessDay, Offer, OfferRequest, PageProps, TypedAmount } from "../types.js" */
@@ -96,18 +96,21 @@ function requestOf({ date, last_day, ...draft }, { calendar, now, alleged }) {
 }
 
 /** @param {{api: unknown, background: Background, draft: Draft, onChange: (fields: object) => void, onDone: () => void}} props */
-function Form({ api, background: { registry, calendar, alleged }, draft, onChange, onDone }) {
+function Form({ api, background: { registry, calendar, now, alleged }, draft, onChange, onDone }) {
   /** @param {keyof Draft} name */
   const field = (name, on = "onInput") => ({
     name,
     value: draft[name],
     [on]: (/** @type {{target: HTMLInputElement}} */ { target }) => onChange({ [name]: target.value }),
   });
-  /** @param {"date" | "last_day"} name */
-  const day = (name) => {
-    const fault = draft[name] && !businessDay(calendar, draft[name]) && "That is not a business day.";
-    return html`<${CheckedInput} type="date" max="2999-12-31" ...${field(name)} fault=${fault} />`;
+  const opening = draft.date ? businessDay(calendar, draft.date)?.opens_at : draft.settle_from;
+  const faults = {
+    date: !opening && "That is not a business day.",
+    last_day: draft.last_day && faultOfLastDay(calendar, draft.last_day, opening ?? "0", now),
   };
+  /** @param {"date" | "last_day"} name */
+  const day = (name) =>
+    html`<${CheckedInput} type="date" min="2000-01-01" max="2999-12-31" ...${field(name)} fault=${faults[name]} />`;
   /** @type {(name: "account" | "counterparty_account", owner: string) => unknown} */
   const account = (name, owner) =>
     html`<${CheckedInput} ...${field(name)} fault=${draft[name] && faultOfAccount(owner, draft[name])} />`;
@@ -162,12 +165,17 @@ function Form({ api, background: { registry, calendar, alleged }, draft, onChang
       <//>
       <${Card} title="Your own">
         <div class="fields">
-          <label>Reference <${CheckedInput} ...${field("reference")} required /></label>
+          <label>
+            Reference
+            <${CheckedInput} ...${field("reference")} required fault=${faultOfReference(draft.reference.trim())} />
+          </label>
           <label>Last day, optional ${day("last_day")}</label>
           <label>
             Tolerance on cash, optional <${AmountInput} ...${cash} ...${field("tolerance")} disabled=${isFree} />
           </label>
-          <label>Smallest part, optional <${AmountInput} ...${units} ...${field("min_partial")} /></label>
+          <label>
+            Smallest part, optional <${AmountInput} ...${units} ...${field("min_partial")} most=${draft.quantity} />
+          </label>
           <label>
             Priority <select ...${field("priority", "onChange")}><${PriorityOptions} /></select>
           </label>
@@ -265,7 +273,7 @@ function Editor({ api, party, background }) {
   const onChange = (fields) => setDraft((/** @type {Draft} */ latest) => ({ ...latest, ...fields }));
   const shown = { ...draft, ...(background.alleged && amountsShown(background.alleged)) };
   return html`
-    <${Unconfirmed} sends=${unconfirmedSends(party)} />
+    <${Unconfirmed} api=${api} party=${party} />
     <${Form} ...${{ api, background, onChange }} draft=${shown} onDone=${() => setInReview(true)} />
   `;
 }

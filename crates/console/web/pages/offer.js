@@ -1,14 +1,15 @@
 // One offer: its terms, what it waits for, what has settled, and the controls that its party can change.
 
-import { businessDay, dateAt } from "../days.js";
+import { businessDay, dateAt, faultOfLastDay } from "../days.js";
 import { quantity } from "../directory.js";
 import { CheckedInput } from "../fields.js";
 import * as format from "../format.js";
 import { GuardedButton } from "../guard.js";
-import { Card, Heading, Loaded, Movements, Table, TradeLink, html, useFollowed, usePolled } from "../parts.js";
+import { Card, Heading, Loaded, Movements, Table, TradeLink, fromAddress, html, link, useFollowed, usePolled } from "../parts.js";
 import { SendProblem, newChangeId, useSend } from "../sending.js";
-import { useState } from "../vendor/hooks.js";
-import { OfferState, legsOf, obstaclesOf } from "./offers.js";
+import { useRef, useState } from "../vendor/hooks.js";
+import { instructionOrNothing } from "./lookup.js";
+import { OfferState, legsOf, obstaclesOf, withReference } from "./offers.js";
 
 /** @import { BusinessDay, Offer, OfferRequest, PageProps } from "../types.js" */
 /** @typedef {ReturnType<typeof useSend>} Sender */
@@ -94,16 +95,48 @@ function earlierDeadline({ state, counterparty, settle_by, counterparty_settle_b
   return `It can settle only until ${moment(theirs)}, unless ${counterparty} extends its offer.`;
 }
 
+/** @type {(offer: Offer) => boolean} */
+const isOpen = (offer) => /_(UNMATCHED|MISMATCHED|PENDING|IN_FLIGHT)$/.test(offer.state);
+
+/** @param {Offer} offer */
+function settledInWords(offer) {
+  const { instrument, currency } = offer;
+  const left = BigInt(offer.quantity) - BigInt(offer.settled_quantity);
+  const [settled, whole, rest] = [offer.settled_quantity, offer.quantity, left].map((it) => quantity(it, instrument));
+  const paid = currency && `, for ${quantity(offer.settled_cash, currency)} ${currency}`;
+  const remainder = isOpen(offer) ? ` ${rest} ${instrument} remain.` : ` The other ${rest} ${instrument} will not settle.`;
+  return `${settled} of ${whole} ${instrument} settled${paid}.${left > 0n && offer.settlements.length ? remainder : ""}`;
+}
+
+/**
+ * The offer to which a trade belongs, if it is one of the party's.
+ *
+ * @param {Pick<PageProps, "api" | "party" | "history"> & {submitter: string, id: string}} props
+ */
+export function OfferOfTrade({ api, party, history, submitter, id }) {
+  /** @param {AbortSignal} signal */
+  const load = async (signal) => {
+    const reference = (await instructionOrNothing(api, party, submitter, id, signal))?.offer_reference;
+    return reference ? withReference(api, party, reference, signal) : [];
+  };
+  const [offer] = useFollowed(load, [party], history).data ?? [];
+  if (!offer) return null;
+  const aside = html`<a href=${link("offers", offer.reference)}>Go to the offer</a>`;
+  return html`
+    <${Card} title="Offer ${offer.reference}" aside=${aside}>
+      <div class="tree"><p>${settledInWords(offer)}</p></div>
+    <//>
+  `;
+}
+
 /** @param {{offer: Offer}} props */
 function Progress({ offer }) {
-  const { instrument, currency, settlements } = offer;
-  const [settled, whole] = [offer.settled_quantity, offer.quantity].map((it) => quantity(it, instrument));
-  const paid = currency && `, for ${quantity(offer.settled_cash, currency)} ${currency}`;
+  const { settlements } = offer;
   const deadline = earlierDeadline(offer);
   return html`
     <${Card} title="Progress">
       <div class="tree">
-        <p>${settled} of ${whole} ${instrument} settled${paid}.</p>
+        <p>${settledInWords(offer)}</p>
         ${offer.waiting_for.length > 0 && html`<p>Waiting for ${obstaclesOf(offer)}.</p>`}
         ${deadline && html`<p>${deadline}</p>`}
         ${offer.problem && html`<p>${offer.problem.message} <code>${offer.problem.code}</code></p>`}
@@ -130,6 +163,12 @@ function amend({ party, reference, revision, offset }, amending, change) {
 /** @param {{offer: Offer, calendar: BusinessDay[], amending: Sender}} props */
 function Amendment({ offer, calendar, amending }) {
   const [[priority, setPriority], [date, setDate]] = [useState(offer.priority), useState("")];
+  const fault = date && faultOfLastDay(calendar, date, offer.settle_from, offer.offset);
+  const changes = [
+    priority !== offer.priority && `the priority ${format.words(priority.replace("PRIORITY_", ""))}`,
+    date && `the last day ${date}`,
+  ].filter(Boolean);
+  const form = useRef(null);
   /** @param {Event} event */
   const submit = (event) => {
     event.preventDefault();
@@ -139,7 +178,7 @@ function Amendment({ offer, calendar, amending }) {
   const into = (set) => (event) => set(event.target.value);
   return html`
     <${Card} title="Controls">
-      <form class="fields" onSubmit=${submit}>
+      <form class="fields" ref=${form} onSubmit=${submit}>
         <label>
           Priority
           <select name="priority" value=${priority} onChange=${into(setPriority)}>
@@ -153,10 +192,20 @@ function Amendment({ offer, calendar, amending }) {
             name="last_day"
             value=${date}
             onInput=${into(setDate)}
-            fault=${date && !businessDay(calendar, date) && "That is not a business day."}
+            fault=${fault}
           />
         </label>
-        <div class="actions"><button disabled=${amending.isSending}>Amend</button></div>
+        <div class="actions">
+          <${GuardedButton}
+            type="submit"
+            alwaysAsks=${!fault}
+            question="Give offer ${offer.reference} ${format.list(changes)}?"
+            disabled=${amending.isSending || !changes.length}
+            onPress=${() => form.current.requestSubmit()}
+          >
+            Amend
+          <//>
+        </div>
       </form>
     <//>
   `;
@@ -199,7 +248,7 @@ function Actions({ offer, amending, cancelling }) {
 
 /** @param {PageProps} props */
 export function OfferPage({ api, party, mayAct, history, route }) {
-  const reference = new URLSearchParams(`it=${route[0]}`).get("it");
+  const reference = fromAddress(route[0]);
   /** @type {(signal: AbortSignal) => Promise<BusinessDay[]>} */
   const days = async (signal) => (await api.call("calendar", {}, signal)).days;
   /** @type {(signal: AbortSignal, known?: {calendar: BusinessDay[]}) => Promise<object>} */
@@ -213,7 +262,7 @@ export function OfferPage({ api, party, mayAct, history, route }) {
   const amending = useSend(api, "amend-offer", []);
   const cancelling = useSend(api, "cancel-offer", ["TOO_LATE"]);
   const offer = result.data?.offer;
-  const mayChange = mayAct && /_(UNMATCHED|MISMATCHED|PENDING|IN_FLIGHT)$/.test(offer?.state);
+  const mayChange = mayAct && offer && isOpen(offer);
   const show = () => html`
     <div class="columns">
       <${Card} title="Terms"><${Terms} offer=${offer} calendar=${calendar} /><//>

@@ -3,7 +3,7 @@
 import { fullName } from "../accounts.js";
 import { businessDay, dateAt, wholeDay } from "../days.js";
 import { quantity } from "../directory.js";
-import { CheckedInput } from "../fields.js";
+import { CheckedInput, faultOfReference } from "../fields.js";
 import * as format from "../format.js";
 import {
   Badge,
@@ -22,7 +22,7 @@ import {
 import { useState } from "../vendor/hooks.js";
 
 /** @import { Api, BusinessDay, Offer, PageProps, Problem } from "../types.js" */
-/** @typedef {{reference?: string, counterparty?: string, state?: string, date?: string, account?: string, page_token?: string}} Search */
+/** @typedef {{reference?: string, counterparty?: string, state?: string, date?: string, account?: string, page_size?: number, page_token?: string}} Search */
 /** @typedef {{offers: Offer[], next_page_token?: string}} OfferPage */
 
 const OWN_OFFERS_SHOWN = 20;
@@ -66,6 +66,16 @@ export async function withReference(api, party, reference, signal) {
 }
 
 /**
+ * A space at either end may be a slip, or a part of a reference that a program has given.
+ *
+ * @type {typeof withReference}
+ */
+export async function withTypedReference(api, party, typed, signal) {
+  const readings = [...new Set([typed, typed.trim()])].filter((it) => it && !faultOfReference(it));
+  return (await Promise.all(readings.map((it) => withReference(api, party, it, signal)))).flat();
+}
+
+/**
  * @param {Api} api
  * @param {object} request
  * @param {string} number
@@ -87,13 +97,14 @@ export async function findAlleged(api, request, number, signal) {
  * @param {AbortSignal} signal
  * @returns {Promise<OfferPage>}
  */
-async function find(api, party, calendar, { reference, counterparty, state, date, account, page_token }, signal) {
-  if (reference) return { offers: await withReference(api, party, reference, signal) };
+async function find(api, party, calendar, { reference, counterparty, state, date, account, page_size, page_token }, signal) {
+  if (reference) return { offers: await withTypedReference(api, party, reference, signal) };
   const day = date ? (businessDay(calendar, date) ?? wholeDay(date)) : undefined;
   // A date has the night before its opening.
   const request = {
     party,
-    counterparty,
+    counterparty: counterparty?.trim(),
+    page_size,
     ...(state === "all" ? { include_finished: true } : state && { state }),
     due_from: day && (calendar[calendar.indexOf(day) - 1]?.closes_at ?? day.opens_at),
     due_before: day?.closes_at,
@@ -184,6 +195,25 @@ export function OwnOffers({ api, party, counterparty, calendar }) {
   return html`
     <${Card} title="Your open and recent offers with ${counterparty}">
       <${Loaded} result=${usePolled(load, [party, counterparty])} what="your offers">${show}<//>
+    <//>
+  `;
+}
+
+/** @param {PageProps & {limit: number}} props The overview's short list. */
+export function AllegedOffers({ api, party, mayAct, history, limit }) {
+  /** @param {AbortSignal} signal */
+  const load = async (signal) => {
+    const { offers } = await find(api, party, [], { state: "STATE_ALLEGED", page_size: limit }, signal);
+    return { offers, calendar: offers.length ? (await api.call("calendar", {}, signal)).days : [] };
+  };
+  /** @param {{offers: Offer[], calendar: BusinessDay[]}} found */
+  const show = (found) =>
+    found.offers.length
+      ? html`<${Listing} mayAct=${mayAct} ...${found} />`
+      : html`<p class="none">No offer awaits ${party}.</p>`;
+  return html`
+    <${Card} title="Offers that await you" aside=${html`<a href=${link("offers")}>All offers</a>`}>
+      <${Loaded} result=${useFollowed(load, [party], history)} what="offers">${show}<//>
     <//>
   `;
 }

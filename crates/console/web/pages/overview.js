@@ -3,10 +3,11 @@ import { STALE_MS, WINDOW_SECONDS } from "../feed.js";
 import * as format from "../format.js";
 import { Card, Heading, Loaded, html, link } from "../parts.js";
 import { Open } from "./instructions.js";
+import { AllegedOffers } from "./offers.js";
 import { InFlight, Outcomes } from "./trades.js";
 
 const SLOT_SECONDS = 2;
-const SHOWN_INSTRUCTIONS = 5;
+const SHOWN_OPEN = 5;
 const SHOWN_OUTCOMES = 6;
 
 /** What is known of each slot of the window. The last slot is left out until it is over. */
@@ -94,7 +95,8 @@ export function Overview(props) {
     <${Loaded} result=${history} what="the figures">
       ${(data) => html`<${Charts} history=${data} lag=${lag} />`}
     <//>
-    <${Open} ...${props} limit=${SHOWN_INSTRUCTIONS} />
+    <${AllegedOffers} ...${props} limit=${SHOWN_OPEN} />
+    <${Open} ...${props} limit=${SHOWN_OPEN} />
     <${InFlight} ...${props} />
     <${Card}
       title="Latest outcomes"

@@ -1,7 +1,7 @@
 // The review of a trade, and its send.
 
 import { partyOf } from "../accounts.js";
-import { Problem, leavesItOpen } from "../api.js";
+import { Problem, beforeTheSend, leavesItOpen } from "../api.js";
 import { checkAmounts } from "../fields.js";
 import * as format from "../format.js";
 import { GuardedButton } from "../guard.js";
@@ -148,7 +148,7 @@ export function Review({ api, party, draft: latest, sends, onBack }) {
       const mayHaveGoneOut = wasInDoubt || isPartial || (sending && leavesItOpen(problem));
       const isInDoubt = mayHaveGoneOut && !ABOUT_EVERY_SEND.includes(problem.code);
       if (!isInDoubt) sends.forget(address);
-      setState({ failure: { problem, isPartial }, sent: isInDoubt ? sending : undefined });
+      setState({ failure: { problem: isInDoubt ? problem : beforeTheSend(problem), isPartial }, sent: isInDoubt ? sending : undefined });
     }
   };
 

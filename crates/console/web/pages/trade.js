@@ -17,6 +17,7 @@ import {
 import { SendProblem, useSend } from "../sending.js";
 import { Match, dueBy, isOpen, legsOf, obstacles, standing } from "./instructions.js";
 import { Namesakes, instructionOrNothing } from "./lookup.js";
+import { OfferOfTrade } from "./offer.js";
 import { OwnLegs, Tree } from "./tree.js";
 
 export function waitingFor({ queued_behind, confirmers }) {
@@ -252,7 +253,8 @@ export function Trade({ api, party, mayAct, history, lag, extras, isInstruction,
   const cancelling = useSend(api, "cancel-instruction", ["TOO_LATE"]);
   const { instruction, trade } = result.data ?? {};
   const status = instruction?.state ?? trade?.status;
-  const mayCancel = mayAct && instruction && isOpen(instruction) && status !== "STATE_ALLEGED";
+  const mayChange = mayAct && instruction && !instruction.offer_reference;
+  const mayCancel = mayChange && isOpen(instruction) && status !== "STATE_ALLEGED";
   const show = (data) =>
     status === NO_TRADE.status
       ? html`<${Namesakes} ...${{ api, party, lag, id }} />`
@@ -267,8 +269,7 @@ export function Trade({ api, party, mayAct, history, lag, extras, isInstruction,
       }
     >
       ${
-        mayAct &&
-        instruction &&
+        mayChange &&
         html`<${Match} instruction=${instruction} />`
       }
       ${
@@ -286,5 +287,6 @@ export function Trade({ api, party, mayAct, history, lag, extras, isInstruction,
       html`<${SendProblem} sending=${cancelling} refused="Not cancelled" />`
     }
     <${Loaded} result=${result} what="the trade">${show}<//>
+    ${id.startsWith("offer-") && html`<${OfferOfTrade} ...${{ api, party, history, submitter, id }} />`}
   `;
 }

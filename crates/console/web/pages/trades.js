@@ -125,11 +125,11 @@ export function Outcomes({ party, updates }) {
 function Find() {
   const open = (event) => {
     event.preventDefault();
-    location.hash = link("trades", event.target.elements.trade.value.trim());
+    location.hash = link("trades", event.target.elements.trade.value);
   };
   return html`
     <form class="actions" role="search" onSubmit=${open}>
-      <input name="trade" aria-label="Trade id" placeholder="Trade id" required />
+      <input name="trade" aria-label="Trade id or reference" placeholder="Trade id or reference" required />
       <button>Find</button>
     </form>
   `;

@@ -14,6 +14,7 @@ mod demo;
 mod doors;
 mod entering;
 mod exploring;
+mod finding;
 mod mandates;
 mod offer_guards;
 mod offers;

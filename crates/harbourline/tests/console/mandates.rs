@@ -34,6 +34,8 @@ async fn lowering_a_total_keeps_what_is_used_and_every_other_term() {
     let mut expected = on_file();
     browser.fill("[name=total_limit]", "800").await;
     browser.press("Grant").await;
+    browser.sees("dialog", &["Let bank-c send EUR", "700 in each trade and 800 in all"]).await;
+    browser.press("Yes").await;
     browser.sees("Granted by bank-a", &["600 of 800"]).await;
     expected["total_limit"] = 800.into();
     assert_eq!(on_file(), expected);
@@ -71,6 +73,7 @@ async fn an_amendment_does_not_bring_back_a_mandate_that_was_revoked_meanwhile()
     browser.fill("[name=limit]", "100").await;
     browser.press("Receive").await;
     browser.press("Grant").await;
+    browser.press("Yes").await;
     browser.sees("[role=alert]", &["Not accepted", "has changed meanwhile"]).await;
     assert_eq!(command(&test, "bank-a", "mandate list bank-c", &[])["mandates"].get(0), None);
 }
@@ -106,4 +109,20 @@ async fn a_revocation_does_not_wait_for_the_quota_to_let_it_read_the_clock() {
     browser.press("Revoke").await;
     let listed = || command(&test, "bank-a", "mandate list bank-c", &[])["mandates"][0].clone();
     crate::support::eventually("it is revoked", async || listed().is_null().then_some(())).await;
+}
+
+/// Bug 5113.
+#[tokio::test]
+async fn revoke_stays_on_the_screen_beside_the_longest_totals() {
+    let test = TestCluster::start().await;
+    let most = ledger::Amount::MAX;
+    let grant =
+        format!("mandate grant bank-c EUR --rights send --limit {most} --total-limit {most}");
+    command(&test, "bank-a", &grant, &[]);
+    let browser = signed_in(&test, "bank-a").await;
+    browser.press("Mandates").await;
+    browser.until("window.button = document.querySelector('td button')").await;
+    let fits =
+        "return button.getBoundingClientRect().right <= document.documentElement.clientWidth";
+    assert_eq!(browser.run(fits).await, true);
 }

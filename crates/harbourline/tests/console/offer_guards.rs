@@ -9,7 +9,7 @@ use crate::participant::signed_in;
 use crate::support::trading::trust;
 use crate::support::{TestCluster, eventually, harbourline, success};
 
-fn offer(test: &TestCluster, party: &str, terms: &str, price: &str) {
+pub fn offer(test: &TestCluster, party: &str, terms: &str, price: &str) {
     command(test, party, &format!("offer {terms} --settle-within 1h --for"), &[price]);
 }
 
@@ -18,7 +18,7 @@ fn shown(test: &TestCluster, reference: &str) -> Value {
 }
 
 /// Enters bank-a's purchase of ten bonds for 995, short of the review.
-async fn enter(browser: &Browser, reference: &str) {
+pub async fn enter(browser: &Browser, reference: &str) {
     browser.go("#/offers").await;
     browser.sees("h1", &["Offers"]).await;
     browser.press("New offer").await;
@@ -247,6 +247,7 @@ async fn a_last_day_has_the_close_that_stands_when_it_is_sent() {
     buyer.run(give_last_day).await;
     let close = close_at(&test, 18);
     buyer.press("Amend").await;
+    buyer.press("Yes").await;
     let amended = async || Some(shown(&test, "P")).filter(|it| it["revision"] == 2);
     assert_eq!(eventually("it is amended", amended).await["settle_by"], close);
 }

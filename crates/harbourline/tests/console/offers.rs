@@ -62,6 +62,8 @@ async fn an_offer_is_entered_matched_from_its_allegement_released_and_found() {
     seller.go("#/offers/later").await;
     fill(&seller, &[("priority", "High")]).await;
     seller.press("Amend").await;
+    seller.sees("dialog", &["Give offer later the priority High?"]).await;
+    seller.press("Yes").await;
     seller.sees("Terms", &["High"]).await;
     seller.press("Cancel offer").await;
     seller.press("Yes, cancel it").await;

@@ -312,7 +312,7 @@ async fn another_trade_under_its_id_does_not_settle_a_send_that_was_not_confirme
     browser.sees("Timeline", &["Waiting"]).await;
 
     browser.press("New trade").await;
-    browser.sees("Not confirmed", &["unanswered"]).await;
+    browser.sees("Ended since", &["unanswered Committed"]).await;
     browser.press("unanswered").await;
     browser.sees("Timeline", &["Committed"]).await;
 }
@@ -352,13 +352,13 @@ async fn the_id_of_a_send_that_was_not_confirmed_outlasts_its_token_and_the_page
 
     browser.client.refresh().await.unwrap();
     sign_in(&browser, &test.profile("bank-a").token).await;
-    let shown = browser.sees("Not confirmed", &["unanswered"]).await;
+    let shown = browser.sees("Ended since", &["unanswered Committed"]).await;
     assert!(!shown.contains(" answered"), "{shown}");
     browser.press("unanswered").await;
     browser.sees("Timeline", &["Committed"]).await;
     browser.press("New trade").await;
     browser.press("Forget unanswered").await;
-    let is_gone = "return !document.querySelector('[aria-label=\"Not confirmed\"]')";
+    let is_gone = "return !document.querySelector('[aria-label=\"Ended since\"]')";
     eventually("it is forgotten", async || (browser.run(is_gone).await == true).then_some(()))
         .await;
 }
@@ -399,6 +399,7 @@ async fn a_mandate_is_granted_shown_as_it_is_used_and_revoked() {
     browser.sees("[role=alert]", &["Choose at least one right"]).await;
     browser.press("Receive").await;
     browser.press("Grant").await;
+    browser.press("Yes").await;
     browser.sees("Granted by bank-a", &["central-bank", "Receive", "0 of 1,000"]).await;
     crate::support::trading::issue_one(test.cluster(), "bank-a", "EUR", 600).await;
     let listed = browser.sees("Granted by bank-a", &["600 of 1,000"]).await;
