@@ -43,6 +43,32 @@ No node whose disk is lost can tell them apart, so a rule stops both or neither.
 `models::accounts` has an owner or an issuer, calls that arrive any number of times, and two losses, in six entries. The rule holds, and a debit is found without any one of:
 the freeze at a resumption; `as_of` against the last change; `as_of` against the resumption; that opening `*` lifts no freeze; that an issuer freezes again before it opens `*`; and the first setting.
 
+## Whether the checks would catch a fault
+
+Each check was taken out in turn. Then the 30 tests of `simulator/tests/accounts` ran, and the first 15 of `ACCOUNT_SEEDS`. With every check in, those tests and 60 seeds pass.
+
+| taken out | tests that fail | seeds that fail |
+| --- | --- | --- |
+| an owner's freeze | 12 | 12 |
+| an issuer's freeze | 10 | 12 |
+| a frozen account may be credited | 3 | 12 |
+| only the issuer sets a holding | 1 | 12 |
+| an opening needs `as_of` | 4 | 2 |
+| a closure needs an empty account | 1 | 10 |
+| a closure waits for undecided trades | 1 | 0 |
+| an unopened account is refused | 1 | 0 |
+| a freeze's answer waits for earlier debits | 1 | 1 |
+| an opening wakes what waits | 6 | 2 |
+| a resumption freezes accounts | 1 | 7 |
+| a resumption freezes an issuer's holdings | 1 | 0 |
+| net funding goes by the account | 0 | 6, as a node halts on its own invariant |
+| a freeze is told to no third member | 0 | 11 |
+
+The first seeds also showed that the search for canaries could not read notices from before a resumption, for memos either. It now can.
+
+On real processes, a custodian with twins made 680 moves while it and the issuer froze and opened accounts 123 times. Meanwhile one twin, both twins, the issuer and a sequencer
+were killed, three times with their disks. No move was sequenced during a freeze of its account, and all three stores had the balances that the answers gave.
+
 ## The edges
 
 - The feed first was to ask each party for its changes. With `--all` that is a call for each of 100,000 parties in every batch, so the stream carries them. They are never pruned, so a gap loses none.

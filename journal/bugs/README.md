@@ -39,7 +39,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4420: new seeds of the simulator fail](4420-new-seeds-of-the-simulator-fail.md)
 - [6800: a test's heartbeat was malformed](6800-a-tests-heartbeat-was-malformed.md)
 
-## The console (23)
+## The console (24)
 
 - [280: the console said "Not accepted" of a trade that had committed](280-the-console-said-not-accepted-of-a-commit.md)
 - [281: the console could not revoke a mandate at a node that lagged](281-the-console-could-not-revoke-at-a-node-that-lagged.md)
@@ -64,6 +64,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3630: a token's quota blocked a revocation in the console](3630-a-tokens-quota-blocked-a-revocation-in-the-console.md)
 - [4026: a browser's own second try struck an unconfirmed send](4026-a-browsers-own-second-try-struck-an-unconfirmed-send.md)
 - [5110 to 5112: the console said more than the node had](5110-the-console-said-more-than-the-node-had.md)
+- [5113 to 5116: the console left its user without a way on](5113-the-console-left-its-user-without-a-way-on.md)
 
 ## Files that people write, and imports (37)
 
