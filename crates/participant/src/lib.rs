@@ -14,6 +14,7 @@
 
 mod account_notice;
 mod accounts;
+mod call_error;
 pub mod clock;
 mod commands;
 mod core;
@@ -36,6 +37,7 @@ pub mod warm_up;
 
 pub use account_notice::{AccountNotice, SentScope, SettingIds};
 pub use accounts::account_changes_after;
+pub use call_error::CallError;
 pub use commands::{
     Amend, Announce, Cancellation, ChangeMandates, ChangeOffer, Command, MAX_STANDSTILL, MakeOffer,
     Node, PendingCommand, Poll, ReadBarrier, SetAccount, Step, SubmitCommand,
@@ -56,8 +58,8 @@ pub use reconcile::{
 pub use scheduler::FollowUps;
 pub use snapshot::submissions::admission;
 pub use snapshot::{
-    CallError, Cursor, Holdings, InstructionQuery, LedgerSnapshot, MandateChange, MergedStream,
-    OfferQuery, Page, Progress, Subscription, TradeCommand, UpdatePage,
+    Cursor, Holdings, InstructionQuery, LedgerSnapshot, MandateChange, MergedStream, OfferQuery,
+    Page, Progress, Subscription, TradeCommand, UpdatePage,
 };
 pub use state::announcements::Announcement;
 pub use state::change_rule::Tie;

@@ -25,6 +25,7 @@ pub use self::submissions::mandates::MandateChange;
 pub(crate) use self::submissions::notices::Withdrawal;
 pub use self::submissions::trade_command::{Progress, TradeCommand};
 use crate::Context;
+use crate::call_error::CallError;
 use crate::state::schema::{HORIZON, POSITION, PRUNED_THROUGH, hosted_parties};
 
 pub(crate) const DEFAULT_EXPIRY: Duration = Duration::from_secs(30);
@@ -37,16 +38,6 @@ pub struct LedgerSnapshot<'a> {
     own_horizon: Offset,
     /// A trade's state comes without its legs and contracts, which saves reading its update.
     is_brief: bool,
-}
-
-/// Why the ledger snapshot has no answer.
-#[derive(Debug, thiserror::Error)]
-pub enum CallError {
-    #[error(transparent)]
-    Problem(#[from] Problem),
-    /// The node, and not the call, is at fault.
-    #[error(transparent)]
-    Store(#[from] StoreError),
 }
 
 type Answer<T> = Result<T, CallError>;
