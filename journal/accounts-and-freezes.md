@@ -43,6 +43,19 @@ No node whose disk is lost can tell them apart, so a rule stops both or neither.
 `models::accounts` has an owner or an issuer, calls that arrive any number of times, and two losses, in six entries. The rule holds, and a debit is found without any one of:
 the freeze at a resumption; `as_of` against the last change; `as_of` against the resumption; that opening `*` lifts no freeze; that an issuer freezes again before it opens `*`; and the first setting.
 
+## What accounts cost
+
+The aim was that a member with 100,000 accounts trades within 1.2 times the CPU of one with none. **It does from its main account, and does not from sub-accounts that are drawn at random.**
+
+| the seller | its node's µs for a trade, in four rounds | against none, median of the rounds |
+| --- | --- | --- |
+| has no sub-accounts | 530, 547, 492, 482 | |
+| has 100,000, and sells from its main account | 542, 605, 540, 575 | 1.10 |
+| sells from any of the 100,000 | 740, 752, 697, 837 | 1.41 |
+
+Each figure is of 4,000 pairs of offers from the example `offer_cost`, in turn on two clusters. The build was the tests' and the machine was busy, so only the ratios mean much. It is from before the books had a thread of their own.
+A profile shows point reads of cold rows as the largest addition. Each assessment reads an account's two states again, which a filter of the accounts that have been frozen or closed would spare.
+
 ## Whether the checks would catch a fault
 
 Each check was taken out in turn. Then the 30 tests of `simulator/tests/accounts` ran, and the first 15 of `ACCOUNT_SEEDS`. With every check in, those tests and 60 seeds pass.
