@@ -11,13 +11,14 @@ use crate::{BackOffice, Feed};
 const CHANGES: &str =
     "SELECT party, account, instrument, state FROM account_changes ORDER BY party, ledger_offset";
 
-/// A part in quotes is one argument. Returns the answer's offset.
+/// A part in quotes is one argument. Returns the offset of a trade's outcome, or else that of the answer.
 fn run(office: &BackOffice, words: &str) -> Offset {
     let parts = words.split('\'').enumerate();
     let arguments = parts
         .flat_map(|(at, it)| if at % 2 == 1 { vec![it] } else { it.split_whitespace().collect() });
     let answer = success(harbourline().args(arguments).env("HARBOURLINE_DIR", office.test.dir()));
-    Offset(answer["offset"].to_string().trim_matches('"').parse().unwrap())
+    let offset = answer["update"].get("offset").unwrap_or(&answer["offset"]);
+    Offset(offset.to_string().trim_matches('"').parse().unwrap())
 }
 
 #[tokio::test(flavor = "multi_thread")]
