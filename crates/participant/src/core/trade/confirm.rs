@@ -276,9 +276,8 @@ impl Step<'_> {
             sides: None,
         };
         TRADES.put(&mut self.db, &trade.key, &record);
-        if trade.authority == Authority::Instructions && request.sender == self.context.me() {
-            self.forget_contributions(&trade.key)?;
-        }
-        self.begin_attempt(trade, parties, request.timestamp)
+        let is_own =
+            trade.authority == Authority::Instructions && request.sender == self.context.me();
+        self.begin_attempt((trade, is_own), parties, request.timestamp)
     }
 }
