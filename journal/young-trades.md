@@ -55,4 +55,6 @@ At the end of each seed, every store's stream is replayed by a core that keeps n
 Runs with tiny allowances are left out, since youth shows in two harmless ways there: a contribution is charged to its member's allowance only when it grows up, and a walk over the timers reaches a row at another offset.
 The seeds have twins, restarts, pauses and random ends of batches. `simulator/tests/youth.rs` interrupts a young trade at each step.
 
+**What it found.** In 8 of 348 seeds, a mere coordinator that grew up at its deadline was assessed before its timers had run. It missed the contributions that lapsed at that offset, and was pushed as unmatched and then expired. Such a case is no longer assessed.
+
 **A mistake.** A record's last field is optional, and is read as absent only at the end of its row. I put the record first in the new row, and 253 tests failed at once.

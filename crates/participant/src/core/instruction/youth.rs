@@ -84,7 +84,11 @@ impl Step<'_> {
         let needed = grown.needed_members(&grown.named(), &[], self.context);
         grown.life.needed_members.extend(needed);
         INSTRUCTION_RECORDS.insert(&mut self.db, case, &grown.life);
-        self.reconsider(case, now).map(|()| true)
+        // What ends now has its own timer next, which knows why it is gone.
+        if given.iter().all(|(it, _)| now < it.expires_at) {
+            self.reconsider(case, now)?;
+        }
+        Ok(true)
     }
 
     /// Contributions that nobody has asked for just lapse, as an overloaded node has many.
