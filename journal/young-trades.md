@@ -1,6 +1,7 @@
 # Young trades
 
 **Until anything else is said of it, a plain instruction has one row and one timer, and is not assessed. It is another encoding of the ordinary rows, so votes, reads and the scheduler keep their one logic.**
+**It misses its aim by far: the counterparty's node got about 5% cheaper, where the aim was half.** That is no more than runs differ by.
 
 ## The problem
 
@@ -48,6 +49,33 @@ The first form had each case grow up at 0.5 s by its timer, as the study says. O
 
 Now a case grows up when an allegement comes back from the log, its own or another's. A helper does that, and overload already defers allegements, so a slow trade simply stays young.
 The timer is only for its deadline. A contribution that nobody coordinates lapses with one deletion.
+
+## What it gained
+
+These are quick builds on 32 cores, with the counterparty's workload, 12 participants and four sequencers. Times are µs of CPU a trade at the counterparty. All rows but the first are three alternate runs of 14 s.
+
+| build | trades/s | whole node | serial threads | helpers | goodput | p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `d1f5083f`, on another machine, for 20 s | 9,000 | 364 | 84 | 149 | | 105-141 |
+| that with the log's beat | 9,000 | 390, 353, 301 | | | | 179, 150, 110 |
+| that with young trades instead | 9,000 | 346, 363, 336 | 79, 78, 78 | 131-151 | | 153, 189, 99 |
+| with the beat | 15,000 | 370, 372, 295 | decider 52, 50, 40 | 174, 182, 143 | 10,814, 13,156, 14,662 | infinite, infinite, 214 |
+| with young trades instead | 15,000 | 285, 333, 310 | decider 36, 42, 37 | 127-151 | 14,703, 14,701, 14,704 | 177, 340, 334 |
+
+No pair differs by youth alone on one machine. The host held processors back for 89, 39 and 0.3 s in the beat's runs, and for 9, 32 and 7 in the others, so the better goodput may be partly that.
+The aims were 145 for the node and 30 for the decider. **The share that settles young was not counted,** and neither was the cost when nothing stays young (`--apart-ms`). `replay_core --without-youth` is there to time youth alone.
+
+**The wrong guess** was that rows and assessments were most of the cost, so that the study's gain would survive keeping one logic. I built without a profile of a node that kept up: both of mine were of starved ones. Youth as built keeps much that the study's trial had dropped.
+
+| what is left, largest first | evidence | what to try |
+| --- | --- | --- |
+| Each young step still pays for a draft, and decodes and encodes the whole row. A new case takes five to eight look-ups that find nothing | Look-ups were 19% of the helpers in the starved profile | One row that says whether an id is known here at all |
+| A look runs the whole assessment, and a delivery that waits has two | Looks were 38% of the helpers there, and assembling under half of that | Queue an unreleased coordinator from the core. Give `assemble` the contributions that the look has read |
+| The scheduler is on the serial thread | 15 of 41 µs in a replay on a busy machine, three quarters of it deliveries' turns | Hash maps in the waitlists, and no decoding of the row in `next_turn` |
+| A call decodes the whole row twice each time that it looks | About 26% of the API | Pass the record from `standing` to `check_deadline` |
+| The coordinator opens its own view of what it has just assembled | 6% of the helpers | Take the root from the draft. First check what happens when a contribution's keys have lapsed |
+
+Offers and dates gain nothing, and pay one more look-up wherever a case has no row.
 
 ## How it is checked
 
