@@ -177,6 +177,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Starved machines](starved-machines.md) | Each sender has a congestion window at each reader, and a member may go unheard for twice its longest recent gap, up to 1 s. | current |
 | [Admission levels](admission-levels.md) | The leader steers a share of trades that all nodes refuse by one keyed hash, and work with time to spare waits instead. | current |
 | [A stall is no overload](a-stall-is-no-overload.md) | A level begins and falls by how the bottleneck's speed compares with its recent best. | current |
+| [One window, one queue, one cut](one-window-one-queue-one-cut.md) | Calls would wait in order behind a window for each member, and only an excess that a node has seen would make the leader cut trades. | a trial, kept as a patch |
 
 ### Governance, keys and hostile members
 
