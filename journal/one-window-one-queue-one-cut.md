@@ -91,6 +91,15 @@ On the log with fronts and windows by quota, 169 of 180 chosen tests of the sequ
 The one comparison of a form with the changes for jitter on real nodes was at a load average of 300, where old and new both settled nothing in time.
 
 **What to do first.** Time it against its base on a quiet machine, with a counterparty at twice capacity, the usual mix at twice, and a pause at 70%. Only then mend the tests.
+`run.py` is the study's script, in `shared/design/log`. It flattens the swing, and gives the nodes six cores. Run this for each build's binary `B`, alternately, three times:
+
+```sh
+export QUIET=1 NODES=0,1,2,3,4,5 DRIVER=6,7,8,9
+C="--counterparty --counterparty-cash --settle-within-ms 3000"
+r() { f=$1; shift; FLAT=$f python3 run.py $B none --participants 20 --contracts 100000 --rate $((f*11/10)) --seconds 13 --seed 7 "$@" -- --sequencers 6 --sites 3; }
+r 13000 $C; r 15000; r 4300 $C --fault 6000:pause:ccp:1000
+```
+
 The patch is also less simple than was hoped: asking for a cut has three rules, and that is where the old excuses have gone.
 
 ## What it would leave
