@@ -76,4 +76,4 @@ The three tests of the sequencer were seen to fail without the change. Four choi
 - **A replica that has seen no commit yet gives no sign of its own,** since every start is busy.
 
 **What stays a limit** is the pair of the last section: no node that could tell gets a turn, or every replica that it told is gone before the log passes the deadline.
-The script starves every node and pauses none, so each gets turns, and it asserts that no funded instruction expires. The script of 210 asserts the other half of the pair.
+The script starves every node and pauses none, so each gets turns, and it asserts that no funded instruction expires. It held once with the fix, over its three tries, on a development build of `d1f5083f`. It failed only now and then before, so that is weak evidence. The script of 210 asserts the other half of the pair.

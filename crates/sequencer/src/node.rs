@@ -26,7 +26,7 @@ use handshakes::Handshakes;
 use io_threads::IoThreads;
 use members::{FromMember, ToMember};
 use metrics::{METRICS, PRESSURES_EVERY_US};
-use peers::{Dialler, Opening, Peers};
+use peers::{Dialler, MAX_MESSAGE_BYTES, Opening, Peers};
 use pool::{Offloader, Pool, run_on};
 use rustc_hash::FxHashMap;
 use shell::tls::Tls;
@@ -52,8 +52,6 @@ const QUEUE_CAPACITY: usize = 1024;
 /// How many inputs of each queue are taken before the core is polled.
 const INPUTS_PER_POLL: usize = 256;
 const MAX_HANDSHAKES: usize = 2048;
-/// Room for an address.
-const MAX_OPENING_BYTES: usize = 4 << 10;
 const HAND_OVER_WITHIN: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -356,7 +354,7 @@ async fn accept(
             let ended = match identity {
                 Identity::Sequencer(from) => {
                     let moved_to =
-                        match shell::frame::read_one(&mut socket, MAX_OPENING_BYTES).await? {
+                        match shell::frame::read_one(&mut socket, MAX_MESSAGE_BYTES).await? {
                             Opening::Peer => None,
                             Opening::Moved(address) => Some(address),
                             Opening::Trunk(number) => {
