@@ -224,6 +224,8 @@ mod tests {
         let (mut near, mut far) = UnixStream::pair().unwrap();
         let connection = tokio::spawn(pool.offloader().by_load(async move {
             while far.read_u8().await.is_ok() {
+                // It moves when it is next woken, and a quick question may come before it has slept.
+                tokio::task::yield_now().await;
                 far.write_u8((std::thread::current().id() == own_thread).into()).await.unwrap();
             }
         }));
