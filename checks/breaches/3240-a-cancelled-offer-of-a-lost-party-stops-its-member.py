@@ -12,6 +12,7 @@ Cause: since the fix of 2305, `repeat` in crates/participant/src/core/recovery/r
 
 CONTROL=1 leaves the offer open.
 """
+import glob
 import os
 import re
 import shutil
@@ -36,7 +37,8 @@ def scenario():
         assert c.call("fund", "cancel-offer", party="fund", reference="r")["state"] == "STATE_CANCELLED"
     c.kill(*SEQUENCERS)
     c.wipe(*SEQUENCERS)
-    shutil.rmtree(c.dir + "/governance/changes")
+    for copies in [c.dir + "/governance/changes", *glob.glob(c.dir + "/nodes/*/data/changes")]:
+        shutil.rmtree(copies)
     c.up("objects-0")
     c.start(*SEQUENCERS)
     assert until(lambda: all("LOG_LOST" in c.health(node).get("alarms", ()) for node in SEQUENCERS), 60)

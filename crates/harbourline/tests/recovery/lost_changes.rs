@@ -157,7 +157,7 @@ async fn a_rotation_that_only_one_restarted_member_has_comes_back_after_its_sign
         let time = Offset(made).plus(Duration::from_secs(seconds));
         health_when(&test, "bank-a", "the signatures lapse", |it| it.offset > time.0).await;
     }
-    forget_changes(&test);
+    std::fs::remove_dir_all(test.dir().join("governance/changes")).unwrap();
     let members = test.cluster().nodes.iter().filter(|it| it.role != Role::Sequencer);
     let members = Vec::from_iter(members.map(|it| it.name.clone()));
     members.iter().for_each(|it| test.nodes.kill(it).unwrap());

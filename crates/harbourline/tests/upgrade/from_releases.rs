@@ -263,9 +263,17 @@ async fn assert_resumes(saved: Saved) {
             saved.command(&format!("govern resume-log --json --lost-after {lost_after}"));
         serde_json::from_slice::<Value>(&command.output().unwrap().stdout).ok()
     };
-    let proposed = eventually("the sequencers halt", async || resume("1")).await;
-    let resumed = resume(&proposed["lost_after"].to_string()).unwrap();
-    assert_eq!(resumed["resumed"], true, "{proposed} and then {resumed}");
+    let mut resumed = eventually("the sequencers halt", async || resume("1")).await;
+    assert_eq!(resumed["resumed"], false, "{resumed}");
+    // The members are still starting. One that connects between two commands may prove more of the same log.
+    while resumed["resumed"] != true {
+        let next = resume(&resumed["lost_after"].to_string()).unwrap();
+        let has_risen = next["lost_after"].as_u64() > resumed["lost_after"].as_u64()
+            && next["lost_after"].as_u64() <= resumed["kept_through"].as_u64()
+            && next["kept_through"] == resumed["kept_through"];
+        assert!(next["resumed"] == true || has_risen, "{resumed} and then {next}");
+        resumed = next;
+    }
     tell_the_ticket(&saved.test, &resumed);
     saved.start().await;
     for node in PARTICIPANTS {
