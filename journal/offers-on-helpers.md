@@ -1,6 +1,6 @@
 # Offers are filed, paired and reviewed on helpers
 
-**The problem.** A counterparty should settle 10,000 trades a second by offers, and nobody had measured that. `bench --offers` now does. Its decider took twice as long as for instructed trades, 173 µs against 86, in runs that the host slowed about twofold.
+**The problem.** A counterparty should settle 10,000 trades a second by offers, and nobody had measured that. `bench --offers` now does. Its decider took twice as long as for instructed trades, 173 µs against 86. That is rough: the runs were at 3,000 and 4,000 a second, both overloaded, and the host slowed them about twofold.
 
 **Where it went.** One recording of 11,924 trades was replayed through the counterparty's core, in batches of 128. The decider took 145 to 150 µs for each, on that slow machine.
 
@@ -28,6 +28,8 @@ Helpers run the same rules on drafts, as they do for instructions. Three rows wo
 Whether an advice took a number used to depend on which offer of a pair came first. In format 7 one that matches at once takes a number too, so the envelopes alone decide. A party sees the same gaps as when an alleged offer is withdrawn.
 
 After a request or a verdict, the core reserves or moves funds before the offers follow. So that review is a second draft, laid over the first, and adopted only if the same instructions have changed. No rule runs in another order than before.
+
+**The gain has not been measured.** Every figure here is from before the change, so 10,000 a second is unproven.
 
 ## Options that lost (argued)
 

@@ -32,6 +32,9 @@ The host was taking half of the processors' time, which about doubles every figu
 
 What is left is paid for each wake-up and not for each trade, so it shrinks as the rate grows.
 
+On a quiet machine, at 9,000 a second with 12 participants, the driver went from 193 to 205 µs a trade to 127 to 130. That is three alternate runs of bbe22ff3 and d1f5083f, which differ in the nodes too.
+The aim of 70 µs is missed. Fewer threads in the driver's runtime, and a beat of 5 ms, have not been tried.
+
 ## Not built
 
 - **Dealing the counterparty's calls out among several drivers.** All of one node's answers are now timed by one clock, which makes the check that no node goes back in time as strict as with one process.
