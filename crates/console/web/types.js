@@ -34,6 +34,7 @@
  * @property {string} settle_by
  * @property {string} expires_at
  * @property {Allegement[]} allegements
+ * @property {string} [offer_reference]
  */
 
 /**

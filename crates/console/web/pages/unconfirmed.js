@@ -34,7 +34,8 @@ export function Unconfirmed({ api, party }) {
   /** @param {AbortSignal} signal */
   const load = async (signal) => {
     const addresses = [...sends.all().keys()];
-    return new Map(await Promise.all(addresses.map(async (it) => [it, await statusAt(api, party, it, signal)])));
+    const found = await Promise.all(addresses.map((it) => statusAt(api, party, it, signal)));
+    return new Map(addresses.map((it, index) => [it, found[index]]));
   };
   const statuses = usePolled(load, [party], LOOK_UP_EVERY_MS).data ?? new Map();
   /** @param {[string, string]} send */
