@@ -41,9 +41,6 @@ struct Options {
     /// Run the other stages on this many threads beside the core's, and not between its turns
     #[arg(long, default_value_t = 0)]
     helpers: usize,
-    /// Keep no trade young, to see what that gains. Some rows then differ
-    #[arg(long)]
-    without_youth: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -111,9 +108,6 @@ fn main() -> Result<(), Box<dyn Error>> {
     let keys = link::read_keys(&folder.join(&config.seed))?;
     let mut core = Participant::open(config.member, keys, config.governance, store.clone())?;
     core.on_head(Default::default());
-    if options.without_youth {
-        core.forgo_youth();
-    }
 
     let (helpers, flusher) = (Pool::new(options.helpers)?, Pool::new(options.helpers.min(1))?);
     let bookkeeper = Pool::new(options.helpers.min(1))?;

@@ -199,7 +199,6 @@ impl Participant {
                 replica: 0,
                 earmarks: instructions.scheduler.waitlists.earmarks.clone(),
                 may_have_high_needs,
-                forgoes_youth: false,
                 has_account_states,
                 accounts_opened: 0,
             },
@@ -224,12 +223,6 @@ impl Participant {
     /// Tells it from its twins. Call it before the first batch.
     pub fn set_replica(&mut self, replica: u8) {
         self.context.replica = replica;
-    }
-
-    /// Files every case as one that has [grown up](instruction::youth). That only costs time, and makes rows that no
-    /// twin has, so no node does it. It is for a replay that compares the two: see journal/young-trades.md.
-    pub fn forgo_youth(&mut self) {
-        self.context.forgoes_youth = true;
     }
 
     /// Where the stream must resume.

@@ -27,10 +27,9 @@ use crate::Context;
 use crate::state::schema::{
     ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, ControlRecord, DROPPED_UNTIL,
     INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, NETTING_CONSENTS,
-    OfferLink, Rank, Resource, Shortfall, TIME_LIMITS, TimeLimit, UPGRADED_AT, WaitKey, YOUNG,
+    OfferLink, Rank, Resource, Shortfall, TIME_LIMITS, TimeLimit, UPGRADED_AT, WaitKey,
 };
 use crate::state::standing::Standing;
-use crate::state::young::{Young, serves};
 
 /// An instruction is alleged only if it is still open after this long: the first if it waits, and
 /// the second if it is to fail at once. Most settle within milliseconds, and those cost no message.
@@ -51,16 +50,6 @@ pub struct MatchState {
     is_unanimous: bool,
     /// The others have had its record, unless that has changed since. What they were told before format 7 may be lost.
     is_recorded: bool,
-    /// If it was [read](Self::read) while it is young: the contributions that it has.
-    pub collected: Option<Vec<(Contribution, Offset)>>,
-}
-
-/// What a young case waits for, funds aside.
-pub struct Glance {
-    pub state: InstructionState,
-    pub waiting_for: Vec<Obstacle>,
-    /// When it next has something to send. A coordinator releases nothing while its other sides may be on their way.
-    pub due: Option<Offset>,
 }
 
 /// What a node does for an instruction with no client there.
@@ -144,8 +133,9 @@ impl MatchState {
         let consent = life.allows_netting().then(|| NETTING_CONSENTS.get(db, &case));
         let is_unanimous = consent.transpose()?.flatten().is_some_and(|it| it.is_unanimous);
         let is_recorded = life.alleged_at.is_some() && UPGRADED_AT.get(db, &())? < life.alleged_at;
+        let heard = BTreeMap::new();
         let mut match_state =
-            Self { offer, told_limit, is_unanimous, is_recorded, ..Self::alone(case, life, side) };
+            Self { case, life, side, heard, offer, told_limit, is_unanimous, is_recorded };
         if let Some(mut allegers) = ALLEGERS.get(db, &match_state.case)? {
             let named = match_state.named();
             allegers.retain(|it| named.contains(it));
@@ -159,11 +149,7 @@ impl MatchState {
     }
 
     pub fn read(db: &dyn Read, case: &InstructionKey) -> Result<Option<Self>, StoreError> {
-        if let Some(Young { own, given, .. }) = YOUNG.get(db, case)? {
-            let alone = own.map(|(side, life)| Self::alone(case.clone(), life, side));
-            return Ok(alone.map(|it| Self { collected: Some(given), ..it }));
-        }
-        let Some(life) = INSTRUCTION_RECORDS.stored.get(db, case)? else { return Ok(None) };
+        let Some(life) = INSTRUCTION_RECORDS.get(db, case)? else { return Ok(None) };
         Self::of(db, case.clone(), life, INSTRUCTIONS.get(db, case)?.flatten()).map(Some)
     }
 
@@ -190,12 +176,9 @@ impl MatchState {
         case: &InstructionKey,
         life: InstructionRecord,
     ) -> Result<Self, StoreError> {
-        Ok(Self::alone(case.clone(), life, INSTRUCTIONS.get(db, case)?.flatten()))
-    }
-
-    pub fn alone(case: InstructionKey, life: InstructionRecord, side: Option<Instruction>) -> Self {
-        Self {
-            case,
+        let side = INSTRUCTIONS.get(db, case)?.flatten();
+        Ok(Self {
+            case: case.clone(),
             life,
             side,
             heard: BTreeMap::new(),
@@ -203,8 +186,7 @@ impl MatchState {
             told_limit: None,
             is_unanimous: false,
             is_recorded: false,
-            collected: None,
-        }
+        })
     }
 
     /// Whether it must end, since the time of a party that it needs is over.
@@ -301,11 +283,7 @@ impl MatchState {
             && (suspensions.is_empty()
                 || !self.life.term.retries()
                 || self.overlooks_suspensions(context));
-        let given = |side: &Party| match &self.collected {
-            Some(given) => Ok(self.among(given, side, now)),
-            None => contribution(db, &self.case.1, side, self.life.term, now),
-        };
-        let (released, unready) = self.hear_sides(given, &mut obstacles)?;
+        let (released, unready) = self.hear_sides(db, now, &mut obstacles)?;
         // A release under retired keys cannot serve, and its side makes another. Until then it still
         // counts for the state, which a rotation must not change unseen.
         let is_current = |it: &Contribution| {
@@ -322,7 +300,13 @@ impl MatchState {
         let is_ready = can_serve && unready.len() == usize::from(self.pays_directly());
         let owes_time_limit = self.owes_time_limit(&unready, context);
         let is_last_side = can_serve && unready == [&self.case.0];
-        let state = state_with(&obstacles);
+        let state = if obstacles.is_empty() {
+            InstructionState::Pending
+        } else if obstacles.iter().any(|it| matches!(it, Obstacle::InstructedOtherwise(_))) {
+            InstructionState::Mismatched
+        } else {
+            InstructionState::Unmatched
+        };
 
         let is_matched =
             state == InstructionState::Pending || self.is_of_matched_offer(&obstacles, context);
@@ -406,44 +390,6 @@ impl MatchState {
         })
     }
 
-    /// For one that is young, with the contributions that it has been `given`. `None` if it must be [assessed](Self::assess).
-    pub fn glance(
-        &self,
-        given: &[(Contribution, Offset)],
-        context: &Context,
-        now: Offset,
-    ) -> Result<Option<Glance>, StoreError> {
-        let mut waiting_for = self.disagreements();
-        let (_, unready) =
-            self.hear_sides(|side| Ok(self.among(given, side, now)), &mut waiting_for)?;
-        let state = state_with(&waiting_for);
-        match state {
-            _ if !self.life.is_waiting(now) || self.is_suspended(context) => return Ok(None),
-            InstructionState::Unmatched => {}
-            InstructionState::Pending if self.side.is_none() => {
-                waiting_for.push(Obstacle::NextAttempt)
-            }
-            _ => return Ok(None),
-        }
-        let is_own = |side: &&Party| **side == self.case.0 && self.side.is_some();
-        let due = match self.life.coordinates {
-            Some(_) if unready.iter().all(is_own) => Some(now),
-            Some(_) => Some(now.max(self.life.filed_at.plus(ALLEGE_AFTER.0))),
-            None => self.allege_at(),
-        };
-        Ok(Some(Glance { state, waiting_for, due }))
-    }
-
-    fn among(
-        &self,
-        given: &[(Contribution, Offset)],
-        side: &Party,
-        now: Offset,
-    ) -> Option<Contribution> {
-        let mut all = given.iter().map(|(it, _)| it);
-        all.find(|it| it.party == *side && serves(it, self.life.term, now)).cloned()
-    }
-
     /// One that is to fail at once makes its attempt whatever the sides object, so that all have an outcome.
     fn stops_attempt(&self, obstacle: &Obstacle) -> bool {
         match obstacle {
@@ -470,7 +416,7 @@ impl MatchState {
     }
 
     /// A coordinator knows the confirmers of the others' legs only from their contributions.
-    pub fn needed_members(
+    fn needed_members(
         &self,
         named: &[&Party],
         released: &[Contribution],
@@ -535,15 +481,16 @@ impl MatchState {
     /// their instructions do not agree with the coordination.
     fn hear_sides(
         &self,
-        given: impl Fn(&Party) -> Result<Option<Contribution>, StoreError>,
+        db: &dyn Read,
+        now: Offset,
         obstacles: &mut Vec<Obstacle>,
     ) -> Result<(Vec<Contribution>, Vec<&Party>), StoreError> {
         let (mut ready, mut unready) = (Vec::new(), Vec::new());
-        let (Some(sides), party) = (&self.life.coordinates, &self.case.0) else {
+        let (Some(sides), (party, key)) = (&self.life.coordinates, &self.case) else {
             return Ok((ready, unready));
         };
         for side in sides {
-            let released = given(side)?;
+            let released = contribution(db, key, side, self.life.term, now)?;
             let has_instructed = released.is_some() || side == party && self.side.is_some();
             let obstacle =
                 self.disagreement(side, |_| true).filter(|it| !has_instructed || it.is_objection());
@@ -608,19 +555,8 @@ impl MatchState {
     }
 }
 
-/// The state of one that is open, and has these disagreements with other parties.
-fn state_with(disagreements: &[Obstacle]) -> InstructionState {
-    if disagreements.is_empty() {
-        InstructionState::Pending
-    } else if disagreements.iter().any(|it| matches!(it, Obstacle::InstructedOtherwise(_))) {
-        InstructionState::Mismatched
-    } else {
-        InstructionState::Unmatched
-    }
-}
-
 /// What a side has given the coordinator, unless it has lapsed or is for the other kind of term. Its
-/// [parcels](crate::state::schema::PARCELS) may be empty.
+/// [parcels](crate::state::schema::PARCELS) are empty.
 pub fn contribution(
     db: &dyn Read,
     key: &TradeKey,
@@ -629,7 +565,7 @@ pub fn contribution(
     now: Offset,
 ) -> Result<Option<Contribution>, StoreError> {
     let given = CONTRIBUTIONS.get(db, &(key.clone(), side.clone()))?;
-    Ok(given.filter(|it| serves(it, term, now)))
+    Ok(given.filter(|it| now < it.expires_at && it.release.is_some() == term.retries()))
 }
 
 /// The sides from which the coordinator's node has no contribution, and whose hosts have sent it one

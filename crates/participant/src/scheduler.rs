@@ -390,7 +390,7 @@ impl Scheduler {
         &mut self,
         db: &dyn Read,
         snapshot: &LedgerSnapshot,
-        Report { look, finding, blocked, waitlisted, rowless, may_net, has_sent_attempt }: Report,
+        Report { look, finding, blocked, waitlisted, may_net, has_sent_attempt }: Report,
         send: &mut impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<usize, StoreError> {
         let Look { case, cause, held_back_since, generation, .. } = look;
@@ -403,9 +403,6 @@ impl Scheduler {
         }
         if let Some(it) = waitlisted {
             self.waitlists.join(it.resource, it.place, it.first_half);
-        }
-        if let Some(queued) = rowless {
-            self.waitlists.queue(case.clone(), *queued);
         }
         match blocked {
             Some(Blocked::Attempt(member, ticket)) => self.parking.park(member, &case, ticket),
@@ -559,7 +556,7 @@ impl Scheduler {
             }
             // A new calendar may have cut a long pause short.
             let is_pause = |&(due, kind): &_| kind == Kind::News && now.plus(TRY_AGAIN_AFTER) < due;
-            if let (_, case, Timer::InstructionRecord | Timer::Youth) = expiry
+            if let (_, case, Timer::InstructionRecord) = expiry
                 && self.appointments.get(&case).is_none_or(is_pause)
             {
                 self.strike(&case);

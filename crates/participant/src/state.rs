@@ -29,7 +29,6 @@ pub(crate) mod small_map;
 pub(crate) mod standing;
 pub(crate) mod table;
 pub(crate) mod unfinished;
-pub mod young;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -16,7 +16,6 @@ mod reader;
 pub mod stores;
 mod suspensions;
 pub mod wake_ups;
-mod youth;
 
 pub use self::ballots::Ballots;
 pub use self::canaries::search_for_canaries;

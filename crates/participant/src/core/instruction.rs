@@ -16,4 +16,3 @@ pub(crate) mod shared_expiry;
 mod shortenings;
 pub(crate) mod side_records;
 mod suspensions;
-pub(crate) mod youth;

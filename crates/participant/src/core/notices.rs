@@ -231,7 +231,7 @@ impl Step<'_> {
                 Notice::Contribution(side)
                     if speaks_for(&side.party) && self.context.hosts(&side.key.submitter) =>
                 {
-                    self.file_contribution(side, now)?;
+                    self.file_contribution(side, delivery.sender, delivery.timestamp)?;
                 }
                 Notice::ToSides { key, to, word } if speaks_for(&key.submitter) => {
                     self.on_word(key, to, *word, delivery.timestamp)?;

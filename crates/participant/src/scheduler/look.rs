@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use ledger::{Code, Offset, Outcome, Priority, TradeKey};
+use ledger::{Code, Offset, Outcome, Priority};
 use rand::CryptoRng;
 use store::{Read, StoreError};
 use stream::{AdmissionError, Congestion, MemberId, Submission, Work};
@@ -16,7 +16,7 @@ use crate::matching::{Assessment, FollowUp, MatchState};
 use crate::scheduler::deferred::Wait;
 use crate::scheduler::line::{Refusals, Ticket};
 use crate::scheduler::precedence::MAX_PRECEDENCE;
-use crate::state::schema::{InstructionKey, Resource, Shortfall, WaitKey};
+use crate::state::schema::{InstructionKey, Resource, WaitKey};
 use crate::{CallError, Context, LedgerSnapshot};
 
 /// A message that could not be made is tried again after this long.
@@ -59,8 +59,6 @@ pub struct Report {
     pub blocked: Option<Blocked>,
     /// The instruction stands in a waitlist, and its last turn may have been lost.
     pub waitlisted: Option<Box<Queued>>,
-    /// It is young and short of funds, so it has no row in that waitlist.
-    pub rowless: Option<Box<Queued>>,
     /// It allows netting, and the node may have lost its entry in the book.
     pub may_net: bool,
     pub has_sent_attempt: bool,
@@ -92,11 +90,6 @@ pub struct Queued {
 }
 
 impl Queued {
-    fn for_lack((resource, need): Shortfall, found: &Assessment, key: &TradeKey) -> Box<Self> {
-        let place = found.standing.place(need, key);
-        Self { resource, place, first_half: found.standing.since..found.halfway }.into()
-    }
-
     /// Returns the place that the core has given an open instruction, if any.
     pub fn of(open: &MatchState, context: &Context) -> Option<Self> {
         if open.life.lack.is_none() || open.needs_expired_party(context) {
@@ -176,11 +169,8 @@ impl Look {
                 .inspect(|()| has_sent_attempt = matches!(work, Work::Promised(_)))
         };
         let open = MatchState::read(scene.db, &self.case)?.filter(|it| it.life.fate(now).is_none());
-        let (mut blocked, mut rowless) = (None, None);
-        let finding = match open
-            .as_ref()
-            .map(|it| self.act(it, scene, (&mut blocked, &mut rowless), rng, send))
-        {
+        let mut blocked = None;
+        let finding = match open.as_ref().map(|it| self.act(it, scene, &mut blocked, rng, send)) {
             None => Finding::Nothing,
             Some(Ok(finding)) => finding,
             Some(Err(CallError::Problem(_))) => Finding::RepeatAt(now.plus(TRY_AGAIN_AFTER)),
@@ -192,7 +182,7 @@ impl Look {
         let waitlisted = open.filter(|_| !has_trickled && !self.has_turn());
         let waitlisted =
             waitlisted.and_then(|it| Queued::of(&it, scene.snapshot.context())).map(Box::new);
-        Ok(Report { look: self, finding, blocked, may_net, has_sent_attempt, waitlisted, rowless })
+        Ok(Report { look: self, finding, blocked, may_net, has_sent_attempt, waitlisted })
     }
 
     /// A new or postponed instruction does not jump the queue, and makes no attempt for which its funds have already gone.
@@ -227,14 +217,18 @@ impl Look {
             return Ok(Some(Finding::DueAt(until)));
         }
         let lack = found.lack.clone().or(saved).or(earmarks.clash(db, match_state.needs())?);
-        Ok(lack.map(|lack| Finding::Queued(Queued::for_lack(lack, found, key), until)))
+        Ok(lack.map(|(resource, need)| {
+            let place = found.standing.place(need, key);
+            let first_half = found.standing.since..found.halfway;
+            Finding::Queued(Queued { resource, place, first_half }.into(), until)
+        }))
     }
 
     fn act(
         &self,
         match_state: &MatchState,
         &Scene { db, snapshot, congestion, refusals }: &Scene,
-        (blocked, rowless): (&mut Option<Blocked>, &mut Option<Box<Queued>>),
+        blocked: &mut Option<Blocked>,
         rng: &mut impl CryptoRng,
         mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<Finding, CallError> {
@@ -277,18 +271,6 @@ impl Look {
         }
         if let Some(waits) = self.wait_for_turn(match_state, &found, db, snapshot)? {
             return Ok(waits);
-        }
-        if match_state.collected.is_some() && !self.has_turn() {
-            *rowless = found.lack.take().map(|it| Queued::for_lack(it, &found, &self.case.1));
-        }
-        // A coordinator that is the last side need not release its first attempt to itself.
-        let is_direct = matches!(found.next, Some((_, FollowUp::Release)))
-            && found.is_last_side
-            && !self.has_turn()
-            && match_state.life.control.is_none()
-            && match_state.life.attempts.is_empty();
-        if is_direct {
-            found.next = Some((now, FollowUp::Assemble));
         }
         let end = match_state.life.term.end();
         let mut ticket = matches!(found.next, Some((_, FollowUp::Assemble))).then(|| Ticket {
@@ -349,20 +331,10 @@ impl Look {
                 {
                     return Ok(sent);
                 }
-                let chore = match follow_up {
-                    FollowUp::Assemble if is_direct => {
-                        match snapshot.attempt(match_state, match_state.side.as_ref(), rng) {
-                            // Its release will show the core that the sides make no trade.
-                            Err(CallError::Problem(_)) => {
-                                ticket = None;
-                                snapshot.do_chore(match_state, FollowUp::Release, rng)?
-                            }
-                            attempt => attempt?.map(|it| (it, Work::Promised(Duration::ZERO))),
-                        }
-                    }
-                    _ => snapshot.do_chore(match_state, follow_up, rng)?,
+                let Some((submission, work)) = snapshot.do_chore(match_state, follow_up, rng)?
+                else {
+                    return Ok(Finding::Nothing);
                 };
-                let Some((submission, work)) = chore else { return Ok(Finding::Nothing) };
                 match submission.parts.iter().find(|(to, _)| congestion.is_silent(*to)) {
                     Some(&(silent, _)) if self.cause != Cause::Trickle => {
                         Ok(Finding::Deferred(Wait::for_trickle(silent, end)))

@@ -32,8 +32,6 @@ pub struct Context {
     pub(crate) earmarks: Arc<Earmarks>,
     /// If this is false, no instruction here has a high priority, and the others need not look for one.
     pub(crate) may_have_high_needs: bool,
-    /// See [`Participant::forgo_youth`](crate::Participant::forgo_youth).
-    pub(crate) forgoes_youth: bool,
     /// If this is false, no account here has had its state set, and a leg between main accounts need not look for one.
     pub(crate) has_account_states: bool,
     /// How many sub-accounts the core has opened since it was loaded. No vote depends on it.
@@ -52,10 +50,6 @@ impl Context {
     /// Whether the ledger is under the rules by which this build trades. Until then, it is only [replayed](crate::legacy).
     pub fn is_live(&self) -> bool {
         self.protocol().allows(Feature::LiveRules)
-    }
-
-    pub(crate) fn keeps_young(&self) -> bool {
-        self.is_live() && !self.forgoes_youth
     }
 
     pub(crate) fn check_takes_changes(&self) -> Result<(), Problem> {

@@ -70,7 +70,6 @@ use crate::state::announcements::Announcement;
 use crate::state::book::BookPage;
 use crate::state::directory::Renumbering;
 use crate::state::table::Table;
-use crate::state::young::{self, CaseTable, Young};
 
 /// The mark of the store's format version. Neither its key nor its form ever changes.
 pub const VERSION: Table<(), [u8; 5]> = Table::new(b'P');
@@ -219,18 +218,13 @@ pub const ANSWERED_SIDES: Table<(TradeKey, Party), ()> = Table::new(0x07);
 
 /// Where each instruction or coordination of a party here stands. A row is also the party's claim on
 /// the id, so none is ever pruned.
-pub const INSTRUCTION_RECORDS: CaseTable<InstructionKey, InstructionRecord> =
-    CaseTable::of(Table::new(b's'), young::life);
-/// A case's only row while it is [young](super::young). Each [`CaseTable`] answers from it.
-pub const YOUNG: Table<InstructionKey, Young> = Table::new(0xc7);
+pub const INSTRUCTION_RECORDS: Table<InstructionKey, InstructionRecord> = Table::new(b's');
 /// What the party has instructed, or `None` if it only coordinates. A row goes when it settles, or
 /// else with the change that ended it.
-pub const INSTRUCTIONS: CaseTable<InstructionKey, Option<Instruction>> =
-    CaseTable::of(Table::new(b'i'), young::side);
+pub const INSTRUCTIONS: Table<InstructionKey, Option<Instruction>> = Table::new(b'i');
 /// The time that a party gave in each role, while it has both and is open. Its life has only the earlier.
 /// No vote depends on these rows, and what an earlier build filed has none.
-pub const DEADLINES: CaseTable<(InstructionKey, Role), Deadline> =
-    CaseTable::of(Table::new(b'$'), young::deadline);
+pub const DEADLINES: Table<(InstructionKey, Role), Deadline> = Table::new(b'$');
 /// The latest deadline that an open instruction had before its party gave an earlier one, from format 6 on.
 pub const FORMER_DEADLINES: Table<InstructionKey, Offset> = Table::new(0xd9);
 /// Who is known to allow the netting of a trade, from format 6 on.
@@ -283,14 +277,12 @@ pub const EXPIRIES: Table<Expiry, ()> = Table::new(b'e');
 /// The leaky bucket that spreads out expiries which fall due together.
 pub const EXPIRY_CLOCK: Table<(), Offset> = Table::new(b'o');
 /// At the coordinator's node, until their trade is sequenced or they lapse.
-pub const CONTRIBUTIONS: CaseTable<(TradeKey, Party), Contribution> =
-    CaseTable::of(Table::new(b'k'), young::contribution);
-/// The parcels of each of those that is stored, whose own row has them empty. They are read only to make an attempt, so
+pub const CONTRIBUTIONS: Table<(TradeKey, Party), Contribution> = Table::new(b'k');
+/// The parcels of each of those, whose own row has them empty. They are read only to make an attempt, so
 /// that no small message can have the core read a large row.
 pub const PARCELS: Table<(TradeKey, Party), BTreeMap<MemberId, Bytes>> = Table::new(b'=');
 /// The parties that have a row of [`CONTRIBUTIONS`] for a trade.
-pub const CONTRIBUTORS: CaseTable<TradeKey, BTreeMap<Party, Kept>> =
-    CaseTable::of(Table::new(b'K'), young::contributors);
+pub const CONTRIBUTORS: Table<TradeKey, BTreeMap<Party, Kept>> = Table::new(b'K');
 /// How many bytes of those rows are charged to each member.
 pub const CONTRIBUTION_CHARGES: Table<MemberId, u64> = Table::new(b'z');
 /// The last expiry of a member's contributions for which there was no room.

@@ -24,25 +24,11 @@ pub fn rows(store: &dyn Store) -> Vec<Row> {
 
 /// A node that has never failed or pruned, and has read the whole of its stream in one batch, with caches of the usual size.
 pub fn replay(env: &Environment, member: MemberId, at: Position) -> Checked<Participant> {
-    replay_after(env, member, at, |_| {})
-}
-
-pub(super) fn replay_after(
-    env: &Environment,
-    member: MemberId,
-    at: Position,
-    prepare: fn(&mut Participant),
-) -> Checked<Participant> {
     let scale = Scale { allowances: env.scenario.scale.allowances, ..Scale::USUAL };
-    scale.during(|| read_afresh(env, member, at, prepare))
+    scale.during(|| read_afresh(env, member, at))
 }
 
-fn read_afresh(
-    env: &Environment,
-    member: MemberId,
-    at: Position,
-    prepare: fn(&mut Participant),
-) -> Checked<Participant> {
+fn read_afresh(env: &Environment, member: MemberId, at: Position) -> Checked<Participant> {
     let batch = |through: Position| {
         let stream = env.witness.log.between(Timestamp::ZERO, through.offset).iter();
         let stream =
@@ -53,7 +39,6 @@ fn read_afresh(
     let (keys, fresh) = (env.seed_files[&member].clone(), Arc::new(MemoryStore::default()));
     Participant::open(member, keys, env.consortium.governance.public(), fresh)
         .and_then(|mut core| {
-            prepare(&mut core);
             loop {
                 let mut rewinds = core.on_batch(&batch(at), &own_votes)?.rewinds;
                 // What it looks for may be later in the log than `at`.
@@ -94,7 +79,6 @@ pub fn check_state(
     at: Position,
 ) -> Checked {
     let fresh = replay(env, member, at)?;
-    super::youth::check(env, member, &fresh)?;
     let [held, due] = [store.snapshot() as _, fresh.state().snapshot()].map(|db| {
         pruned_rows(db, env.scenario.history)
             .map_err(|error| Breach(format!("{member} cannot be pruned: {error}")))

@@ -40,11 +40,7 @@ fn declarations(source: &str) -> Vec<String> {
     let derives = code.split("#[derive(").skip(1).filter_map(|rest| rest.split_once(")] "));
     let types =
         derives.filter(|(traits, _)| traits.contains("erialize")).map(|it| first_item(it.1));
-    let tables = code
-        .split("const ")
-        .skip(1)
-        .map(first_item)
-        .filter(|it| it.contains("Table<") && it.contains("Table::new("));
+    let tables = code.split("const ").skip(1).map(first_item).filter(|it| it.contains(": Table<"));
     let purposes = code.split('"').filter(|text| text.starts_with("harbourline "));
     // Only configuration files refuse unknown fields.
     let types = types.filter(|it| !it.contains("deny_unknown_fields"));

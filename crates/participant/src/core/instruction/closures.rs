@@ -17,7 +17,7 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         self.effects.touched.push(Topic::Trade(key.clone()));
         let trade = TRADES.get(&self.db, key)?;
-        if self.life(case, now)?.is_none()
+        if INSTRUCTION_RECORDS.get(&self.db, case)?.is_none()
             && !trade
                 .is_some_and(|it| it.is_conclusive() && it.has_party(party, &self.context.names))
         {

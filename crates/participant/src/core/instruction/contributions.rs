@@ -26,7 +26,6 @@ use crate::state::schema::{
     INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Kept, PARCELS, TRADES, Timer,
     TradeRecord,
 };
-use crate::state::young::coordinators;
 
 /// For some 15,000 contributions of one leg.
 const ALLOWANCE_BYTES: Bound = Bound::allowance(16 << 20, 1 << 10);
@@ -42,68 +41,51 @@ impl Step<'_> {
     pub(crate) fn file_contribution(
         &mut self,
         side: &Contribution,
+        sender: MemberId,
         now: Offset,
     ) -> Result<(), StoreError> {
-        if self.collect_contribution(side, now)? {
-            return Ok(());
-        }
         let as_of = |side: &Contribution| side.release.map(|it| it.as_of);
         let is_late = |it: TradeRecord| it.is_taken() || as_of(side) < Some(it.requested_at);
         if side.expires_at < now || TRADES.get(&self.db, &side.key)?.is_some_and(is_late) {
             return Ok(());
         }
-        let coordinator = coordinators(&side.key);
-        self.grow_up(&coordinator, now)?;
-        if let Some(earlier) = self.contributors(&side.key)?.get(&side.party) {
-            let given = || CONTRIBUTIONS.get(&self.db, &(side.key.clone(), side.party.clone()));
-            if now <= earlier.until && given()?.is_none_or(|it| as_of(&it) >= as_of(side)) {
+        let (case, row) =
+            ((side.party.clone(), side.key.clone()), (side.key.clone(), side.party.clone()));
+        let mut all = self.contributors(&side.key)?;
+        if let Some(earlier) = all.get(&side.party) {
+            let is_older = |it: Contribution| as_of(&it) < as_of(side);
+            if now <= earlier.until && !CONTRIBUTIONS.get(&self.db, &row)?.is_some_and(is_older) {
                 return Ok(());
             }
-            self.forget_contribution(&(side.party.clone(), side.key.clone()))?;
+            self.forget_contribution(&case)?;
+            all.remove(&side.party);
         }
-        let life = INSTRUCTION_RECORDS.stored.get(&self.db, &coordinator)?;
-        let is_kept = self.keep_contribution(side, life.as_ref(), now)?;
-        let life = life.filter(|it| is_kept && it.is_waiting(now) && may_ask_for(it, side));
-        life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
-    }
-
-    /// Stores one that came `now`, beside the coordinator's `life`. Returns whether there was room.
-    pub(super) fn keep_contribution(
-        &mut self,
-        side: &Contribution,
-        life: Option<&InstructionRecord>,
-        now: Offset,
-    ) -> Result<bool, StoreError> {
-        let Ok(sender) = self.context.directory.host(&side.party) else { return Ok(false) };
-        let end = asker(life, side, now).map_or(Offset::MAX, |it| it.term.end());
-        let mut kept = Kept { until: side.expires_at.min(end), charge: 0 };
-        if self.is_charged(side, life, now) {
-            kept.charge = ROW_BYTES + encode(side).len() as u32;
+        let coordinator = (side.key.submitter.clone(), side.key.clone());
+        let life = INSTRUCTION_RECORDS.get(&self.db, &coordinator)?.filter(|it| {
+            (it.is_waiting(now) || it.batch().is_some())
+                && it.coordinates.is_some()
+                && it.term.retries() == side.release.is_some()
+        });
+        let mut kept = Kept { until: side.expires_at, charge: 0 };
+        match life.as_ref().filter(|it| it.coordinates.iter().flatten().any(|it| *it == case.0)) {
+            Some(life) => kept.until = kept.until.min(life.term.end()),
+            None if sender == self.context.me() || kept.until <= now.plus(BRIEF) => {}
+            None => kept.charge = ROW_BYTES + encode(side).len() as u32,
         }
         if !self.has_room(
             &CONTRIBUTION_CHARGES,
             (sender, kept.charge),
             ALLOWANCE_BYTES.get() as u64,
         )? {
-            return self.note_dropped(sender, kept.until).map(|()| false);
+            return self.note_dropped(sender, kept.until);
         }
-        let (mut outline, row) = (side.clone(), (side.key.clone(), side.party.clone()));
+        let mut outline = side.clone();
         outline.parcels.values_mut().for_each(|parcel| *parcel = Bytes::new());
         CONTRIBUTIONS.insert(&mut self.db, &row, &outline);
         PARCELS.insert(&mut self.db, &row, &side.parcels);
-        self.set_terms(&(row.1, row.0), Some(kept)).map(|()| true)
-    }
-
-    /// Whether one that came `now` uses its member's allowance.
-    pub(super) fn is_charged(
-        &self,
-        side: &Contribution,
-        life: Option<&InstructionRecord>,
-        now: Offset,
-    ) -> bool {
-        now.plus(BRIEF) < side.expires_at
-            && asker(life, side, now).is_none()
-            && !self.context.hosts(&side.party)
+        self.set_terms_among(all, &case, Some(kept))?;
+        let life = life.filter(|it| it.is_waiting(now));
+        life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
     }
 
     pub(crate) fn note_dropped(
@@ -147,12 +129,7 @@ impl Step<'_> {
         Ok(())
     }
 
-    pub(crate) fn forget_contributions(
-        &mut self,
-        trade: &TradeKey,
-        now: Offset,
-    ) -> Result<(), StoreError> {
-        self.grow_up(&coordinators(trade), now)?;
+    pub(crate) fn forget_contributions(&mut self, trade: &TradeKey) -> Result<(), StoreError> {
         let all = self.contributors(trade)?;
         if !all.is_empty() {
             CONTRIBUTORS.delete(&mut self.db, trade);
@@ -218,9 +195,7 @@ impl Step<'_> {
         &mut self,
         side: &Party,
         trade: &TradeKey,
-        now: Offset,
     ) -> Result<(), StoreError> {
-        self.grow_up(&coordinators(trade), now)?;
         let given = CONTRIBUTIONS.get(&self.db, &(trade.clone(), side.clone()))?;
         if given.is_some_and(|it| it.release.is_some()) {
             self.forget_contribution(&(side.clone(), trade.clone()))?;
@@ -240,16 +215,20 @@ impl Step<'_> {
     }
 
     fn contributors(&self, trade: &TradeKey) -> Result<Contributors, StoreError> {
-        Ok(CONTRIBUTORS.stored.get(&self.db, trade)?.unwrap_or_default())
+        Ok(CONTRIBUTORS.get(&self.db, trade)?.unwrap_or_default())
     }
 
     /// Keeps the index, the timer and the charge of a contribution in step.
-    fn set_terms(
+    fn set_terms(&mut self, case: &InstructionKey, terms: Option<Kept>) -> Result<(), StoreError> {
+        self.set_terms_among(self.contributors(&case.1)?, case, terms)
+    }
+
+    fn set_terms_among(
         &mut self,
+        mut all: Contributors,
         case @ (side, trade): &InstructionKey,
         terms: Option<Kept>,
     ) -> Result<(), StoreError> {
-        let mut all = self.contributors(trade)?;
         let (is_first, earlier) = (all.is_empty(), all.remove(side));
         all.extend(terms.map(|kept| (side.clone(), kept)));
         match (is_first, all.is_empty()) {
@@ -279,22 +258,4 @@ impl Step<'_> {
         let host = self.context.directory.host(&case.0);
         host.map_or(Ok(()), |host| self.add(&CONTRIBUTION_CHARGES, &host, change))
     }
-}
-
-/// Whether the party coordinates, with the kind of term that the contribution is for.
-fn may_ask_for(life: &InstructionRecord, side: &Contribution) -> bool {
-    life.coordinates.is_some() && life.term.retries() == side.release.is_some()
-}
-
-/// The coordinator's `life`, if it is waiting for that side.
-fn asker<'a>(
-    life: Option<&'a InstructionRecord>,
-    side: &Contribution,
-    now: Offset,
-) -> Option<&'a InstructionRecord> {
-    life.filter(|it| {
-        (it.is_waiting(now) || it.batch().is_some())
-            && may_ask_for(it, side)
-            && it.coordinates.iter().flatten().any(|it| *it == side.party)
-    })
 }

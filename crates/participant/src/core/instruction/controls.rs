@@ -114,7 +114,7 @@ impl Step<'_> {
                 && it.term.retries()
                 && amendment.if_revision.is_none_or(|named| named == it.controls().revision)
         };
-        let Some(life) = self.life(case, now)?.filter(applies) else {
+        let Some(life) = INSTRUCTION_RECORDS.get(&self.db, case)?.filter(applies) else {
             return Ok(());
         };
         let (old, old_end) = (life.controls(), life.term.end());

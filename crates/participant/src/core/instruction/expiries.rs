@@ -162,7 +162,6 @@ impl Step<'_> {
             Timer::InstructionRecord => self.on_time_up(&case, at)?,
             Timer::AllegementFrom(from) => self.expire_allegement(&(case, from), at)?,
             Timer::Contribution => self.expire_contribution(&case, at)?,
-            Timer::Youth => self.on_youth_timer(&case, at)?,
             Timer::HeldCoordination => self.forget_held_coordination(&case, end),
             Timer::Offer(serial) => self.on_offer_timer(&(case.0, serial), at)?,
             Timer::AllegedOffer(serial) => _ = self.remove_alleged_offer(&(case.0, serial), at)?,

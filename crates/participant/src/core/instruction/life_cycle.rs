@@ -17,14 +17,13 @@ use base::FlatSet;
 use base::version::Feature;
 use ledger::{
     Attempt, Code, Controls, Coordination, Deadline, Instruction, InstructionChange,
-    InstructionState, MAX_ATTEMPTS, Obstacle, Offset, Outcome, Party, Term, TradeKey, Until,
+    InstructionState, MAX_ATTEMPTS, Obstacle, Offset, Outcome, Party, Term, TradeKey,
 };
 use seal::{Authority, Release, SidesDigest};
 use store::StoreError;
 use stream::Delivery;
 
 use crate::core::consequence::Consequence;
-use crate::core::instruction::youth::Filing;
 use crate::core::{Step, Topic};
 use crate::matching::{Assessment, MatchState, lacks, may_be_dropped};
 use crate::netting::Book;
@@ -62,10 +61,6 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let case = (instruction.party.clone(), instruction.key.clone());
-        let filing = Filing { term, side: Some((instruction, release)), sides: None };
-        if controls.is_default() && self.collect_filing(&case, filing, now)? {
-            return Ok(());
-        }
         let Some(mut life) = self.claim(&case, term, now, |it| it.side.is_some())? else {
             return Ok(());
         };
@@ -87,10 +82,6 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let case = (key.submitter.clone(), key.clone());
-        let filing = Filing { term, side: None, sides: Some(sides) };
-        if !netting && until == Until::Offset && self.collect_filing(&case, filing, now)? {
-            return Ok(());
-        }
         if REFUSALS.get(&self.db, &(case.clone(), Role::Submitter))?.is_some() {
             return Ok(());
         }
@@ -149,10 +140,6 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let (case, term) = ((party.clone(), key.clone()), Term::SettleBy(settle_by));
-        let filing = Filing { term, side: Some((instruction, release)), sides: Some(sides) };
-        if !netting && controls.is_default() && self.collect_filing(&case, filing, now)? {
-            return Ok(());
-        }
         let claimed = match REFUSALS.get(&self.db, &(case.clone(), Role::Submitter))? {
             None => self.claim(&case, term, now, |_| true)?,
             Some(_) => None,
@@ -172,7 +159,7 @@ impl Step<'_> {
         self.assess(MatchState::of(&self.db, case, life, side)?, false, now)
     }
 
-    pub(super) fn add_side(
+    fn add_side(
         &mut self,
         life: &mut InstructionRecord,
         instruction: &Instruction,
@@ -238,7 +225,7 @@ impl Step<'_> {
         now: Offset,
         has_role: impl Fn(&InstructionRecord) -> bool,
     ) -> Result<Option<InstructionRecord>, StoreError> {
-        let life = match self.life(case, now)? {
+        let life = match INSTRUCTION_RECORDS.get(&self.db, case)? {
             _ if term.end() < now => return Ok(None),
             Some(life) if has_role(&life) || !life.is_waiting(now) => return Ok(None),
             Some(life) if life.term.retries() != term.retries() => return Ok(None),
@@ -265,12 +252,7 @@ impl Step<'_> {
     }
 
     /// The party adds its second role to `life`, with the time `added`.
-    pub(super) fn keep_deadlines(
-        &mut self,
-        case: &InstructionKey,
-        life: &InstructionRecord,
-        added: Deadline,
-    ) {
+    fn keep_deadlines(&mut self, case: &InstructionKey, life: &InstructionRecord, added: Deadline) {
         let first = Deadline { at: life.term.end(), given_at: life.filed_at };
         let (side, submitter) = if life.side.is_some() { (first, added) } else { (added, first) };
         DEADLINES.insert(&mut self.db, &(case.clone(), Role::Side), &side);
@@ -283,7 +265,6 @@ impl Step<'_> {
         release: Option<Release>,
         now: Offset,
     ) -> Result<(), StoreError> {
-        self.grow_up(case, now)?;
         let Some(mut match_state) =
             MatchState::read(&self.db, case)?.filter(|it| it.life.is_waiting(now))
         else {
@@ -411,54 +392,30 @@ impl Step<'_> {
     }
 
     /// A request has taken the id, and these are its parties here. If it is no attempt, the instructions
-    /// fail only with its outcome, since the view may prove to be a decoy. One that the node has made of
-    /// contributions `uses_up` those.
+    /// fail only with its outcome, since the view may prove to be a decoy.
     pub(crate) fn begin_attempt(
         &mut self,
-        (trade, uses_up): (&LocalTrade, bool),
+        trade: &LocalTrade,
         parties: &FlatSet<Party>,
         now: Offset,
     ) -> Result<Claims, StoreError> {
         let mut claims = Claims::default();
         for party in parties {
             let case = (party.clone(), trade.key.clone());
-            let uses_up = uses_up && *party == trade.key.submitter;
-            if self.attempt_young(&case, (trade, uses_up), &mut claims, now)? {
-                continue;
-            }
-            if uses_up {
-                self.forget_contributions(&trade.key, now)?;
-            }
-            if let Some(mut life) = INSTRUCTION_RECORDS.stored.get(&self.db, &case)?
-                && self.joins_attempt(&case, &mut life, trade, &mut claims, now)?
-            {
+            let Some(mut life) = INSTRUCTION_RECORDS.get(&self.db, &case)? else { continue };
+            // An attempt that crosses a batch is rejected, but it has used up its releases all the same.
+            if life.batch().is_some() || self.judge(&case, &mut life, trade, &mut claims, now)? {
+                claims.is_postponed |= self.must_give_way(&case, &life, trade, now)?;
+                if life.attempts.is_empty() && life.may_pause() {
+                    self.repeat_time_limit(&case)?;
+                }
+                life.attempts.push(Attempt { requested_at: now, outcome: None });
+                life.released = None;
+                self.in_order(Consequence::Attempted(case.clone()));
                 self.enter(&case, life, InstructionState::InFlight, now)?;
             }
         }
         Ok(claims)
-    }
-
-    /// Adds what one instruction says to a request. If that is an attempt at it, the caller must put it in flight.
-    pub(super) fn joins_attempt(
-        &mut self,
-        case: &InstructionKey,
-        life: &mut InstructionRecord,
-        trade: &LocalTrade,
-        claims: &mut Claims,
-        now: Offset,
-    ) -> Result<bool, StoreError> {
-        // An attempt that crosses a batch is rejected, but it has used up its releases all the same.
-        if life.batch().is_none() && !self.judge(case, life, trade, claims, now)? {
-            return Ok(false);
-        }
-        claims.is_postponed |= self.must_give_way(case, life, trade, now)?;
-        if life.attempts.is_empty() && life.may_pause() {
-            self.repeat_time_limit(case)?;
-        }
-        life.attempts.push(Attempt { requested_at: now, outcome: None });
-        life.released = None;
-        self.in_order(Consequence::Attempted(case.clone()));
-        Ok(true)
     }
 
     /// Adds what one instruction says to a trade under its id. Returns whether the trade is meant to settle it.
@@ -508,19 +465,15 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         for party in parties {
             let case = (party.clone(), trade.key.clone());
-            // Only stolen keys commit other legs than the party's own, or its own outside an attempt.
-            let may_be_stolen = outcome == Outcome::Committed && self.last_theft.is_some();
-            if outcome == Outcome::Committed
-                && !may_be_stolen
-                && self.settle_young(&case, requested_at, now)?
-            {
-                continue;
-            }
             if is_final {
                 self.forget_allegements(&case)?;
             }
-            let life = self.life(&case, now)?.filter(|it| it.state != InstructionState::Settled);
+            let life = INSTRUCTION_RECORDS
+                .get(&self.db, &case)?
+                .filter(|it| it.state != InstructionState::Settled);
             let Some(mut life) = life else { continue };
+            // Only stolen keys commit other legs than the party's own, or its own outside an attempt.
+            let may_be_stolen = outcome == Outcome::Committed && self.last_theft.is_some();
             let is_met = may_be_stolen && is_met_by(&life, party, trade);
             // A batch gets here only with its commit, which is the last attempt whatever has crossed it.
             let is_own_batch = life.batch() == Some(requested_at);
@@ -599,7 +552,7 @@ impl Step<'_> {
         now: Offset,
         change: impl FnOnce(&mut InstructionRecord),
     ) -> Result<(), StoreError> {
-        let Some(mut life) = self.life(case, now)? else { return Ok(()) };
+        let Some(mut life) = INSTRUCTION_RECORDS.get(&self.db, case)? else { return Ok(()) };
         change(&mut life);
         match life.is_waiting(now) {
             true if life.is_cancelling => self.enter(case, life, InstructionState::Cancelled, now),
@@ -694,27 +647,10 @@ impl Step<'_> {
         self.save(case, life, found, now)
     }
 
-    /// Every change of a life's state is made here, so that none can go untold.
-    pub(super) fn tell(
-        &mut self,
-        (party, key): &InstructionKey,
-        life: &mut InstructionRecord,
-        (state, waiting_for): (InstructionState, Vec<Obstacle>),
-        now: Offset,
-    ) -> Result<(), StoreError> {
-        if (state, &waiting_for) != (life.state, &life.waiting_for) {
-            let change = InstructionChange { offset: now, key: key.clone(), state, waiting_for };
-            self.add_change(party, &change)?;
-            self.effects.touched.push(Topic::Instructions(party.clone()));
-            (life.state, life.waiting_for) = (state, change.waiting_for);
-        }
-        Ok(())
-    }
-
-    /// Every write of a life that has grown up is made here.
+    /// Every write of a life is made here, so that no change of state can go untold.
     fn save(
         &mut self,
-        case @ (_, key): &InstructionKey,
+        case @ (party, key): &InstructionKey,
         mut life: InstructionRecord,
         found: Assessment,
         now: Offset,
@@ -738,7 +674,12 @@ impl Step<'_> {
             needed_members,
             ..
         } = found;
-        self.tell(case, &mut life, (state, waiting_for), now)?;
+        if (state, &waiting_for) != (life.state, &life.waiting_for) {
+            let change = InstructionChange { offset: now, key: key.clone(), state, waiting_for };
+            self.add_change(party, &change)?;
+            self.effects.touched.push(Topic::Instructions(party.clone()));
+            (life.state, life.waiting_for) = (state, change.waiting_for);
+        }
         life.needed_members.extend(needed_members);
         if state.is_final() {
             life.needed_members.clear();

@@ -66,7 +66,7 @@ impl Step<'_> {
         self.note_lapse(&row, now)?;
         self.forget_allegement(&row)?;
         if self.has_agreeing_ends() && *to == key.submitter {
-            self.forget_release(from, key, now)?;
+            self.forget_release(from, key)?;
         }
         self.note_expiry_of(from, &case, now)
     }

@@ -194,7 +194,7 @@ impl Step<'_> {
             return Ok(());
         }
         if *to == key.submitter {
-            self.forget_release(from, key, now)?;
+            self.forget_release(from, key)?;
         }
         // A party that the side names ends with it, and then approves nothing.
         if ended.is_shown {

@@ -39,7 +39,7 @@ impl Step<'_> {
         }
         for ((_, case, timer), ()) in timers {
             match timer {
-                Timer::InstructionRecord | Timer::Youth => self.reconsider(&case, now)?,
+                Timer::InstructionRecord => self.reconsider(&case, now)?,
                 Timer::Offer(serial) => self.update_offer(&(case.0, serial), now, |_, _| Ok(()))?,
                 Timer::AllegedOffer(serial) => _ = self.drop_if_frozen(&(case.0, serial), now)?,
                 _ => {}

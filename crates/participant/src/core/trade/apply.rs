@@ -122,7 +122,7 @@ impl Step<'_> {
         for (LocalTrade { key, .. }, earlier) in trades.iter().zip(earlier) {
             if !places.is_empty() {
                 LAST_BATCH.delete(&mut self.db, key);
-                self.forget_contributions(key, at)?;
+                self.forget_contributions(key)?;
             }
             let Some(earlier) = earlier.filter(TradeRecord::is_taken) else { continue };
             // An id shows its first commit, whatever else has been sequenced under it.

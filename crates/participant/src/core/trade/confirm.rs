@@ -276,8 +276,9 @@ impl Step<'_> {
             sides: None,
         };
         TRADES.put(&mut self.db, &trade.key, &record);
-        let is_own =
-            trade.authority == Authority::Instructions && request.sender == self.context.me();
-        self.begin_attempt((trade, is_own), parties, request.timestamp)
+        if trade.authority == Authority::Instructions && request.sender == self.context.me() {
+            self.forget_contributions(&trade.key)?;
+        }
+        self.begin_attempt(trade, parties, request.timestamp)
     }
 }

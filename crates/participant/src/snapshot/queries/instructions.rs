@@ -14,7 +14,7 @@ use crate::overload;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
     ALLEGED_LEGS, ALLEGEMENTS, ALLEGERS, Alleged, INSTRUCTION_RECORDS, INSTRUCTIONS,
-    InstructionKey, InstructionRecord, ShownLegs, TRADES, Timing, TradeRecord, YOUNG,
+    InstructionKey, InstructionRecord, ShownLegs, TRADES, Timing, TradeRecord,
 };
 
 /// A page ends after this many keys of any table, however few of them it shows.
@@ -118,7 +118,6 @@ impl LedgerSnapshot<'_> {
             true => first_keys(INSTRUCTION_RECORDS.resume(db, party, first.as_ref()))?,
             false => first_keys(INSTRUCTIONS.resume(db, party, first.as_ref()))?,
         };
-        all.append(&mut first_keys(YOUNG.resume(db, party, first.as_ref()))?);
         all.append(&mut first_keys(ALLEGERS.resume(db, party, first.as_ref()))?);
         let next = all.iter().nth(KEYS_PER_PAGE).cloned();
         next.as_ref().map(|next| all.split_off(next));

@@ -10,7 +10,6 @@ use stream::{MemberId, Submission};
 use crate::matching::may_release_at_once;
 use crate::notice::Shape;
 use crate::snapshot::{Answer, LedgerSnapshot, check_size};
-use crate::state::young;
 use crate::{CoordinatorSignal, Notice, Rider};
 
 /// A cancellation or a revocation, as alternatives under one tag. They must be sent in this order.
@@ -40,12 +39,8 @@ impl LedgerSnapshot<'_> {
         rider: Option<Rider>,
         rng: &mut impl CryptoRng,
     ) -> Answer<Submission> {
-        // The legs of a young coordinator go straight into its attempt.
-        let is_direct = rider.as_ref().is_some_and(|it| !it.netting)
-            && controls.is_default()
-            && young::suits(&side.key, term.end(), self.offset);
-        let is_ready = !is_direct
-            && may_release_at_once(self.db, self.context, side, (term, controls), self.offset)?;
+        let is_ready =
+            may_release_at_once(self.db, self.context, side, (term, controls), self.offset)?;
         let (instruction, release) = (side.clone(), is_ready.then(|| self.release()));
         let notice = match rider {
             Some(rider) => {

@@ -7,9 +7,9 @@ use seal::{BatchDraft, BatchTrade, Contribution, Draft, Opened, Sealed};
 use store::StoreError;
 use stream::{Class, DedupKey, MemberId, Submission};
 
+use crate::matching::contribution;
 use crate::snapshot::{Answer, LedgerSnapshot, check_size};
-use crate::state::schema::{CONTRIBUTIONS, PARCELS};
-use crate::state::young;
+use crate::state::schema::PARCELS;
 
 impl LedgerSnapshot<'_> {
     /// `None` while a side has no contribution that could serve. The coordinator's `own` side needs none.
@@ -26,25 +26,17 @@ impl LedgerSnapshot<'_> {
                 sides.push(self.contribution(own, (term, controls), rng)?);
                 continue;
             }
-            let side = self.whole_contribution(&(coordination.key.clone(), party.clone()))?;
-            let Some(side) = side.filter(|it| young::serves(it, term, self.offset)) else {
-                return Ok(None);
-            };
+            let side = contribution(self.db, &coordination.key, party, term, self.offset)?;
+            let Some(side) = side else { return Ok(None) };
             expires_at = expires_at.min(side.expires_at);
-            sides.push(side);
+            let parcels = PARCELS.get(self.db, &(coordination.key.clone(), party.clone()))?;
+            let lost = || StoreError::Damaged("a contribution's parcels are gone".into());
+            sides.push(Contribution { parcels: parcels.ok_or_else(lost)?, ..side });
         }
         seal::check_contributions(&sides)?;
         let draft = seal::assemble(coordination, &sides, expires_at, &self.context.directory, rng)?;
         let (request, _) = self.vouch(self.encrypt(&draft, rng)?)?;
         Ok(Some(request))
-    }
-
-    fn whole_contribution(&self, row: &(TradeKey, Party)) -> Answer<Option<Contribution>> {
-        let Some(outline) = CONTRIBUTIONS.stored.get(self.db, row)? else {
-            return Ok(young::contribution(self.db, row)?);
-        };
-        let lost = || StoreError::Damaged("a contribution's parcels are gone".into());
-        Ok(Some(Contribution { parcels: PARCELS.get(self.db, row)?.ok_or_else(lost)?, ..outline }))
     }
 
     /// As the netting agent, it makes one request of these trades. Twins that have the same releases give it the same tag.

@@ -34,8 +34,6 @@ pub enum Timer {
     HeldCoordination,
     Offer(Serial),
     AllegedOffer(Serial),
-    /// A [young](crate::state::young) case has no other.
-    Youth,
 }
 
 impl Key for Timer {
@@ -47,7 +45,6 @@ impl Key for Timer {
             Self::HeldCoordination => 3u8.write(bytes),
             Self::Offer(serial) => (4u8, *serial).write(bytes),
             Self::AllegedOffer(serial) => (5u8, *serial).write(bytes),
-            Self::Youth => 6u8.write(bytes),
         }
     }
 
@@ -59,7 +56,6 @@ impl Key for Timer {
             3 => Some(Self::HeldCoordination),
             4 => Serial::read(bytes).map(Self::Offer),
             5 => Serial::read(bytes).map(Self::AllegedOffer),
-            6 => Some(Self::Youth),
             _ => None,
         }
     }
