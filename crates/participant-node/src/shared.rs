@@ -353,8 +353,9 @@ impl Shared {
 
     /// A directory only grows, so this tells whether it has changed. Zero unless the node is serving.
     pub fn directory_size(&self) -> usize {
-        let context = self.serving.read().as_ref().map(|serving| serving.state.context());
-        context.map_or(0, |it| it.directory.size() + it.accounts_opened)
+        let serving = self.serving.read();
+        let state = serving.as_ref().map(|serving| &serving.state);
+        state.map_or(0, |it| it.context().directory.size() + it.accounts_opened())
     }
 
     /// For the times that a client gives.

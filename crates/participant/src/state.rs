@@ -32,7 +32,7 @@ pub(crate) mod unfinished;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use base::Bound;
 use ledger::Offset;
@@ -73,6 +73,7 @@ pub struct State {
     /// Oldest first. It is locked while a snapshot is taken, so no later batch is staged meanwhile.
     unfinished: Mutex<VecDeque<Arc<Unfinished>>>,
     decided_through: Arc<AtomicU64>,
+    accounts_opened: Arc<AtomicUsize>,
     changed_at: AtomicU64,
 }
 
@@ -83,6 +84,7 @@ impl State {
             context: RwLock::default(),
             unfinished: Mutex::default(),
             decided_through: Arc::default(),
+            accounts_opened: Arc::default(),
             changed_at: 0.into(),
         }
     }
@@ -124,9 +126,11 @@ impl State {
         self.set_context(context);
         let (early, store) = (Arc::new(early), self.store.clone());
         let decided = self.decided_through.clone();
+        let (shown, opened) = (self.accounts_opened.clone(), context.accounts_opened);
         let batch = Arc::new(Unfinished::new(early.clone(), move || {
             let late = Arc::new(late()?);
             store.stage_shared([early, late.clone()]);
+            shown.store(opened, Ordering::Release);
             decided.store(decided_through.0, Ordering::Release);
             Ok(late)
         }));
@@ -148,7 +152,13 @@ impl State {
         self.store.stage(changes);
         *published = Some(context.clone().into());
         drop(published);
+        self.accounts_opened.store(context.accounts_opened, Ordering::Release);
         self.decided_through.store(decided_through.0, Ordering::Release);
+    }
+
+    /// How many openings a view shows at the least. The context's own count can be a batch ahead of that.
+    pub fn accounts_opened(&self) -> usize {
+        self.accounts_opened.load(Ordering::Acquire)
     }
 
     /// Every request up to here has its outcome in the next flush. A backup of that may let the log be
