@@ -40,4 +40,5 @@ The order waits until every node has had nothing to add, or for 6 s after the ch
 ## What stays a limit
 
 A change is lost if no governor has its copy, and every node that had read it is away or has lost its disk. [The proof](what-a-member-cannot-get-back.md) covers just that.
-A ledger that is still in format 6 sends no attestations, since its nodes could not read them. Where a governor's copy and a member's differ for one place, the governor's counts.
+A ledger that is still in format 6 sends no attestations, since its nodes could not read them. Where a governor's copy and a member's differ for one place, the member's counts, since only that is known to have been in the log. At first the governor's did, and a lapsed copy could cost the whole chain (bug 8202).
+The price is a rarer case, which is argued and not tested. One order gives a change up, and another is made in its place. A second order then loses both, while only readers of the older are there. The older comes back, although a governor has the newer.

@@ -181,3 +181,14 @@ fn no_governor_can_revive_a_lapsed_change_by_naming_a_first_offset() {
     world.replay = vec![dated];
     assert_eq!(resume(&mut world).1, ["kept", "rotation", "suspension"]);
 }
+
+/// Bug 8202.
+#[test]
+fn a_governors_lapsed_copy_does_not_displace_a_change_that_a_member_hands_back() {
+    let (mut world, kept) = governed();
+    let lapsed = change(&world, kept, "lapsed");
+    world.run_ms(2000);
+    lose_two_changes(&mut world, kept);
+    world.replay = vec![lapsed];
+    assert_eq!(resume(&mut world).1, ["kept", "rotation", "suspension"]);
+}

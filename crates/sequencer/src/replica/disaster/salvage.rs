@@ -82,18 +82,16 @@ impl Salvage {
         now >= self.waits_until || policy.remaining().all(is_heard)
     }
 
-    /// One chain of its changes and a governor's `copies`. Where they differ the governor's counts. Where they
-    /// agree the member's does, whose signatures are judged as of its first offset.
+    /// One chain of its changes and a governor's `copies`. Where both have one for a place, the member's counts,
+    /// since only that is known to have been in the log.
     pub fn merged_with(self, copies: Vec<Submission>) -> Vec<Submission> {
         let replayed = |it: Link| (it.digest, Amendment::replay(it.change));
         let mut by_previous =
             BTreeMap::from_iter(self.chain.into_iter().map(|it| (it.previous, replayed(it))));
-        for copy in copies {
-            if let Some(change) = Amendment::decode(&copy.common)
-                && let digest = change.digest()
-                && by_previous.get(&change.previous).is_none_or(|(it, _)| *it != digest)
-            {
-                by_previous.insert(change.previous, (digest, copy));
+        // Of a governor's two copies for one place, the later counts.
+        for copy in copies.into_iter().rev() {
+            if let Some(change) = Amendment::decode(&copy.common) {
+                by_previous.entry(change.previous).or_insert((change.digest(), copy));
             }
         }
         let mut last = self.first.previous;
