@@ -92,4 +92,10 @@ If a commit takes more than about 125 ms, notes come too late and all standbys s
 I found no fault in identity or silence. The shell takes a trunk's origin from its certificate, a retired replica gets no trunk, and the leader checks each tunnel's pin and pass itself.
 Second reports count for 1.2 s at most without a first, and only after the same checks. The leader accepts a tunnel for the mediator or governance, which no honest front opens. That is within SECURITY.md's trust in every replica, but refusing it would cost a line.
 
+## The fixes that followed
+
+- **8200** (`74566bc9`) reads as right. The count now rises only after the rows are staged, so a call that missed the row finds the count changed. It has no test.
+- **8202** (`e0a79ceb`) closes both sequences, and opens a narrower one (8205). A hostile member withholds change C at one resumption, and a rotation then takes C's place. The log is lost again from within 60 s of that resumption,
+  and every honest node that read the rotation is away. The member hands in C, which now displaces the governor's copy of the rotation. A governor's copy should win if the log would admit it and it is newer.
+
 **Not read:** young trades, offers on helpers, the exchange's table, the fronts' backlog and window, and the bookkeeper's rules themselves.
