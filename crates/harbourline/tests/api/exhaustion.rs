@@ -67,7 +67,9 @@ async fn a_stranger_cannot_keep_calls_open_without_end() {
 /// The calls keep their places for as long as the stream of their answers is kept.
 async fn take_every_place(greedy: &Raw) -> tonic::Streaming<v1::ExchangeResponse> {
     // Each waits for a side that will never instruct.
-    let coordinations = stream::iter(0..40_000).map(|number| {
+    let (more, mut added) = tokio::sync::mpsc::unbounded_channel();
+    let numbers = stream::iter(0..40_000).chain(stream::poll_fn(move |it| added.poll_recv(it)));
+    let coordinations = numbers.map(|number| {
         let call = Call::Coordinate(v1::CoordinateRequest {
             coordinator: "pension-fund".into(),
             trade_id: format!("t{number}"),
@@ -80,12 +82,15 @@ async fn take_every_place(greedy: &Raw) -> tonic::Streaming<v1::ExchangeResponse
     });
     let mut answers =
         greedy.stub().exchange(greedy.request(coordinations)).await.unwrap().into_inner();
-    loop {
+    for number in 40_000..400_000 {
         let answer = in_time(answers.message()).await.unwrap().unwrap().answer;
         if matches!(answer, Some(Answer::Problem(it)) if it.message.contains("in progress")) {
             return answers;
         }
+        // A slow node sheds calls before its places are full, and each of those is made up for.
+        more.send(number).unwrap();
     }
+    panic!("the node answered the calls, and never ran out of places");
 }
 
 #[tokio::test(flavor = "multi_thread")]
