@@ -160,7 +160,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Filters for a store that ages](filters-for-a-store-that-ages.md) | The merger builds a filter in memory for each large run that is often asked in vain, within a budget. | current |
 | [Young trades](young-trades.md) | Until it is alleged, a plain instruction has one row and one timer, and is not assessed. Votes and reads use the ordinary rules. | current |
 | [A suspension walks no book](a-suspension-walks-no-book.md) | One page is reviewed at once, and the rest follows. Stopped high priorities are listed, and low ones wait. | current |
-| [The bookkeeper](the-bookkeeper.md) | The core keeps only balances and reservations, and a second stage writes contracts and updates a batch behind it. | current |
+| [The bookkeeper](the-bookkeeper.md) | The core keeps only balances and reservations, and a second stage writes contracts and updates a batch behind it. What was not landed is in [a patch](the-bookkeeper-turns.patch). | current |
 | [Twins that cost no capacity](twins-that-cost-no-capacity.md) | The quicker twin sends the attempts, the other stands by, and one that lags has no trade refused. | current |
 | [The full width](the-full-width.md) | A million instruments cost a trade little once cold rows are cheap to find. A governor skims the directory, and sequencers store it in pieces. | current |
 | [A directory by the row](a-directory-by-the-row.md) | The directory is stored by the row, changed by the difference, and looked up by the name. | current |
@@ -178,7 +178,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Starved machines](starved-machines.md) | Each sender has a congestion window at each reader, and a member may go unheard for twice its longest recent gap, up to 1 s. | current |
 | [Admission levels](admission-levels.md) | The leader steers a share of trades that all nodes refuse by one keyed hash, and work with time to spare waits instead. | current |
 | [A stall is no overload](a-stall-is-no-overload.md) | A level begins and falls by how the bottleneck's speed compares with its recent best. | current |
-| [One window, one queue, one cut](one-window-one-queue-one-cut.md) | Calls would wait in order behind a window for each member, and only an excess that a node has seen would make the leader cut trades. | a trial, kept as a patch |
+| [One window, one queue, one cut](one-window-one-queue-one-cut.md) | Calls would wait in order behind a window for each member, and only an excess that a node has seen would make the leader cut trades. What was not landed is in [a patch](one-window-one-queue-one-cut.patch). | a trial, kept as a patch |
 
 ### Governance, keys and hostile members
 
@@ -218,7 +218,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [What the demo shows](what-the-demo-shows.md) | The demo takes its evidence of privacy from the nodes' disks, and not from their APIs. | current |
 | [One stream for all parties](one-stream-for-all-parties.md) | One stream serves all of a node's parties, and reads only those that the core has touched. | current |
 | [An API on several threads](an-api-on-several-threads.md) | A busy node shares its calls' work among several threads, and writes to each client once a turn. | partly replaced by [calls in batches](calls-in-batches.md) |
-| [Calls in batches](calls-in-batches.md) | An exchange keeps its orders in one table, and polls them together over one snapshot. | current |
+| [Calls in batches](calls-in-batches.md) | An exchange keeps its orders in one table, and polls them together over one snapshot. What was not landed is in [a patch](calls-in-batches-nap.patch). | current |
 | [Two roles in one notice](two-roles-in-one-notice.md) | A coordinator that is also a side logs one notice if its two calls arrive together. | current |
 | [Importing positions](importing-positions.md) | Opening positions are imported from a file through the public API, with the consent of their holders. | current |
 | [Rows are counted](rows-are-counted.md) | A CSV file with a cell of several lines is read only if its user gives the number of rows. | current |
