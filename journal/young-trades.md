@@ -3,6 +3,10 @@
 **Until anything else is said of it, a plain instruction has one row and one timer, and is not assessed. It is another encoding of the ordinary rows, so votes, reads and the scheduler keep their one logic.**
 **It misses its aim by far: the counterparty's node got about 5% cheaper, where the aim was half.** That is no more than runs differ by.
 
+**It has been taken out again,** by `8f93ee6c`. The replay without youth found a second difference in the full tests, in the seeds 10500000004, 10500000029 and 70000000030, each with an upgrade or a disaster.
+There a young node lacked a row that the other had. [A likely fix](young-trades-order.patch) keeps the order of contributions and a coordination that grow up, and has not been run.
+To bring it back, revert `9cfd44d8` and `8f93ee6c`, apply that patch, and run all seeds. The rest of this entry describes `a7b686e2`.
+
 ## The problem
 
 [On separate machines](where-the-time-goes.md) the counterparty's decider took 71 µs for each commit, and was the only full thread. A profile of that node at `bbe22ff3` had no single hot rule.

@@ -240,7 +240,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7200: a request to cancel outlasted its lost withdrawal](7200-a-request-to-cancel-outlasted-its-lost-withdrawal.md)
 - [7201: an attempt that met a frozen side was called contended](7201-an-attempt-that-met-a-frozen-side-was-called-contended.md)
 
-## Resuming a lost log (69)
+## Resuming a lost log (70)
 
 - [106: `resume-log` lost commits from before the offset that it named](106-resume-log-names-the-wrong-offset.md)
 - [107: `resume-log` passed over the archive](107-resume-log-passes-over-the-archive.md)
@@ -311,6 +311,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4496: resume-log on a new store strands a member on a new disk](4496-resume-log-on-a-new-store-strands-a-member-on-a-new-disk.md)
 - [4497: resume-log on a new store and an old disk strands all members](4497-resume-log-on-a-new-store-and-an-old-disk-strands-all-members.md)
 - [6200: a count of resumptions came again](6200-a-count-of-resumptions-came-again.md)
+- [8202: a governor's copy displaced a member's change](8202-a-governors-copy-displaced-a-members-change.md)
 
 ## Sequencers' old disks and snapshots (55)
 
@@ -899,7 +900,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7700: a leader that often freezes keeps the lead](7700-a-leader-that-often-freezes-keeps-the-lead.md)
 - [7701: a follower that catches up holds up commits](7701-a-follower-that-catches-up-holds-up-commits.md)
 
-## Calls, reads and the operator's tools (80)
+## Calls, reads and the operator's tools (81)
 
 - [101: a head was taken for a commit](101-a-head-taken-for-a-commit.md)
 - [118: new folders were synced without their parent](118-folders-synced-without-their-parent.md)
@@ -981,3 +982,4 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [5003: a flood of calls starved streams, reads and cancellations](5003-a-flood-of-calls-starved-streams-and-reads.md)
 - [5088: after a stall, the node hung up on a client whose calls have deadlines](5088-a-stall-made-the-node-hang-up-on-a-client-with-deadlines.md)
 - [7403: a read got an earlier offset than it asked for](7403-a-read-got-an-earlier-offset-than-it-asked-for.md)
+- [8200: an opened account was unknown at a busy twin](8200-an-opened-account-was-unknown-at-a-busy-twin.md)
