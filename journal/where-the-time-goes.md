@@ -86,3 +86,67 @@ At 6,000 a second, the leader's site was cut off for 25 s, with a twin of the co
 The median of each second was back at 142 ms a second later. 31,253 of 117,743 fundable trades in the 40 s from the cut never committed, and we did not separate those that needed the site.
 
 **The return cost more than the loss.** For the three seconds after the site came back, the medians were 1.7 s, infinite and 384 ms, and 14 s later one was 882 ms.
+
+## After fronts, the bookkeeper and the table of calls
+
+The question was what is full once the decider and the leader have less to do. The layout was the same, on other machines, with a new ledger.
+The build was `a7b686e2` without link-time optimisation. It had [young trades](young-trades.md), which were then taken out. Each row is one run of 40 s, which added 2 million contracts, so these lack the 50 million.
+Every guarantee held in each. The canaries of the first were audited on 16 machines, with no leak, and the audit of the 17th did not finish in the 70 s that we gave it.
+
+| counterparty | goodput | wait | the limit | until the verdict | to the first party | to the last | what the machines did | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8,000/s | 7,728 | 155, 946 | 77 | 100, 708 | 39, 70 | 15, 116 | They waited. Each was idle for 55% or more, and the deciders were 27 and 31% busy | A fault: the leader's link was 472 ms late in the second second, when 97% of the slowest were due |
+| 12,000/s | 11,731 | 255, 759 | 77 | 153, 322 | 43, 68 | 29, 523 | The slower twin's decider was 52% busy, and 84% at the tops. No fundable trade was refused | A slower machine: 70% were last at the counterparty, one of whose twins lost 15% to its host |
+| **20,000/s** | **11,264** | 743, infinite | 77 | 261, 1,203 | 49, 176 | 41, 449 | **They waited, and refused 38%.** The deciders were 50 and 56% busy, and no thread was full | Waiting for others: all were last at the counterparty, and 80% were due in one second |
+
+**The run at 8,000 is worse than before, by its p99.** In its last 20 s each second's p99 was 122 to 219 ms, at up to 12,100 a second. One run cannot say whether the machines or fronts made its first seconds slow.
+
+These are the machines at 20,000 a second.
+
+| machine | runs | user, % | kernel, % | stolen, % | idle, % | threads waiting for a processor | disk busy, % | MB/s out | thousand segments/s | busiest threads, mean (and most) % of a core |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a-part1 | ccp | 37 | 10 | 12 | 40 | 1.9 | 5 | 33 | 38 | ccp `decider` 50 (74), ccp `bookkeeper` 20 (33), ccp `harbourline` 19 (35) |
+| a-part2 | p001 | 9 | 6 | 21 | 64 | 0.2 | 4 | 7 | 9 | p001 `decider` 16 (27), p001 `bookkeeper` 14 (25), the tunnel 10 (16) |
+| a-part3 | other participants | 17 | 11 | 2 | 67 | 1.2 | 14 | 9 | 40 | the tunnel 34 (41), p004 `harbourline` 28 (40), p018 `harbourline` 7 (10) |
+| a-seq1 | sequencer | 9 | 14 | 8 | 65 | 0.4 | 12 | 76 | 106 | the tunnel 45 (54), sequencer-0 `harbourline` 34 (40), mediator-0 `harbourline` 24 (38) |
+| a-seq2 | sequencer (leader) | 9 | 18 | 27 | 44 | 0.9 | 20 | 90 | 106 | the tunnel 44 (57), sequencer-3 `harbourline` 43 (56), sequencer-3 `intake` 18 (24) |
+| b-part1 | ccp | 38 | 9 | 7 | 46 | 1.6 | 4 | 18 | 22 | ccp-1 `decider` 56 (84), ccp-1 `bookkeeper` 25 (42), the tunnel 18 (26) |
+| b-part2 | p001 | 8 | 3 | 2 | 87 | 0.0 | 2 | 7 | 9 | p001-1 `harbourline` 18 (50), p001-1 `bookkeeper` 8 (19), the tunnel 7 (13) |
+| b-part3 | other participants | 20 | 14 | 8 | 57 | 1.8 | 19 | 8 | 45 | the tunnel 40 (50), p005 `harbourline` 18 (24), p009 `harbourline` 10 (14) |
+| b-seq1 | sequencer | 7 | 13 | 6 | 74 | 0.2 | 12 | 49 | 73 | the tunnel 40 (54), sequencer-1 `harbourline` 29 (40), mediator-1 `harbourline` 11 (17) |
+| b-seq2 | sequencer | 4 | 10 | 2 | 82 | 0.1 | 10 | 9 | 37 | the tunnel 37 (46), sequencer-4 `harbourline` 26 (36), `kworker` 9 (14) |
+| c-part1 | other participants | 18 | 14 | 15 | 51 | 2.4 | 22 | 7 | 42 | the tunnel 36 (43), p114 `harbourline` 12 (15), p011 `harbourline` 10 (13) |
+| c-part2 | other participants | 17 | 12 | 3 | 66 | 1.2 | 14 | 9 | 48 | the tunnel 36 (42), p006 `harbourline` 13 (18), p008 `harbourline` 10 (13) |
+| c-part3 | other participants | 20 | 15 | 21 | 43 | 5.5 | 28 | 8 | 42 | the tunnel 35 (44), p007 `harbourline` 12 (18), p017 `harbourline` 9 (13) |
+| c-seq1 | sequencer | 11 | 17 | 1 | 73 | 0.2 | 10 | 50 | 99 | the tunnel 50 (61), sequencer-2 `harbourline` 28 (41), mediator-2 `harbourline` 12 (36) |
+| c-seq2 | sequencer | 10 | 17 | 8 | 67 | 0.3 | 12 | 43 | 85 | the tunnel 47 (60), sequencer-5 `harbourline` 29 (36), sequencer-5 `intake` 13 (17) |
+| driver1 | driver | 7 | 4 | 0 | 87 | 0.1 | 0 | 6 | 14 | driver `tokio-rt-worker` 10 (27), driver `tokio-rt-worker` 10 (26), driver `tokio-rt-worker` 10 (26) |
+| driver2 | driver | 5 | 8 | 2 | 81 | 0.1 | 0 | 2 | 35 | the tunnel 25 (33), driver `tokio-rt-worker` 9 (15), driver `tokio-rt-worker` 8 (14) |
+| driver3 | driver | 7 | 11 | 7 | 69 | 0.3 | 0 | 4 | 46 | the tunnel 31 (41), driver `tokio-rt-worker` 13 (22), driver `tokio-rt-worker` 13 (20) |
+| store1 | objects | 6 | 18 | 14 | 62 | 0.5 | 12 | 16 | 24 | the tunnel 17 (22), objects-0 `tokio-rt-worker` 8 (12), objects-0 `tokio-rt-worker` 8 (12) |
+| store2 | objects | 4 | 12 | 1 | 85 | 0.2 | 6 | 40 | 42 | the tunnel 12 (24), objects-1 `tokio-rt-worker` 4 (8), objects-1 `tokio-rt-worker` 4 (8) |
+
+CPU, µs for each trade offered: other participants 481, ccp 326, sequencer 198, driver 130, p001 75, objects 43, mediator 28.
+
+## What stands in the way now
+
+1. **Overload control.** Offered 20,000 a second, the ledger commits 12,400, although it committed all of 18,000 at the tops of the run before. The deciders idle for nearly half of the time. [Its replacement](one-window-one-queue-one-cut.md) is still a trial.
+2. **The decider,** at 40 to 45 µs a commit where it had 71. That is full near 23,000 a second, and the swing reaches 30,000.
+3. **The slower twin.** A trade is readable only once the twin that a client follows has it, and that phase had the longest tail at 12,000 a second.
+4. **The lead moves to no purpose.** It moved at least twice in five minutes, for links that were late while machines lost time to their hosts.
+
+The leader's machine is no longer next. It handles 106,000 segments a second where it had 179,000, and its tunnel is 44% busy where it was 71%.
+
+## On one machine
+
+Three alternate runs on 32 cores, without link-time optimisation, with four sequencers, 150 participants and 2 million contracts. Every guarantee held in each.
+
+| load | `1d234e7d` | `a7b686e2` |
+| --- | --- | --- |
+| the peak, 12 s: p99, ms | 42, 35, 31 | 35, 36, 36 |
+| its CPU a trade, ms | 3.18, 3.14, 3.14 | 3.28, 3.26, 3.29 |
+| counterparty, 12,000/s for 20 s: goodput | 6,696, 5,857, 5,931 | 11,704, 11,788, 11,747 |
+| its p99, ms | infinite in each, with 20 to 28% refused | 185, 419, 446, with none refused |
+| its deliveries' p99, ms | infinite | 293, 720, 782 |
+
+The peak costs 4% more CPU than in format 6, and we have not found why.

@@ -4,7 +4,7 @@
 **It misses its aim by far: the counterparty's node got about 5% cheaper, where the aim was half.** That is no more than runs differ by.
 
 **It has been taken out again,** by `8f93ee6c`. The replay without youth found a second difference in the full tests, in the seeds 10500000004, 10500000029 and 70000000030, each with an upgrade or a disaster.
-There a young node lacked a row that the other had. [A likely fix](young-trades-order.patch) keeps the order of contributions and a coordination that grow up, and has not been run.
+There a young node lacked a row that the other had. [A likely fix](young-trades-order.patch) keeps the order of contributions and a coordination that grow up. With it the first two pass, and the third has not been run.
 To bring it back, revert `9cfd44d8` and `8f93ee6c`, apply that patch, and run all seeds. The rest of this entry describes `a7b686e2`.
 
 ## The problem
