@@ -155,7 +155,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Reconciling from the disk](reconciling-from-the-disk.md) | Owner and issuer compare digests that are made from the stored rows, off the core's thread, and remembered by range. | current |
 | [One thread for a quiet participant](one-thread-for-a-participant.md) | Link, core and API share one thread while a node is quiet, and spread over three under load, with no setting. | current |
 | [The participant's pipeline](the-participants-pipeline.md) | Other threads open and prefetch ahead of a busy core, and assemble after it, while the core still decides on encoded rows. | partly replaced by [speculation](speculation-in-the-participant.md) |
-| [Offers on helpers](offers-on-helpers.md) | Helpers file, pair and review offers on drafts, with foreseen numbers, and leave the shared counts to the core. | taken out |
+| [Offers on helpers](offers-on-helpers.md) | Helpers file, pair and review offers on drafts, with foreseen numbers, and leave the shared counts to the core. | current |
 | [Speculation in the participant](speculation-in-the-participant.md) | Helpers run the rules of single trades on drafts, and the core validates and adopts those in order. | current |
 | [Filters for a store that ages](filters-for-a-store-that-ages.md) | The merger builds a filter in memory for each large run that is often asked in vain, within a budget. | current |
 | [Young trades](young-trades.md) | Until it is alleged, a plain instruction has one row and one timer, and is not assessed. Votes and reads use the ordinary rules. | taken out, with [a fix to try](young-trades-order.patch) |

@@ -15,9 +15,6 @@
 **The roofline.** Of all that, the serial part is only what two different offers share. That is a party's two counts, a member's allowance, and the funds: a few additions, under 1 µs.
 The rest concerns one pair. With today's drafts, the floor is the copying of their rows, which is about 35 for a pair where an instructed trade has about 12 (estimated from the code).
 
-**It has been taken out again,** and the rest of this entry describes `f7d471a1`. With it, the seeds 78000000003, 78000000018, 78000000033 and 78000000059 left an offer's instruction showing a freeze after its account had been opened.
-An earlier build without it passed all 60 of those seeds. The cause was not traced, and its gain was never measured.
-
 ## The design
 
 Helpers run the same rules on drafts, as they do for instructions. Three rows would have made every draft conflict with the one before it.

@@ -1,5 +1,8 @@
 //! What participants tell each other, and themselves, about offers.
 
+use std::hash::BuildHasher;
+
+use commit::codec::decode;
 use ledger::{Amendment, Controls, Offer, Offset, Party, TradeKey};
 use seal::Release;
 use serde::{Deserialize, Serialize};
@@ -7,8 +10,8 @@ use store::{Read, StoreError};
 
 pub use crate::state::schema::OfferChange;
 use crate::state::schema::{
-    Advice, Census, Disclosure, Missed, OFFER_ALLOWANCES, OfferFate, OfferId, OfferKey, OfferName,
-    OfferRecord,
+    Advice, Census, Disclosure, Missed, OFFER_ALLOWANCES, OfferAllowance, OfferFate, OfferId,
+    OfferKey, OfferName, OfferRecord,
 };
 use crate::{Context, Notice};
 
@@ -52,6 +55,21 @@ pub enum OfferNotice {
 }
 
 impl OfferNotice {
+    /// What it has in common with the other messages of its trade, if it is of a kind that every trade brings. The
+    /// receiver's node knows the trade only by its terms until it has paired the two offers.
+    pub(crate) fn hash_of_trade(&self, hasher: &impl BuildHasher) -> Option<u64> {
+        let terms = match self {
+            Self::MadeWithNote { offer, id, .. } if offer.terms.delivers() => {
+                return Some(hasher.hash_one(id.trade_key(&offer.terms, 1)));
+            }
+            Self::MadeWithNote { offer, .. } => &offer.terms,
+            Self::Advice { advice, .. } => &advice.terms,
+            _ => return None,
+        };
+        let quantity = terms.quantity.get();
+        Some(hasher.hash_one((terms.deliverer(), terms.receiver(), &terms.instrument, quantity)))
+    }
+
     pub(crate) fn has_particulars(&self) -> bool {
         match self {
             Self::Made { offer: Offer { terms, .. }, .. }
@@ -136,7 +154,10 @@ pub(crate) fn asks(
     let terms = &record.offer.terms;
     match context.directory.host(&terms.counterparty) {
         Ok(host) if !terms.delivers() => {
-            Ok(OFFER_ALLOWANCES.get(db, &host)?.is_some_and(|it| now <= it.dropped_until))
+            // The rest of that row changes with each of the member's offers, which must not void a helper's work.
+            let dropped_until =
+                |row: &[u8]| Some(decode::<OfferAllowance>(row).ok()?.dropped_until.0.into());
+            OFFER_ALLOWANCES.has_at_least(db, &host, dropped_until, now.0.into())
         }
         _ => Ok(false),
     }

@@ -11,6 +11,7 @@ use harbourline_simulator::stage::{
 use ledger::InstructionState::{Expired, Settled};
 use ledger::{Amendment, Amount, Controls, Coordination, Instruction, Offset, Priority, Term};
 use participant::{FollowUps, LookAhead, Participant, PendingCommand, SubmitCommand, Unbooked};
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use seal::{Change, Subject};
@@ -50,6 +51,34 @@ fn a_core_that_races_its_helpers_stores_the_rows_of_one_that_works_alone() {
     assert_eq!(stage.balance("b", "EUR", "mint"), 450);
 
     assert_helpers_change_nothing(&stage, 3);
+}
+
+/// Some pairs are twins, and some offers never match. The bonds come late, so that some deliveries wait.
+#[test]
+fn helpers_file_and_pair_offers_whichever_side_comes_first() {
+    for seed in 0..3 {
+        let (mut stage, mut rng) = (Stage::default(), ChaCha8Rng::seed_from_u64(seed));
+        stage.fund("a", "10000 EUR");
+        stage.fund("c", "10000 EUR");
+        for round in 0..12 {
+            if round % 4 == 1 {
+                stage.fund("b", "900 BOND");
+            }
+            let mut offers = Vec::new();
+            for number in 0..10 {
+                let (buyer, quantity) = (["a", "c"][number % 2], rng.random_range(1..30));
+                let sale = format!("b delivers {buyer} {quantity} BOND for 10 EUR");
+                let purchase = format!("{buyer} receives b {quantity} BOND for 10 EUR");
+                let made = [sale, purchase].map(|it| offer(&format!("o{round}-{number}"), &it));
+                offers.extend(made.into_iter().filter(|_| rng.random_ratio(19, 20)));
+            }
+            offers.shuffle(&mut rng);
+            stage.make_offers(offers);
+            stage.pass_to(stage.now().plus(2 * PERIOD));
+        }
+        assert!(stage.balance("b", "EUR", "mint") > 900, "seed {seed}");
+        assert_helpers_change_nothing(&stage, 2);
+    }
 }
 
 /// Few ids and little money make the calls meet each other, the timers and the commits in every order.

@@ -9,9 +9,10 @@ use store::StoreError;
 
 use crate::core::Step;
 use crate::core::memory::Instructions;
+use crate::core::offer::tallies::Tallies;
 use crate::core::trade::bookkeeper::Entry;
 use crate::state::schema::{
-    Expiry, InstructionKey, InstructionRecord, Rank, Resource, Shortfall, WaitKey,
+    Expiry, InstructionKey, InstructionRecord, OfferKey, Rank, Resource, Shortfall, WaitKey,
 };
 
 pub enum Consequence {
@@ -29,6 +30,7 @@ pub enum Consequence {
         now: Offset,
     },
     Attempted(InstructionKey),
+    AdviceOwed(OfferKey, Offset),
     Decided {
         case: InstructionKey,
         /// If it allows netting, this is when it was filed.
@@ -44,6 +46,7 @@ pub struct Postponed {
     pub(super) consequences: Vec<Consequence>,
     /// These go straight to the bookkeeper.
     pub(super) changes: Vec<(Party, InstructionChange)>,
+    pub(super) tallies: Tallies,
     for_netting: Vec<(InstructionKey, InstructionRecord, bool, Offset)>,
 }
 
@@ -112,6 +115,7 @@ impl Step<'_> {
             Consequence::Released { case, lack, rank, now } => {
                 scheduler.waitlists.on_release(case, lack, *rank, *now)
             }
+            Consequence::AdviceOwed(key, now) => self.offers.outbox.push(key, *now),
             Consequence::Attempted(case) => scheduler.waitlists.on_attempt(case),
             Consequence::Decided { case, netting_since, requested_at, now } => {
                 scheduler.waitlists.on_outcome(case, *netting_since, *requested_at, *now)

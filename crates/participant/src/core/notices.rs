@@ -1,6 +1,8 @@
 //! Files the instructions that come through the log. A member speaks only for the parties that
 //! it hosts.
 
+use std::hash::BuildHasher;
+
 use base::Bound;
 use base::version::Feature;
 use ledger::{Controls, Term, TradeKey};
@@ -35,9 +37,10 @@ impl OpenedNotices {
         Self(notices)
     }
 
-    /// The trade that they are about, if they are of a kind that every trade may bring.
-    pub fn trade(&self) -> Option<&TradeKey> {
-        Some(match self.0.first()? {
+    /// A hash of the trade that they are about, if they are of a kind that every trade may bring.
+    pub fn hash_of_trade(&self, hasher: &impl BuildHasher) -> Option<u64> {
+        let key: &TradeKey = match self.0.first()? {
+            Notice::Offer(notice) => return notice.hash_of_trade(hasher),
             Notice::Instruction { instruction, .. }
             | Notice::ControlledInstruction { instruction, .. }
             | Notice::CoordinatedInstruction { instruction, .. } => &instruction.key,
@@ -48,7 +51,8 @@ impl OpenedNotices {
             Notice::Turn { key, .. } => key,
             Notice::Side(record) if matches!(record.state, SideState::Open(_)) => &record.key,
             _ => return None,
-        })
+        };
+        Some(hasher.hash_one(key))
     }
 }
 

@@ -7,5 +7,7 @@ pub(crate) mod advices;
 mod change_records;
 mod dates;
 pub(crate) mod life_cycle;
+pub(crate) mod numbering;
 pub(crate) mod outbox;
 pub(crate) mod parts;
+pub(crate) mod tallies;

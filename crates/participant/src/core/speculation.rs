@@ -14,7 +14,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::{InstructionChange, Outcome, Party};
+use ledger::{InstructionChange, Offset, Outcome, Party};
 use store::{Draft, Read, StoreError, Transaction, prefetch};
 
 use crate::core::consequence::Postponed;
@@ -63,12 +63,19 @@ pub struct Speculation {
     touched: Vec<Topic>,
     outcomes: Vec<(Outcome, Duration)>,
     changed_instructions: BTreeSet<InstructionKey>,
+    /// How their offers follow those instructions. It is apart, since the core has more to do in between.
+    review: Option<Box<Self>>,
 }
 
 impl Speculation {
     /// The changes that it has made to instructions, and the topics that it has touched.
     pub fn tidings(&self) -> (&[(Party, InstructionChange)], &[Topic]) {
         (&self.postponed.changes, &self.touched)
+    }
+
+    /// The draft over which the trade's next delivery is laid.
+    pub fn last_draft(&self) -> &Arc<Draft> {
+        self.review.as_ref().map_or(&self.draft, |it| &it.draft)
     }
 
     /// Fetches what adopting it will read, but for the contents of its draft.
@@ -157,25 +164,64 @@ impl<'a> Step<'a> {
             touched,
             outcomes,
             changed_instructions,
+            review: None,
         })
+    }
+
+    /// Adds the review of offers that follows its delivery, if there is any. No other draft of the batch may have that `number`.
+    pub(crate) fn speculate_on_review(
+        &mut self,
+        context: &Context,
+        (number, now): (u32, Offset),
+        done: &mut Speculation,
+    ) {
+        if !done.changed_instructions.is_empty() {
+            let review = self.speculate(context, (number, Some(done.draft.clone())), |step| {
+                step.changed_instructions.clone_from(&done.changed_instructions);
+                step.review_offers(now).map(|()| Conclusion::Filed)
+            });
+            done.review = review.map(Box::new);
+        }
     }
 
     /// Takes over what a helper has done for the delivery that is being read. If it returns `None`, the caller
     /// must do that work.
     pub(crate) fn adopt(&mut self) -> Result<Option<&'a Conclusion>, StoreError> {
-        let Some((done, ahead)) = self.speculation.take().zip(self.ahead) else { return Ok(None) };
-        if !(self.last_theft.is_none()
-            && self.context.decides_as(&ahead.context)
-            && self.db.adopt(&done.draft))
-        {
+        let Some(done) = self.speculation.take() else { return Ok(None) };
+        if !self.take_over(done)? {
             return Ok(None);
         }
-        self.make_up_for(&done.postponed)?;
         self.book(Entry::Adopted(done.index as usize))?;
-        self.effects.outcomes.extend_from_slice(&done.outcomes);
         self.changed_instructions.extend(done.changed_instructions.iter().cloned());
         self.effects.adopted += 1;
         Ok(Some(&done.conclusion))
+    }
+
+    /// Once the delivery has been read. It leaves to [`Self::review_offers`] what it cannot take over.
+    pub(crate) fn adopt_review(&mut self, done: &Speculation) -> Result<(), StoreError> {
+        if let Some(review) = &done.review
+            && self.changed_instructions == done.changed_instructions
+            && self.take_over(review)?
+        {
+            self.changed_instructions.clear();
+            let (changes, touched) = review.tidings();
+            self.effects.touched.extend_from_slice(touched);
+            changes.iter().try_for_each(|(party, change)| self.add_change(party, change))?;
+        }
+        Ok(())
+    }
+
+    /// All but its tidings. Returns false, and changes nothing, if the work would now go otherwise.
+    fn take_over(&mut self, done: &Speculation) -> Result<bool, StoreError> {
+        let is_alike = self.ahead.is_some_and(|it| self.context.decides_as(&it.context));
+        let Some(counted) = done.postponed.tallies.count(&self.db)? else { return Ok(false) };
+        if !(self.last_theft.is_none() && is_alike && self.db.adopt(&done.draft)) {
+            return Ok(false);
+        }
+        self.write_tallies(&done.postponed.tallies, counted)?;
+        self.make_up_for(&done.postponed)?;
+        self.effects.outcomes.extend_from_slice(&done.outcomes);
+        Ok(true)
     }
 }
 

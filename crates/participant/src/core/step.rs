@@ -113,8 +113,10 @@ impl Step<'_> {
         self.opened = None;
         let Some(ahead) = self.ahead else { return self.read(delivery, governance) };
         (self.opened, self.speculation) = ahead.take(index, self.context);
+        let done = self.speculation;
         self.read(delivery, governance)?;
         self.speculation = None;
+        done.filter(|_| self.gap.is_none()).map_or(Ok(()), |done| self.adopt_review(done))?;
         ahead.give_back(index, self.opened.take());
         Ok(())
     }

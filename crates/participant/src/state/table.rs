@@ -67,6 +67,11 @@ impl<K: Key, V: Row> Table<K, V> {
         self.with_key(key, |key| with_encoded(value, |value| transaction.put(key, value)));
     }
 
+    /// As [`Self::put`], for a value that has been encoded on another thread.
+    pub fn put_encoded(&self, transaction: &mut Transaction, key: &K, value: &[u8]) {
+        self.with_key(key, |key| transaction.put(key, value));
+    }
+
     /// See [`Transaction::insert`].
     pub fn insert(&self, transaction: &mut Transaction, key: &K, value: &V) {
         self.with_key(key, |key| with_encoded(value, |value| transaction.insert(key, value)));

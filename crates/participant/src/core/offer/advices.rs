@@ -10,24 +10,20 @@
 
 use std::time::Duration;
 
-use base::Bound;
 use ledger::{Offer, OfferTerms, Offset, Party};
 use store::StoreError;
 
 use crate::core::Step;
 use crate::core::offer::life_cycle::timer;
+use crate::core::offer::tallies::Usage;
 use crate::state::book::{Book, BookEntry, MatchingField};
 use crate::state::schema::{
     ALLEGED_OFFER_SERIALS, ALLEGED_OFFERS, Advice, AllegedOffer, Disclosure, INSTRUCTION_RECORDS,
-    InstructionKey, OFFER_ALLOWANCES, OFFER_LINKS, OPEN_OFFERS, OfferAllowance, OfferKey,
-    OfferRecord, Pairing, TRADES, Timer,
+    InstructionKey, OFFER_LINKS, OPEN_OFFERS, OfferKey, OfferRecord, Pairing, TRADES, Timer,
 };
 
-const MAX_KEPT: Bound = Bound::allowance(16_384, 1);
-const MAX_UNANSWERED_A_DAY: Bound = Bound::allowance(65_536, 4);
 /// More than one, so that the number under way grows for as long as they match.
 const TWINS_PER_MATCH: usize = 2;
-const DAY: Duration = Duration::from_secs(24 * 3600);
 /// The least pause before an unmatched offer is alleged again: if it asks after a dropped one, and if not.
 const ALLEGE_AGAIN_AFTER: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
 
@@ -62,7 +58,12 @@ impl Step<'_> {
             return case.map_or(Ok(()), |case| self.hear_counterparty(&case, advice, now));
         }
         if terms.delivers() && self.pair_with_own(advice, now)? {
-            return earlier.map_or(Ok(()), |key| self.remove_alleged_offer(&key, now).map(drop));
+            return match earlier {
+                Some(key) => self.remove_alleged_offer(&key, now).map(drop),
+                // So the numbers do not depend on which of the two came first, and can be foreseen.
+                None if self.context.is_live() => self.next_offer_key(&name.0).map(drop),
+                None => Ok(()),
+            };
         }
         if asks
             && !terms.delivers()
@@ -256,19 +257,9 @@ impl Step<'_> {
         more: u32,
         now: Offset,
     ) -> Result<bool, StoreError> {
-        let mut has_room = false;
-        let is_own = self.context.hosts(&advice.terms.party);
-        self.update_allowance(&advice.terms.party, |it| {
-            let (day, filed) = unanswered_today(it, now);
-            has_room = is_own
-                || it.kept + more <= MAX_KEPT.get() as u32
-                    && filed < MAX_UNANSWERED_A_DAY.get() as u32;
-            match has_room {
-                true => (it.kept, it.unanswered) = (it.kept + more, (day, filed.saturating_add(1))),
-                false => it.dropped_until = it.dropped_until.max(advice.settle_by()),
-            }
-        })?;
-        Ok(has_room)
+        let (party, settle_by) = (&advice.terms.party, advice.settle_by());
+        let is_own = self.context.hosts(party);
+        self.use_allowance(party, Usage::Filed { more, is_own, settle_by, now })
     }
 
     pub(crate) fn keep_alleged_offer(
@@ -328,15 +319,13 @@ impl Step<'_> {
         OPEN_OFFERS.delete(&mut self.db, key);
         ALLEGED_OFFER_SERIALS.delete(&mut self.db, &(terms.party, terms.counterparty, advice.id));
         self.clear_expiry(&timer(advice.settle_by(), &key.0, Timer::AllegedOffer(key.1)));
-        self.update_allowance(&advice.terms.party, |it| it.kept -= 1)?;
+        self.use_allowance(&advice.terms.party, Usage::Removed)?;
         self.publish_offer(advice.status(key.1, now, true))?;
         Ok(advice)
     }
 
     pub(super) fn count_match(&mut self, counterparty: &Party) -> Result<(), StoreError> {
-        self.update_allowance(counterparty, |it| {
-            it.unanswered.1 = it.unanswered.1.saturating_sub(1)
-        })
+        self.use_allowance(counterparty, Usage::Matched).map(drop)
     }
 
     /// The offer's pairing has come to nothing. Returns whether the counterparty's allowance covers that.
@@ -346,25 +335,8 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<bool, StoreError> {
         // One that was bound has been counted as a match.
-        let (cost, mut is_covered) = (1 + u32::from(record.is_bound()), false);
-        self.update_allowance(&record.offer.terms.counterparty, |it| {
-            let (day, filed) = unanswered_today(it, now);
-            it.unanswered = (day, filed.saturating_add(cost));
-            is_covered = it.unanswered.1 <= MAX_UNANSWERED_A_DAY.get() as u32;
-        })?;
-        Ok(is_covered)
-    }
-
-    fn update_allowance(
-        &mut self,
-        party: &Party,
-        change: impl FnOnce(&mut OfferAllowance),
-    ) -> Result<(), StoreError> {
-        let Ok(member) = self.context.directory.host(party) else { return Ok(()) };
-        let mut allowance = OFFER_ALLOWANCES.get(&self.db, &member)?.unwrap_or_default();
-        change(&mut allowance);
-        OFFER_ALLOWANCES.put(&mut self.db, &member, &allowance);
-        Ok(())
+        let cost = 1 + u32::from(record.is_bound());
+        self.use_allowance(&record.offer.terms.counterparty, Usage::Fruitless { cost, now })
     }
 
     fn alleged_offer(&self, key: &OfferKey) -> Result<AllegedOffer, StoreError> {
@@ -382,9 +354,4 @@ impl Step<'_> {
         let legs = terms.legs(0, terms.quantity.get());
         legs.iter().flatten().all(|leg| self.context.directory.confirmers(leg).is_ok())
     }
-}
-
-fn unanswered_today(allowance: &OfferAllowance, now: Offset) -> (u64, u32) {
-    let today = now.since(Offset::ZERO).as_secs() / DAY.as_secs();
-    if allowance.unanswered.0 == today { allowance.unanswered } else { (today, 0) }
 }

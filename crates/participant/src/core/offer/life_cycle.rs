@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use base::version::Feature;
 use ledger::{
-    Code, Coordination, InstructionState, Obstacle, Offer, OfferNote, OfferStatus, OfferTerms,
-    Offset, Party, SettleFrom, Term, TradeKey, Until,
+    Code, Coordination, InstructionState, Obstacle, Offer, OfferNote, OfferTerms, Offset, Party,
+    SettleFrom, Term, TradeKey, Until,
 };
 use seal::Release;
 use store::{Read, StoreError};
@@ -22,6 +22,7 @@ use stream::Delivery;
 
 use crate::Topic;
 use crate::core::Step;
+use crate::core::consequence::Consequence;
 use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::state::book::{Book, BookEntry};
 use crate::state::change_log::Changeable;
@@ -29,9 +30,9 @@ use crate::state::cut_deadlines::{self, Subject};
 use crate::state::dates::Times;
 use crate::state::schema::{
     Advice, Bond, CLOSED_REFERENCES, Expiry, INSTRUCTION_RECORDS, InstructionKey,
-    InstructionRecord, MATCH_TIMES, OFFER_CHANGES, OFFER_COUNTS, OFFER_LINKS, OFFER_NOTES, OFFERS,
-    OPEN_OFFERS, OfferId, OfferKey, OfferLink, OfferName, OfferRecord, PUT_OFF_CHANGES, Pairing,
-    REFERENCES, Serial, Stance, Timer, UNTOLD_OFFERS,
+    InstructionRecord, MATCH_TIMES, OFFER_LINKS, OFFER_NOTES, OFFERS, OPEN_OFFERS, OfferId,
+    OfferKey, OfferLink, OfferName, OfferRecord, PUT_OFF_CHANGES, Pairing, REFERENCES, Stance,
+    Timer, UNTOLD_OFFERS,
 };
 
 /// An offer to receive is alleged only if it is still unmatched after this long, unless it asks after a dropped one.
@@ -497,7 +498,7 @@ impl Step<'_> {
         }
         if record.owes_advice() {
             UNTOLD_OFFERS.put(&mut self.db, key, &());
-            self.offers.outbox.push(key, now);
+            self.in_order(Consequence::AdviceOwed(key.clone(), now));
         } else if before.is_some_and(OfferRecord::owes_advice) {
             UNTOLD_OFFERS.delete(&mut self.db, key);
         }
@@ -507,24 +508,6 @@ impl Step<'_> {
             self.publish_offer(status)?;
         }
         OFFERS.put(&mut self.db, key, &record);
-        Ok(())
-    }
-
-    pub(super) fn next_offer_key(&mut self, party: &Party) -> Result<OfferKey, StoreError> {
-        let mut counts = OFFER_COUNTS.get(&self.db, party)?.unwrap_or_default();
-        counts.offers += 1;
-        OFFER_COUNTS.put(&mut self.db, party, &counts);
-        Ok((party.clone(), Serial(counts.offers)))
-    }
-
-    /// Adds a change to its party's stream.
-    pub(super) fn publish_offer(&mut self, status: OfferStatus) -> Result<(), StoreError> {
-        let party = status.terms.party.clone();
-        let mut counts = OFFER_COUNTS.get(&self.db, &party)?.unwrap_or_default();
-        OFFER_CHANGES.put(&mut self.db, &(party.clone(), counts.changes), &status);
-        counts.changes += 1;
-        OFFER_COUNTS.put(&mut self.db, &party, &counts);
-        self.effects.touched.push(Topic::Instructions(party));
         Ok(())
     }
 }

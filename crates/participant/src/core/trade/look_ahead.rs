@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 use commit::codec::decode;
 use commit::{Decision, Message, Tagged};
 use hashbrown::DefaultHashBuilder;
-use ledger::{Offset, Outcome, TradeKey};
+use ledger::{Offset, Outcome, Party};
 use parking_lot::Mutex;
 use store::{Read, StoreError, prefetch};
 use stream::{Batch, Delivery};
@@ -22,6 +22,7 @@ use stream::{Batch, Delivery};
 use crate::Context;
 use crate::core::Step;
 use crate::core::notices::OpenedNotices;
+use crate::core::offer::numbering::{self, Numbering};
 use crate::core::speculation::{Conclusion, Speculation, with_scratch_step};
 use crate::core::trade::confirm::OpenedRequest;
 use crate::core::trade::needs::{Posted, postings};
@@ -61,6 +62,7 @@ pub struct Results {
     /// A hash of the delivery's trade, once that is known. It only guides which draft is laid over which.
     trades: Vec<AtomicU32>,
     hasher: DefaultHashBuilder,
+    numbering: Numbering,
 }
 
 #[derive(Default)]
@@ -91,7 +93,9 @@ impl Task {
                 Opened::Verdict(tagged, decision, posted)
             }
             Message::Notice if !delivery.is_copied() => {
-                Opened::Notices(OpenedNotices::new(delivery, context))
+                let notices = OpenedNotices::new(delivery, context);
+                ahead.numbering.note(index, numbering::takers(&notices.0, context));
+                Opened::Notices(notices)
             }
             _ => return None,
         };
@@ -99,20 +103,22 @@ impl Task {
     }
 
     /// It returns `None` if there is nothing to speculate on.
-    fn trade(&self) -> Option<&TradeKey> {
-        match &self.opened {
+    fn hash_of_trade(&self, hasher: &impl BuildHasher) -> Option<u64> {
+        let trade = match &self.opened {
             Opened::Request(request) => match &**request {
-                OpenedRequest::Trade(it) => Some(&it.trade.key),
-                OpenedRequest::Batch(_) => None,
+                OpenedRequest::Trade(it) => &it.trade,
+                OpenedRequest::Batch(_) => return None,
             },
-            Opened::Verdict(..) => self.committed.as_ref().map(|(trade, _)| &trade.key),
-            Opened::Notices(notices) => notices.trade(),
-        }
+            Opened::Verdict(..) => &self.committed.as_ref()?.0,
+            Opened::Notices(notices) => return notices.hash_of_trade(hasher),
+        };
+        Some(hasher.hash_one(&trade.key))
     }
 
     fn work(&mut self, delivery: &Delivery, step: &mut Step) -> Result<Conclusion, StoreError> {
         if let Opened::Notices(notices) = &self.opened {
             step.file_notices(&notices.0, delivery)?;
+            step.review_offers(delivery.timestamp)?;
         } else if let Opened::Request(request) = &mut self.opened
             && let OpenedRequest::Trade(trade) = &mut **request
         {
@@ -143,6 +149,7 @@ impl LookAhead {
             slots: batch.deliveries.iter().map(|_| OnceLock::new()).collect(),
             trades: batch.deliveries.iter().map(|_| 0.into()).collect(),
             hasher: DefaultHashBuilder::default(),
+            numbering: Numbering::new(batch.deliveries.len()),
         });
         (Self { results: results.clone(), _spent: spent }, results)
     }
@@ -227,10 +234,10 @@ impl Results {
                 // One whose trade another thread is at work on gets a second chance with the next chunk.
                 for task in std::mem::take(&mut tasks) {
                     let may_wait = task.index >= first;
-                    tasks.extend(self.prepare(task, step, may_wait));
+                    tasks.extend(self.prepare(task, step, &*db, may_wait));
                 }
             }
-            tasks.into_iter().for_each(|task| _ = self.prepare(task, step, false));
+            tasks.into_iter().for_each(|task| _ = self.prepare(task, step, &*db, false));
         });
     }
 
@@ -245,8 +252,8 @@ impl Results {
 
     fn open(&self, index: usize, db: &dyn Read) -> Option<Task> {
         let task = Task::open(index, self, db);
-        match task.as_ref().and_then(Task::trade) {
-            Some(trade) => self.trades[index].store(self.hasher.hash_one(trade) as u32, Relaxed),
+        match task.as_ref().and_then(|it| it.hash_of_trade(&self.hasher)) {
+            Some(trade) => self.trades[index].store(trade as u32, Relaxed),
             None => {
                 let opened = task.map(|it| it.opened).into();
                 self.slots[index].get_or_init(|| Prepared { opened, speculation: None });
@@ -256,24 +263,52 @@ impl Results {
         task
     }
 
-    /// It gives the task back if that `may_wait`, and an earlier delivery of its trade is not ready.
-    fn prepare(&self, mut task: Task, step: &mut Step, may_wait: bool) -> Option<Task> {
+    /// For a delivery that no helper has opened. One is probably at it, so the caller does so only if it cannot wait.
+    fn takers_of(&self, index: usize, may_wait: bool) -> Option<Vec<Party>> {
+        let (delivery, context) = (&self.deliveries[index], &self.context);
+        if !matches!(decode(&delivery.common), Ok(Message::Notice)) || delivery.is_copied() {
+            return Some(Vec::new());
+        }
+        (!may_wait).then(|| numbering::takers(&OpenedNotices::new(delivery, context).0, context))
+    }
+
+    /// It gives the task back if that `may_wait`, and an earlier delivery that it depends on is not ready.
+    fn prepare(
+        &self,
+        mut task: Task,
+        step: &mut Step,
+        db: &dyn Read,
+        may_wait: bool,
+    ) -> Option<Task> {
         let (index, trade) = (task.index, self.trades[task.index].load(Relaxed));
         let before = self.trades[..index].iter().rposition(|it| it.load(Relaxed) == trade);
         let footing = match before.map(|it| self.slots[it].get()) {
             None => Some(None),
             Some(None) if may_wait => return Some(task),
             Some(Some(Prepared { speculation: Some(it), .. }))
-                if it.draft.lineage().count() < MAX_LINEAGE =>
+                if it.last_draft().lineage().count() < MAX_LINEAGE =>
             {
-                Some(Some(it.draft.clone()))
+                Some(Some(it.last_draft().clone()))
             }
             Some(_) => None,
         };
+        let numbers = match task.opened {
+            Opened::Notices(_) => {
+                self.numbering.numbers(index, db, |it| self.takers_of(it, may_wait))
+            }
+            _ => Some(Vec::new()),
+        };
+        let (Some(numbers), delivery) = (numbers, &self.deliveries[index]) else {
+            return Some(task);
+        };
         let speculation = footing.and_then(|earlier| {
-            step.speculate(&self.context, (index as u32, earlier), |it| {
-                task.work(&self.deliveries[index], it)
-            })
+            let mut done = step.speculate(&self.context, (index as u32, earlier), |it| {
+                it.tallies().expect("it is a helper's step").foreseen = numbers;
+                task.work(delivery, it)
+            })?;
+            let review = ((self.slots.len() + index) as u32, delivery.timestamp);
+            step.speculate_on_review(&self.context, review, &mut done);
+            Some(done)
         });
         self.slots[index]
             .get_or_init(|| Prepared { opened: Some(task.opened).into(), speculation });
