@@ -186,7 +186,7 @@ impl Simulation<'_> {
         let or_breach = |found: Checked<_>| found.unwrap_or_else(|breach| Some(breach.0));
         or_breach(offers::unsettled(env, nodes, &clients.desks.record))
             .or_else(|| or_breach(agreement::of_instructions(env, nodes)))
-            .or_else(|| or_breach(accounts::unsettled(env, nodes)))
+            .or_else(|| or_breach(accounts::unsettled(env, nodes, &clients.custodians.record)))
     }
 
     /// A node can get its legs only from another that still has them in its history. If it has waited

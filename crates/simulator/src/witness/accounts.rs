@@ -25,6 +25,8 @@ pub struct Record {
     freezes: Vec<Freeze>,
     /// When each party's opening of its main account, and of all holdings of what it issues, had both been taken.
     first_taken: BTreeMap<Party, Offset>,
+    /// The confirmed openings of main accounts. The first leaves no change, since the account was open already.
+    main_openings: Vec<(Party, Offset)>,
     /// The members that may learn each sub-account's name.
     owed: BTreeMap<AccountName, BTreeSet<MemberId>>,
     /// Once it has been judged, this has the timestamp of the request that committed each trade.
@@ -42,6 +44,8 @@ struct Freeze {
 struct States {
     changes: Vec<AccountChange>,
     resumptions: BTreeSet<Offset>,
+    /// Those of [`Record::main_openings`] that no disaster has come before or taken away.
+    main_openings: Vec<(Party, Offset)>,
 }
 
 impl Record {
@@ -88,6 +92,11 @@ impl Record {
             let taken = self.first_taken.entry(setting.party.clone()).or_default();
             *taken = at.max(*taken);
         }
+        if setting.state == AccountState::Open
+            && setting.scope == AccountScope::Account(setting.party.clone().into())
+        {
+            self.main_openings.push((setting.party.clone(), at));
+        }
         if setting.state == AccountState::Frozen {
             self.freezes.push(Freeze { setting, at, answered_at: env.witness.log.head().offset });
         }
@@ -112,7 +121,7 @@ impl Record {
         if env.scenario.custody_count == 0 {
             return Ok(());
         }
-        let states = States::read(env, nodes)?;
+        let states = States::read(env, nodes, self)?;
         for keeper in Keeper::all(env.scenario) {
             let (party, replicas) = (keeper.party(), replicas(env, nodes, keeper));
             let commits = commits_of(env, replicas[0], &party)?;
@@ -176,7 +185,7 @@ impl Record {
 }
 
 impl States {
-    fn read(env: &Environment, nodes: &Nodes) -> Checked<Self> {
+    fn read(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<Self> {
         let (directory, mut changes) = (&env.consortium.registry.directory, Vec::new());
         for keeper in Keeper::all(env.scenario) {
             let (party, node) = (keeper.party(), replicas(env, nodes, keeper)[0]);
@@ -188,7 +197,9 @@ impl States {
                     .is_none_or(|it| directory.issuer(it).as_ref() == Ok(&party))
             }));
         }
-        Ok(Self { changes, resumptions: env.witness.log.resumptions() })
+        let mut main_openings = record.main_openings.clone();
+        main_openings.retain(|(_, at)| env.witness.log.cut_at().is_none_or(|cut| *at <= cut));
+        Ok(Self { changes, resumptions: env.witness.log.resumptions(), main_openings })
     }
 
     fn has(&self, Freeze { at, .. }: &Freeze) -> bool {
@@ -211,12 +222,16 @@ impl States {
 
     /// As its owner had set it. One that was never opened counts as closed.
     fn own(&self, account: &Account, at: Offset) -> AccountState {
+        let is_outdated = |(party, opened_at): &(Party, Offset)| {
+            *party == account.owner && self.is_resumed(*opened_at, at)
+        };
         match self.last(account, false, at) {
             Some(it) if it.state == AccountState::Open && self.is_resumed(it.offset, at) => {
                 AccountState::Frozen
             }
             Some(it) => it.state,
             None if account.sub_account.is_some() => AccountState::Closed,
+            None if self.main_openings.iter().any(is_outdated) => AccountState::Frozen,
             None => AccountState::Open,
         }
     }

@@ -9,13 +9,13 @@ use ledger::{
 };
 use participant::InstructionQuery;
 
-use super::{States, answer, held, replicas};
+use super::{Record, States, answer, held, replicas};
 use crate::clients::Keeper;
 use crate::environment::{Checked, Environment};
 use crate::nodes::{HostileNode, Nodes};
 
 /// Describes a trade that the nodes could take further, or show wrongly.
-pub fn unsettled(env: &Environment, nodes: &Nodes) -> Checked<Option<String>> {
+pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<Option<String>> {
     let (mut trades, mut balances) = (BTreeMap::<TradeKey, Vec<_>>::new(), BTreeMap::new());
     let mut awaits_issuer = false;
     for keeper in Keeper::all(env.scenario) {
@@ -34,7 +34,7 @@ pub fn unsettled(env: &Environment, nodes: &Nodes) -> Checked<Option<String>> {
         }
     }
     trades.retain(|key, _| key.submitter != HostileNode::party() && !awaits_issuer);
-    let states = States::read(env, nodes)?;
+    let states = States::read(env, nodes, record)?;
     let found = trades.values().find_map(|sides| {
         let fault = fault_of(sides, &states, &balances)?;
         Some(format!("{fault}: {sides:?}"))
