@@ -6,6 +6,7 @@
 // It is a tool for measuring, and whatever goes wrong ends the run.
 #![allow(clippy::unwrap_used)]
 
+mod faults;
 mod mediating;
 mod members;
 mod sites;
@@ -13,14 +14,16 @@ mod traffic;
 mod usage;
 
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::Child;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use faults::Fault;
 use shell::Authority;
 use sites::Sites;
 use tokio::runtime::{Builder, Runtime};
+use tokio_util::sync::CancellationToken;
 use traffic::Traffic;
 use usage::Usage;
 
@@ -60,6 +63,10 @@ struct Options {
     /// This many of the least busy members never report a backup.
     #[arg(long, default_value_t = 0)]
     without_backups: u16,
+    /// As `SECOND:KIND:TURN:MS`, one after another. So long after the warm-up, the replica that is so many places after the leader
+    /// suffers a `stop`, `freeze` or `stutter`, or its `site` is lost, for so long. Of six, the third is the leader's neighbour.
+    #[arg(long = "fault")]
+    faults: Vec<Fault>,
     /// For the processes that it starts: a replica's number, or the count of replicas for the relays.
     #[arg(long, hide = true)]
     process: Option<u8>,
@@ -75,43 +82,49 @@ fn main() {
     let options = Options::parse();
     let sites = Sites::new(&options);
     if let Some(process) = options.process {
-        // Its parent holds the other end, so none outlives that.
-        std::thread::spawn(|| {
-            let _ = std::io::stdin().read_line(&mut String::new());
+        let stop = CancellationToken::new();
+        let stopping = stop.clone();
+        // Its parent holds the other end, so none outlives that. A line asks it to stop.
+        std::thread::spawn(move || {
+            std::io::stdin().lines().for_each(|_| stopping.cancel());
             std::process::exit(0)
         });
         return match process == options.sequencers {
             true => sites.relay(),
-            false => sites.run_replica(process, &options),
+            false => sites.run_replica(process, &options, stop),
         };
     }
     std::fs::create_dir(&options.folder).unwrap();
     let authority = Authority::generate().unwrap();
     sites.found(&authority, &options);
-    let start = |process: u8| {
-        let mut command = Command::new(std::env::current_exe().unwrap());
-        command.args(std::env::args().skip(1)).stdin(Stdio::piped());
-        command.args([format!("--process={process}"), format!("--host={}", sites.host)]);
-        command.spawn().unwrap()
-    };
-    let mut processes = Vec::from_iter((0..=options.sequencers).map(start));
+    let mut processes =
+        Vec::from_iter((0..=options.sequencers).map(|it| faults::start(it, &sites)));
     let traffic = Arc::new(Traffic::new(&options));
     let senders = members::start(&traffic, &sites, &authority, &options);
     while senders.iter().any(|it| it.liveness().is_none()) {
         std::thread::sleep(stream::TICK);
     }
     traffic.begin_at(Instant::now() + SETTLE_IN);
-    measure(&traffic, &processes, &options);
+    let pids = Vec::from_iter(processes.iter().map(Child::id));
+    std::thread::scope(|threads| {
+        threads.spawn(|| measure(&traffic, &pids, &options));
+        for fault in &options.faults {
+            sleep_until(traffic.began() + traffic.warm_up + fault.at);
+            fault.strike(&mut processes[..options.sequencers.into()], &sites);
+        }
+    });
     processes.iter_mut().for_each(|it| _ = it.kill().and_then(|()| it.wait()));
     std::fs::remove_dir_all(&options.folder).unwrap();
 }
 
-fn measure(traffic: &Traffic, processes: &[Child], options: &Options) {
-    let sleep_until =
-        |at: Instant| std::thread::sleep(at.saturating_duration_since(Instant::now()));
+fn sleep_until(at: Instant) {
+    std::thread::sleep(at.saturating_duration_since(Instant::now()));
+}
+
+fn measure(traffic: &Traffic, pids: &[u32], options: &Options) {
     let names = (0..options.sequencers).map(|it| format!("sequencer-{it}"));
     let names = names.chain(["relays", "members"].map(str::to_owned));
-    let pids = processes.iter().map(Child::id).chain([std::process::id()]);
+    let pids = pids.iter().copied().chain([std::process::id()]);
     let named = Vec::from_iter(names.zip(pids));
     let end = traffic.began() + traffic.warm_up + Duration::from_secs(options.seconds.into());
     sleep_until(traffic.began() + traffic.warm_up);

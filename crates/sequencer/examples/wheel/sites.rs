@@ -12,10 +12,13 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::{mpsc, watch};
+use tokio_util::sync::CancellationToken;
 
 use crate::{Options, runtime, traffic};
 
 pub const COUNT: u8 = 3;
+/// The file in which each new leader notes its number.
+const LEADER: &str = "leader";
 /// A timer goes off at the next whole millisecond, which is this much later on average.
 const TIMER_SLACK: Duration = Duration::from_micros(500);
 
@@ -48,6 +51,10 @@ impl Sites {
         (0..self.replica_count).map(|it| self.address(it, it % COUNT == replica % COUNT)).collect()
     }
 
+    pub fn leader(&self) -> u8 {
+        std::fs::read(self.folder.join(LEADER)).unwrap()[0]
+    }
+
     fn home(&self, replica: u8) -> PathBuf {
         self.folder.join(format!("sequencer-{replica}"))
     }
@@ -75,7 +82,7 @@ impl Sites {
         }
     }
 
-    pub fn run_replica(&self, replica: u8, options: &Options) {
+    pub fn run_replica(&self, replica: u8, options: &Options, stop: CancellationToken) {
         let home = self.home(replica);
         let config = Config {
             replica,
@@ -95,8 +102,8 @@ impl Sites {
         };
         let (report, health) = watch::channel(Health::default());
         runtime().block_on(async {
-            tokio::spawn(print_news(replica, health));
-            run(config, report, Default::default()).await.unwrap();
+            tokio::spawn(print_news(replica, health, self.folder.join(LEADER)));
+            run(config, report, stop).await.unwrap();
         });
     }
 
@@ -126,12 +133,13 @@ impl Sites {
     }
 }
 
-async fn print_news(replica: u8, mut health: watch::Receiver<Health>) {
+async fn print_news(replica: u8, mut health: watch::Receiver<Health>, leader: PathBuf) {
     let mut known = Health::default();
     while health.changed().await.is_ok() {
         let new = health.borrow().clone();
         if new.leader && !known.leader {
             println!("sequencer-{replica} leads");
+            std::fs::write(&leader, [replica]).unwrap();
         }
         for (code, what) in new.alarms.iter().filter(|it| !known.alarms.contains_key(it.0)) {
             println!("sequencer-{replica} raises {code}: {what}");

@@ -159,18 +159,18 @@ impl Traffic {
             let wait_ms = read_ms / 100.0 - self.due(trade).as_secs_f64() * 1e3;
             if is_final(trade) { wait_ms } else { f64::INFINITY }
         };
-        let mut longest = vec![0f64; self.due(self.count() - 1).as_secs() as usize + 1];
-        for trade in 0..self.count() {
-            let of_second = &mut longest[self.due(trade).as_secs() as usize];
-            *of_second = of_second.max(wait_ms(trade, Kind::Verdict));
-        }
-        println!("the longest wait of each second, with the warm-up: {longest:.0?}");
+        let percentiles = |trades: &[u32], kind| {
+            let mut waits = Vec::from_iter(trades.iter().map(|it| wait_ms(*it, kind)));
+            waits.sort_by(f64::total_cmp);
+            [0.5, 0.99, 1.0].map(|share| waits[((waits.len() - 1) as f64 * share) as usize])
+        };
+        let seconds = counted.chunk_by(|a, b| self.due(*a).as_secs() == self.due(*b).as_secs());
+        let seconds = seconds.map(|trades| percentiles(trades, Kind::Verdict));
+        let seconds = seconds.map(|[median, p99, _]| format!(" {median:.0}/{p99:.0}"));
+        println!("p50/p99 of each second:{}", String::from_iter(seconds));
         let stages = [Kind::Notice, Kind::Request, Kind::Verdict];
         for (kind, name) in stages.into_iter().zip(["notices", "the request", "the verdict"]) {
-            let mut waits = Vec::from_iter(counted.iter().map(|it| wait_ms(*it, kind)));
-            waits.sort_by(f64::total_cmp);
-            let [median, p99, longest] =
-                [0.5, 0.99, 1.0].map(|share| waits[((waits.len() - 1) as f64 * share) as usize]);
+            let [median, p99, longest] = percentiles(&counted, kind);
             println!(
                 "until all have read {name}: p50 {median:.0}, p99 {p99:.0}, max {longest:.0} ms"
             );
