@@ -1,17 +1,22 @@
 //! Disks stay bounded, and running out of room costs time but nothing else.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use client::Wait;
 use cluster::{Consortium, Retention, Role};
 use ledger::{Code, Instruction, Offset, Outcome, Problem};
 
-use crate::business::{Business, Objects, consortium};
-use crate::disks::{bytes_in, limit_files};
+use crate::business::{Business, Objects, consortium, time_in_name};
+use crate::disks::{bytes_in, files, limit_files};
 use crate::support::links::read_in_place_of;
 use crate::support::trading::{leg, party, trade};
 use crate::support::{PATIENCE, TestCluster, eventually};
 
 /// Two minutes of business at its full pace.
 const TRADES_TO_OUTGROW_THE_DISKS: usize = 6_000;
+/// For so long does the archive keep whole segments for a member that is down, and then only that member's envelopes.
+const KEPT_WHOLE_FOR: Duration = Duration::from_secs(120);
 
 fn sequencers(business: &Business) -> Vec<String> {
     business.cluster().nodes_with(Role::Sequencer).map(|node| node.name.clone()).collect()
@@ -40,7 +45,7 @@ async fn refusal(business: &Business, party: &str) -> Problem {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_sequencers_disk_stays_bounded_while_a_member_is_down_and_the_archive_serves_it_later() {
     let business = Business::open(Objects::Directory, consortium()).await;
-    business.more_commits(50).await;
+    let before_the_gift = business.more_commits(50).await;
     // It cannot be paid for, so this ends at once, and leaves bank-c an envelope that no backup covers.
     let gift = trade("bank-b", "gift", vec![leg("bank-b", "bank-c", "XS0001", 1 << 60)]);
     let giver = business.test.client("bank-b").await;
@@ -50,21 +55,30 @@ async fn a_sequencers_disk_stays_bounded_while_a_member_is_down_and_the_archive_
     drop(reader);
     let missed = business.more_commits(1).await;
 
-    let mut largest_disk = 0;
+    let (mut largest_disk, mut segments) = (0, BTreeMap::new());
+    let folder = business.objects_folder().join("archive");
     loop {
         let disks = sequencers(&business).into_iter().map(|it| business.cluster().data_dir(&it));
         largest_disk = disks.map(|disk| bytes_in(&disk)).fold(largest_disk, u64::max);
-        let archive = bytes_in(&business.objects_folder().join("archive"));
+        let later = files(&folder.join("segments")).into_iter();
+        let later = later.filter(|it| time_in_name(it) > Some(missed.0));
+        segments.extend(later.filter_map(|it| Some((it.clone(), it.metadata().ok()?.len()))));
+        // On a slow machine, this lasts for so long that some are pruned.
+        let pruned: u64 = segments.iter().filter(|(it, _)| !it.exists()).map(|it| it.1).sum();
+        let archive = pruned + bytes_in(&folder);
         if archive > 3 * largest_disk {
             break;
         }
         assert!(
             business.commits().len() < TRADES_TO_OUTGROW_THE_DISKS,
-            "a disk has held {largest_disk} bytes, and the archive holds only {archive}"
+            "a disk has held {largest_disk} bytes, and the archive has had only {archive}"
         );
         business.more_commits(1).await;
     }
-    assert!(business.pruned_through() < missed);
+    if business.pruned_through() >= missed {
+        assert!(business.more_commits(1).await > before_the_gift.plus(KEPT_WHOLE_FOR));
+        assert!(bytes_in(&folder.join("kept")) > 0);
+    }
 
     business.test.bring_up("bank-c").await;
     let at = business.more_commits(1).await;
