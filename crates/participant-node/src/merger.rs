@@ -1,10 +1,10 @@
-//! Compaction, on a thread of its own. It also syncs the store when no backup is about to.
+//! Compaction, on a thread of its own. It also syncs the store when no backup is about to, and reads its tables back.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use ledger::Offset;
-use store::{Store, StoreError};
+use store::{Patrol, Store, StoreError};
 
 use crate::shared::{Serving, Shared};
 
@@ -12,6 +12,8 @@ use crate::shared::{Serving, Shared};
 const LOOK_EVERY: Duration = Duration::from_millis(900);
 /// The most of the log that a crash makes the node read again, however rare its backups are.
 const MAX_UNSYNCED: Duration = Duration::from_secs(15);
+/// Between two rounds of reading the tables back. The first is at the start, since most damage comes with a stop.
+const PATROL_REST: Duration = Duration::from_secs(3600);
 /// Bulk writes rest for as long as each took, up to this, which leaves the disk to others in between.
 pub const MAX_REST: Duration = Duration::from_millis(50);
 
@@ -24,6 +26,7 @@ pub async fn keep_merging(serving: &Serving, shared: &Shared) -> StoreError {
 async fn merge(serving: &Serving, shared: &Shared) -> Result<Infallible, StoreError> {
     let store = &serving.store;
     let (mut looked_at, mut last_change) = (Instant::now(), Offset::ZERO);
+    let (mut patrol, mut patrol_at) = (None, Instant::now());
     loop {
         if looked_at.elapsed() >= LOOK_EVERY {
             looked_at = Instant::now();
@@ -38,6 +41,14 @@ async fn merge(serving: &Serving, shared: &Shared) -> Result<Infallible, StoreEr
             if store.is_whole() {
                 let through = if is_due || is_stored { reach } else { synced };
                 serving.flusher.note_stored(through, shared);
+            }
+            if looked_at >= patrol_at {
+                match patrol.get_or_insert_with(|| Patrol::of(store)).step(store) {
+                    Ok(true) => (patrol, patrol_at) = (None, looked_at + PATROL_REST),
+                    Err(damage @ StoreError::Damaged(_)) => return Err(damage),
+                    // What is no damage, such as a lack of descriptors, is tried again.
+                    Ok(false) | Err(_) => {}
+                }
             }
         }
         let began = Instant::now();

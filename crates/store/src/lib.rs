@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 pub use disk::{Disk, Folder, MemoryDisk, is_unreadable};
 pub use draft::Draft;
-pub use lsm::LsmStore;
+pub use lsm::{LsmStore, Patrol};
 pub use memory::MemoryStore;
 pub use overlay::{Overlay, Tags};
 pub use prefetch::prefetch;

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use harbourline_store::{Changes, Folder, LsmStore, Row, Store, StoreError, lsm};
+use harbourline_store::{Changes, Folder, LsmStore, Patrol, Row, Store, StoreError, lsm};
 
 fn rows(range: std::ops::Range<u32>) -> Vec<Row> {
     let value = |n: u32| n.wrapping_mul(0x9e37_79b9).to_be_bytes().repeat(3);
@@ -53,4 +53,41 @@ fn a_flipped_bit_gives_an_error_and_never_another_row() {
         }
     }
     assert!(refused >= 30, "{refused} refused");
+}
+
+#[test]
+fn a_patrol_reaches_every_table_in_small_steps_and_ends_while_more_are_written() {
+    let folder = tempfile::tempdir().unwrap();
+    let limits = lsm::Limits { table_bytes: 8 << 10, ..lsm::Limits::default() };
+    let disk = Arc::new(Folder::create(folder.path()).unwrap());
+    let store = LsmStore::open(disk, limits, None).unwrap();
+    let write = |range| {
+        let changes = Changes::from_iter(rows(range).into_iter().map(|(k, v)| (k, Some(v))));
+        store.write(&changes).unwrap();
+        store.sync().unwrap();
+    };
+    write(0..5_000);
+    let files = fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap().path());
+    let tables = Vec::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "table")));
+    assert!(tables.len() > 5, "{tables:?}");
+
+    for table in &tables {
+        let sound = fs::read(table).unwrap();
+        let mut altered = sound.clone();
+        altered[sound.len() / 3] ^= 1;
+        fs::write(table, altered).unwrap();
+        let mut patrol = Patrol::of(&store);
+        let end =
+            std::iter::repeat_with(|| patrol.step(&store)).find(|it| !matches!(it, Ok(false)));
+        assert!(matches!(end, Some(Err(StoreError::Damaged(_)))), "{table:?}: {end:?}");
+        fs::write(table, sound).unwrap();
+    }
+
+    let (mut patrol, mut steps) = (Patrol::of(&store), 1);
+    while !patrol.step(&store).unwrap() {
+        write(0..5_000);
+        steps += 1;
+        assert!(steps <= tables.len());
+    }
+    assert!(steps > 2, "{steps} steps");
 }

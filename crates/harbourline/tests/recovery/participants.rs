@@ -104,7 +104,7 @@ async fn a_disk_older_than_the_log_comes_back_the_same(objects: Objects) {
 async fn a_damaged_disk_comes_back_the_same(objects: Objects) {
     type Harm = fn(&Path);
     let harms: [(&str, Harm); 6] = [
-        // These two show only when a block is read: the registry's by the core, history by a client.
+        // These two show only when a block is read: by the core, a client or the patrol.
         (".table", |file| flip_a_bit(file, 0.01)),
         (".table", |file| spoil_each(file, CANARY)),
         (".table", |file| fs::remove_file(file).unwrap()),
@@ -259,6 +259,22 @@ async fn damage_that_shows_late_in_a_restore_is_waited_for_if_the_sound_backups_
     business.waits_for(NODE, "BACKUP_DAMAGED").await;
     assert_eq!(business.times_logged(NODE, "STORE_DAMAGED"), 1);
     parts.iter().for_each(|file| flip_a_bit(file, 0.5));
+    assert_eq!(business.books(NODE, at).await, books);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damage_that_nobody_reads_is_mended_while_a_backup_still_has_the_rows() {
+    let business = Business::open(Objects::Directory, consortium()).await;
+    let (disk, (at, books)) = (business.cluster().data_dir(NODE), until_pruned(&business).await);
+    business.test.nodes.kill(NODE).unwrap();
+    let tables = files(&disk.join("store")).into_iter();
+    tables
+        .filter(|it| it.to_str().unwrap().ends_with(".table"))
+        .for_each(|it| spoil_each(&it, CANARY));
+    business.test.nodes.start_node(NODE).unwrap();
+    let is_restored = async || (business.times_logged(NODE, RESTORED) == 1).then_some(());
+    eventually("it has restored its backup", is_restored).await;
+    assert_eq!(business.times_logged(NODE, "STORE_DAMAGED"), 1);
     assert_eq!(business.books(NODE, at).await, books);
 }
 
