@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 use super::{Item, limit, pack};
 
 const IN_MEMORY_BYTES: usize = limit(16 << 20, 256);
+/// Until there are this many, blocks stay on this machine. One that is on another costs each reading a round trip.
+const AT_HOME_BYTES: usize = limit(8 << 30, 4096);
 /// A smaller block is not worth compressing, sending to another machine, or freeing.
 const SMALL_BYTES: usize = limit(8 << 10, 64);
 const PAGE_BYTES: u64 = 4096;
@@ -49,7 +51,7 @@ pub struct Scratch(Arc<Shared>);
 
 struct Shared {
     file: Arc<ScratchFile>,
-    /// The first is `file`. Large blocks go to each in turn.
+    /// The first is `file`. Once it has its share, large blocks go to each in turn.
     volumes: RwLock<Vec<Arc<dyn Volume>>>,
     turn: AtomicUsize,
     in_memory_bytes: AtomicUsize,
@@ -123,7 +125,8 @@ impl Scratch {
         if self.0.in_memory_bytes.fetch_update(Relaxed, Relaxed, with_these).is_ok() {
             return Block { scratch: self.clone(), place: Place::Memory(bytes.into()) };
         }
-        let volume = match bytes.len() < SMALL_BYTES {
+        let has_room = self.0.on_disk_bytes.load(Relaxed) < AT_HOME_BYTES as u64;
+        let volume = match has_room || bytes.len() < SMALL_BYTES {
             true => 0,
             false => (self.0.turn.fetch_add(1, Relaxed) % self.0.volumes.read().len()) as u16,
         };
