@@ -33,15 +33,22 @@ After `resume-log`, instructions, offers and mandates are frozen. That does not 
 | option | result |
 | --- | --- |
 | Nodes remember freezes, and repeat them | The design that was removed for holds. It fails whenever the node has lost its disk too |
-| Every account and every instrument is frozen | Sound. But every party and issuer must then act after each resumption, although most never freeze anything, and each existing procedure stops working |
+| Every account and every instrument is frozen | **Chosen in the end** ([8201](bugs/8201-a-lost-first-freeze-allows-debits.md)). It was first turned down, since every party and issuer must then act after each resumption |
 | A node that still has the lost freeze votes no | Twins may have read different parts of the lost history, and would vote differently on one request |
-| **Whatever has ever been set is frozen**: an account whose owner has set it, and all holdings of an instrument whose issuer has set any | Chosen. It reads only the log that is kept. Every sub-account is covered, since it was opened |
+| Whatever has ever been set is frozen: an account whose owner has set it, and all holdings of an instrument whose issuer has set any | Built first, and wrong: it misses a party's very first freeze |
+| Every instrument is frozen, and a main account waits only for the consent that its owner must give again anyway | Not sound for owners. Whoever has the ticket and trades for the party need not know what its compliance desk had frozen, and a freeze is there to stop just that caller |
+| A node that has kept its disk, and finds no lost freeze there, reopens by itself | It cannot tell that its disk is an old copy, or that its lost twin had read further |
+| A first freeze is answered only once the archive has it | It would take up to 30 s, and the archive can be lost too |
 
-The last leaves one case. Take two ledgers with the same kept log, in which an issuer has never set anything. In one, its first freeze was in the lost time. In the other it never freezes, and its holders have given their consent again.
-No node whose disk is lost can tell them apart, so a rule stops both or neither. One opening at the start ends that, and the manual says to make it. A node that still has its abandoned store also lists the lost changes for its operator.
+Freezing only what had been set left one case. Take two ledgers with the same kept log, in which an issuer has never set anything. In one, its first freeze was in the lost time. In the other it never freezes, and its holders have given their consent again.
+No node whose disk is lost can tell them apart, so a rule stops both or neither. That was taken for a limit, but stopping both is a rule. A node that still has its abandoned store also lists the lost changes for its operator.
 
-`models::accounts` has an owner or an issuer, calls that arrive any number of times, and two losses, in six entries. The rule holds, and a debit is found without any one of:
-the freeze at a resumption; `as_of` against the last change; `as_of` against the resumption; that opening `*` lifts no freeze; that an issuer freezes again before it opens `*`; and the first setting.
+`models::accounts` has an owner or an issuer that has set nothing yet, calls that arrive any number of times, and two losses, in six entries. The rule holds, and a debit is found without any one of:
+the freeze at a resumption; `as_of` against the last change; `as_of` against the resumption; that opening `*` lifts no freeze; that a party freezes again before it opens `*`; and the freeze of what was never set.
+
+The step is one call for a party, whatever it owns and issues: `*` without an instrument writes one row, with which each account's and each holding's offset is compared.
+One opening for each would have cost a registrar a million calls. A party that is added after the resumption must open `*` too, since it may be one whose admission was lost and made again by hand.
+After a resumption, each debit costs its owner's node and its issuer's up to four point reads of small, hot tables. A log that was never resumed pays one more test of a field.
 
 ## What accounts cost
 

@@ -84,6 +84,7 @@ tests:
       - { series: 'harbourline_backup_age_seconds{instance="a"}', values: 800+15x40 }
       - { series: 'harbourline_alarm{instance="a", code="BOOKS_DIFFER"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="OFFERS_DIFFER"}', values: 1x40 }
+      - { series: 'harbourline_alarm{instance="a", code="ACCOUNTS_FROZEN"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="BOOKS_UNCOMPARED"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="KEYS_STOLEN"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="CERTIFICATE_EXPIRING"}', values: 1x40 }
@@ -116,6 +117,7 @@ tests:
           - { labels: '{alertname="BACKUP_FAILING", instance="a"}', value: 1 }
           - { labels: '{alertname="BOOKS_DIFFER", instance="a"}', value: 1 }
           - { labels: '{alertname="OFFERS_DIFFER", instance="a"}', value: 1 }
+          - { labels: '{alertname="ACCOUNTS_FROZEN", instance="a"}', value: 1 }
           - { labels: '{alertname="BOOKS_UNCOMPARED", instance="a"}', value: 1 }
           - { labels: '{alertname="KEYS_STOLEN", instance="a"}', value: 1 }
           - { labels: '{alertname="VERSION_MISMATCH", instance="a"}', value: 1 }

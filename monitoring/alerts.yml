@@ -74,6 +74,13 @@ groups:
           summary: "A twin of {{ $labels.instance }} has amended, matched or settled an offer otherwise."
           runbook: docs/operate/runbook.md#offers_differ
 
+      - alert: ACCOUNTS_FROZEN
+        expr: harbourline_alarm{code="ACCOUNTS_FROZEN"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "A party of {{ $labels.instance }} has not reopened its accounts since the log was resumed."
+          runbook: docs/operate/runbook.md#accounts_frozen
+
       - alert: BOOKS_DIFFER
         expr: harbourline_alarm{code="BOOKS_DIFFER"} == 1
         labels: { severity: critical }

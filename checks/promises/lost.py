@@ -68,6 +68,9 @@ def _takes_the_way_on(f, kept, told=None, whole=False):
 
     f.expects("L2", "`resume-log` goes on", goes_on, WAY_ON_S)
     f.expects("L2", "every node is ready", lambda: _all_ready(f), WAY_ON_S)
+    for party in PARTIES:
+        reopens = lambda party=party: not f.cluster.command("accounts", "reopen", "--as", party, "--ticket", api.ticket).returncode
+        f.expects("L2", f"{party} reopens its accounts", reopens, WAY_ON_S)
     f.trading.grant_standing_mandates(f.probe_rng)
     for party in PARTIES if told > through else ():
         for node in nodes_of(party):

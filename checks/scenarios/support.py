@@ -65,6 +65,7 @@ class Party:
         self.headers = {"authorization": "Bearer " + c.setting("clients/%s.toml" % name, "token")}
 
     def once(self, path, **body):
+        self.c.before(path)
         try:
             link = self.local.link = getattr(self.local, "link", None) or self.c.connect(self.name, self.replica)
             link.request("POST", "/v1/" + path, json.dumps(body), self.headers | ({"harbourline-ticket": self.c.ticket} if self.c.ticket else {}))

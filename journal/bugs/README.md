@@ -201,7 +201,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4486: a restart gives a grant a false conflict before the upgrade](4486-a-restart-gives-a-grant-a-false-conflict-before-the-upgrade.md)
 - [5001: the upgrade stalled a member with a large book](5001-the-upgrade-stalled-a-member-with-a-large-book.md)
 
-## Consent after a lost log (39)
+## Consent after a lost log (40)
 
 - [216: a rotation that was made again after `resume-log` aborted a sound trade](216-a-rotation-made-again.md)
 - [260: a change of mandates that was made again started a total afresh twice](260-a-total-started-afresh-twice.md)
@@ -242,6 +242,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [5004: cancellations made a member with a slow disk silent](5004-cancellations-made-a-member-with-a-slow-disk-silent.md)
 - [7200: a request to cancel outlasted its lost withdrawal](7200-a-request-to-cancel-outlasted-its-lost-withdrawal.md)
 - [7201: an attempt that met a frozen side was called contended](7201-an-attempt-that-met-a-frozen-side-was-called-contended.md)
+- [8201: a lost first freeze allowed debits](8201-a-lost-first-freeze-allows-debits.md)
 
 ## Resuming a lost log (70)
 

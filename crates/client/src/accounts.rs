@@ -3,8 +3,8 @@
 use api::{try_convert_all, v1};
 use futures::stream::{self, BoxStream, StreamExt};
 use ledger::{
-    AccountChange, AccountName, AccountSetting, AccountState, AccountStatus, Instrument, Offset,
-    Party, Problem,
+    AccountChange, AccountName, AccountSetting, AccountState, AccountStatus, Code, Instrument,
+    Offset, Party, Problem,
 };
 
 use crate::client::rpc;
@@ -12,6 +12,7 @@ use crate::doubt::Doubt;
 use crate::{AsOf, Client, new_change_id};
 
 const PAGE_SIZE: u32 = 10_000;
+const REOPENED_AT_ONCE: usize = 32;
 
 pub type AccountPages = BoxStream<'static, Result<AsOf<Vec<AccountStatus>>, Problem>>;
 
@@ -42,6 +43,35 @@ impl Client {
                 Err(doubt.explain(last, "To be sure of the account's state, set it again."))
             }
         }
+    }
+
+    /// Opens all accounts and instruments of these parties that only a resumed log has frozen. Make their lost freezes
+    /// again first. If it fails, call it again.
+    pub async fn reopen(&self, parties: &[Party]) -> Result<Offset, Problem> {
+        let as_of = self.offset_before_change(false).await?;
+        let mut openings = stream::iter(parties.to_vec())
+            .map(|party| async move {
+                self.set_account_as_of(as_of, &AccountSetting::reopening(party)).await
+            })
+            .buffer_unordered(REOPENED_AT_ONCE);
+        let mut last = as_of;
+        while let Some(offset) = openings.next().await {
+            last = last.max(offset?);
+        }
+        Ok(last)
+    }
+
+    /// The node's parties for which the token may act. It fails if there is none.
+    pub async fn parties_acted_for(&self) -> Result<Vec<Party>, Problem> {
+        self.catch_up().await?;
+        let answer = self.call(v1::GetAccessRequest {}, rpc!(get_access)).await?;
+        if answer.act.is_empty() {
+            return Err(Problem::new(
+                Code::PermissionDenied,
+                "The token acts for no party of this node",
+            ));
+        }
+        answer.act.iter().map(|it| it.parse()).collect()
     }
 
     /// One of a party's own accounts.

@@ -77,7 +77,8 @@ function TicketEntry() {
       <input name="ticket" autocomplete="off" onInput=${type} />
     </label>
     <p class="quiet">
-      Check what stands, since recent changes may be lost. To thaw what is frozen, enter it again under its id.
+      Check what stands, since recent changes may be lost. Reopen your accounts on the Accounts page. To thaw an
+      instruction or an offer, enter it again under its id.
     </p>
     <button type="button" disabled=${!/^[0-9a-f]{16}$/i.test(ticket)} onClick=${() => enterTicket(ticket)}>
       Use this ticket in this tab

@@ -32,6 +32,8 @@ pub enum AccountScope {
     Holding(Account),
     /// An issuer opens all holdings that it has not frozen, after a resumed log has frozen them.
     Instrument(Instrument),
+    /// A party opens all that only a resumed log has frozen: its accounts, and the holdings of all that it issues.
+    Everything,
 }
 
 impl AccountScope {
@@ -42,6 +44,7 @@ impl AccountScope {
     pub fn parse(account: &str, instrument: Option<Instrument>) -> Result<Self, Problem> {
         Ok(match (account, instrument) {
             (Self::EVERY_ACCOUNT, Some(instrument)) => Self::Instrument(instrument),
+            (Self::EVERY_ACCOUNT, None) => Self::Everything,
             (_, Some(instrument)) => Self::Holding(Account::named(account.parse()?, instrument)),
             (_, None) => Self::Account(account.parse()?),
         })
@@ -51,7 +54,7 @@ impl AccountScope {
         match self {
             Self::Account(name) => Some(name.clone()),
             Self::Holding(holding) => Some(holding.name()),
-            Self::Instrument(_) => None,
+            Self::Instrument(_) | Self::Everything => None,
         }
     }
 
@@ -62,7 +65,7 @@ impl AccountScope {
 
     pub fn instrument(&self) -> Option<&Instrument> {
         match self {
-            Self::Account(_) => None,
+            Self::Account(_) | Self::Everything => None,
             Self::Holding(Account { instrument, .. }) | Self::Instrument(instrument) => {
                 Some(instrument)
             }
@@ -84,6 +87,11 @@ impl AccountSetting {
         Self { party: account.party.clone(), scope: AccountScope::Account(account), state }
     }
 
+    /// What each party asks for after a resumption, once it has frozen and closed again what it means to.
+    pub fn reopening(party: Party) -> Self {
+        Self { party, scope: AccountScope::Everything, state: AccountState::Open }
+    }
+
     /// Whether the party issues the instrument is for a node to check.
     pub fn check(&self) -> Result<(), Problem> {
         let broken = match (&self.scope, self.state) {
@@ -93,9 +101,10 @@ impl AccountSetting {
             (AccountScope::Holding(_), AccountState::Closed) => {
                 "Only its owner closes an account, and then gives no `instrument`"
             }
-            (AccountScope::Instrument(_), AccountState::Frozen | AccountState::Closed) => {
-                "The account `*` can only be opened. Governance suspends a whole instrument"
-            }
+            (
+                AccountScope::Instrument(_) | AccountScope::Everything,
+                AccountState::Frozen | AccountState::Closed,
+            ) => "The account `*` can only be opened. Governance suspends a whole instrument",
             _ => return Ok(()),
         };
         Err(Problem::new(Code::InvalidRequest, broken))

@@ -1,6 +1,6 @@
 //! One account across resumptions of the log, with no record of what was lost.
 //!
-//! Its owner, or else an issuer, freezes and opens it. Each call may reach the log any number of times, however late.
+//! Its owner or an issuer, for whom the rule is the same, freezes and opens it. Nothing is set at first. Each call may reach the log any number of times, however late.
 //! Twice, any end of the log is lost. Tickets are left out, since `as_of` alone ends the old openings.
 
 use std::collections::BTreeSet;
@@ -21,18 +21,17 @@ pub enum Weakening {
     NoAsOf,
     /// An opening need not have seen the last resumption.
     OldOpeningsCount,
-    /// An issuer that opens all holdings also lifts its own freezes.
+    /// Whoever opens `*` also lifts its own freezes.
     AllLiftsFreezes,
-    /// An issuer opens all holdings before it has frozen again what it had frozen.
+    /// It opens `*` before it has frozen again what it had frozen.
     NoRecords,
-    /// Nothing has been set before the history that may be lost. No rule can make up for that.
-    NoFirstSetting,
+    /// A resumption freezes only what the kept log shows to have been set.
+    OnlyWhatWasSet,
 }
 
 pub struct Accounts {
     /// How many entries are ever sequenced, kept or lost.
     pub entries: u8,
-    pub is_issuer: bool,
     pub weakening: Option<Weakening>,
 }
 
@@ -50,8 +49,8 @@ struct Row {
     resumed_at: u8,
     /// Whether the account was frozen or opened last, and when.
     set: Option<(bool, u8)>,
-    /// When the issuer first set any holding, or last opened all.
-    supervised_since: Option<u8>,
+    /// When `*` was last opened.
+    reopened_at: u8,
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
@@ -86,8 +85,8 @@ impl Accounts {
         let is_current = |at| row.resumed_at <= at || self.lacks(Weakening::NoFreeze);
         match row.set {
             Some((true, _)) => false,
-            Some((false, at)) if is_current(at) || !self.is_issuer => is_current(at),
-            _ => row.supervised_since.is_none_or(is_current),
+            Some((false, at)) => is_current(at.max(row.reopened_at)),
+            None => is_current(row.reopened_at) || self.lacks(Weakening::OnlyWhatWasSet),
         }
     }
 
@@ -96,15 +95,13 @@ impl Accounts {
             (changed_at <= Some(as_of) || self.lacks(Weakening::NoAsOf))
                 && (row.resumed_at <= as_of || self.lacks(Weakening::OldOpeningsCount))
         };
-        let supervised_since = row.supervised_since.or(self.is_issuer.then_some(offset));
-        let set =
-            |is_frozen| Row { offset, set: Some((is_frozen, offset)), supervised_since, ..row };
+        let set = |is_frozen| Row { offset, set: Some((is_frozen, offset)), ..row };
         match call {
             Call::Freeze => Some(set(true)),
             Call::Open { as_of } => has_seen(as_of, row.set.map(|it| it.1)).then(|| set(false)),
-            Call::OpenAll { as_of } => has_seen(as_of, row.supervised_since).then(|| {
+            Call::OpenAll { as_of } => has_seen(as_of, None).then(|| {
                 let set = row.set.filter(|_| !self.lacks(Weakening::AllLiftsFreezes));
-                Row { offset, set, supervised_since: Some(offset), ..row }
+                Row { offset, set, reopened_at: offset, ..row }
             }),
         }
     }
@@ -115,19 +112,14 @@ impl Model for Accounts {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let first = match (self.lacks(Weakening::NoFirstSetting), self.is_issuer) {
-            (true, _) => Row::default(),
-            (false, true) => Row { supervised_since: Some(0), ..Row::default() },
-            (false, false) => Row { set: Some((false, 0)), ..Row::default() },
-        };
-        vec![State { log: vec![first], ..State::default() }]
+        vec![State { log: vec![Row::default()], ..State::default() }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let (row, as_of) = (state.row(), state.row().offset);
         actions.extend([Call::Freeze, Call::Open { as_of }].map(Action::Decide));
         let is_as_recorded = !state.is_withheld || matches!(row.set, Some((true, _)));
-        if self.is_issuer && (is_as_recorded || self.lacks(Weakening::NoRecords)) {
+        if is_as_recorded || self.lacks(Weakening::NoRecords) {
             actions.push(Action::Decide(Call::OpenAll { as_of }));
         }
         if state.clock < self.entries {

@@ -8,21 +8,18 @@ const ENTRIES: u8 = 6;
 
 #[test]
 fn no_debit_follows_a_freeze_of_an_owner_or_an_issuer_until_it_opens_the_account() {
-    for is_issuer in [false, true] {
-        let report = check(Accounts { entries: ENTRIES, is_issuer, weakening: None });
-        println!("{report}");
-        assert!(report.holds());
-    }
+    let report = check(Accounts { entries: ENTRIES, weakening: None });
+    println!("{report}");
+    assert!(report.holds());
 }
 
 #[test]
 fn without_any_one_part_of_the_rule_a_frozen_account_is_debited() {
-    let of_both = [NoFreeze, NoAsOf, OldOpeningsCount, NoFirstSetting];
-    let of_issuers = [AllLiftsFreezes, NoRecords].map(|it| (it, true));
-    let cases = of_both.into_iter().flat_map(|it| [(it, false), (it, true)]).chain(of_issuers);
-    for (weakening, is_issuer) in cases {
-        let model = Accounts { entries: ENTRIES, is_issuer, weakening: Some(weakening) };
-        let report = refute(model, FROZEN_STAYS);
+    for weakening in
+        [NoFreeze, NoAsOf, OldOpeningsCount, OnlyWhatWasSet, AllLiftsFreezes, NoRecords]
+    {
+        let report =
+            refute(Accounts { entries: ENTRIES, weakening: Some(weakening) }, FROZEN_STAYS);
         println!("{weakening:?}: {report}");
         assert!(report.counter_example.is_some(), "{weakening:?}");
     }

@@ -28,6 +28,7 @@ mod exchange;
 mod feed;
 mod fetcher;
 mod flusher;
+mod frozen_parties;
 mod helpers;
 mod inspect;
 mod large_answers;

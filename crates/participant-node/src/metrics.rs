@@ -13,6 +13,7 @@ use shell::metrics::{self, Counter, Gauge, Histogram, Labelled};
 use store::StoreError;
 use stream::{AdmissionError, MemberId};
 
+use crate::frozen_parties::FrozenParties;
 use crate::shared::Shared;
 
 /// In sequencer time, so that batches are the clock and no timer wakes an idle node.
@@ -89,6 +90,7 @@ pub struct Vitals {
     due_at: Offset,
     mediators_silent_since: Option<Offset>,
     logged_disputes: BTreeSet<OfferKey>,
+    frozen_parties: FrozenParties,
 }
 
 impl Vitals {
@@ -127,12 +129,14 @@ impl Vitals {
             format!("somebody else approved the request at {requested_at} with this member's keys; rotate them")
         });
         let disputes = self.name_disputes(core)?;
+        let frozen = self.frozen_parties.alarm(core);
         shared.note(|health| {
             health.lag_ms = Some(link.lag(offset).as_millis() as u64);
             health.in_flight = Some(core.in_flight() as u64);
             health.set_alarm(Alarm::NodeSlow, link.limp().map(|limp| limp.to_string()));
             health.set_alarm(Alarm::KeysStolen, theft);
             health.set_alarm(Alarm::OffersDiffer, disputes);
+            health.set_alarm(Alarm::AccountsFrozen, frozen);
             // The alarm outlasts this link, so only word of a mediator clears it.
             if alarm.is_some() || is_silent == Some(false) {
                 health.set_alarm(Alarm::NoMediator, alarm);

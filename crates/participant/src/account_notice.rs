@@ -55,15 +55,16 @@ impl SentScope {
         Self { owner, sub_account: sub_account.flatten(), instrument: scope.instrument().cloned() }
     }
 
-    pub fn read(&self) -> Option<AccountScope> {
+    pub fn read(&self) -> AccountScope {
         let name = self.owner.as_ref().map(|it| AccountName::new(it, &self.sub_account));
-        Some(match (name, self.instrument.clone()) {
+        match (name, self.instrument.clone()) {
             (Some(name), None) => AccountScope::Account(name),
             (Some(name), Some(instrument)) => {
                 AccountScope::Holding(Account::named(name, instrument))
             }
-            (None, instrument) => AccountScope::Instrument(instrument?),
-        })
+            (None, Some(instrument)) => AccountScope::Instrument(instrument),
+            (None, None) => AccountScope::Everything,
+        }
     }
 }
 

@@ -5,8 +5,8 @@
 //! freezes from the offset at which they are sequenced. So a freeze needs no other node to take effect.
 //!
 //! **Invariant: no debit rests on an opening from before the last resumption.** The lost history may have had a freeze.
-//! So an account that its owner has ever set is frozen until the owner opens it again, and so is every holding of
-//! an instrument of which its issuer has ever set one. `models::accounts` checks the rule.
+//! Even the first, so every account is frozen until its owner opens it again, and every holding until its issuer does.
+//! One opening of `*` does both for a party, and lifts no freeze that the log has. `models::accounts` checks the rule.
 
 use commit::Reason;
 use ledger::{
@@ -18,8 +18,8 @@ use store::{Read, StoreError};
 
 use crate::state::change_rule::{self, Asked, Past, Verdict};
 use crate::state::schema::{
-    ACCOUNT_CHANGES, ACCOUNT_STATES, HOLDING_STATES, HOLDINGS, LocalTrade, SUPERVISED_SINCE,
-    StateRecord,
+    ACCOUNT_CHANGES, ACCOUNT_STATES, HOLDING_STATES, HOLDINGS, INSTRUMENTS_REOPENED, LocalTrade,
+    PARTIES_REOPENED,
 };
 use crate::{CallError, Context};
 
@@ -73,10 +73,10 @@ pub fn obstacles<'a>(
     Ok(found)
 }
 
-/// At a node that has never had an account's state set, a leg between main accounts costs only this test.
+/// On a log that was never resumed, at a node that has never had an account's state set, a leg between main accounts costs only this test.
 #[inline]
 fn may_be_barred(context: &Context, leg: &Leg) -> bool {
-    context.has_account_states || !leg.sub_accounts.is_empty()
+    context.has_account_states || !leg.sub_accounts.is_empty() || context.ticket().is_some()
 }
 
 /// The state that rules out one end of a leg, as far as this node answers for it. Unopened counts as closed.
@@ -105,18 +105,17 @@ pub fn account_state(
     context: &Context,
     name: &AccountName,
 ) -> Result<Option<AccountState>, StoreError> {
-    let unset = name.sub_account.is_none().then_some(AccountState::Open);
-    Ok(ACCOUNT_STATES.get(db, name)?.map(|it| it.in_force(context)).or(unset))
-}
-
-impl StateRecord {
-    /// For a row of an owner's.
-    pub(crate) fn in_force(self, context: &Context) -> AccountState {
-        match self.state {
-            AccountState::Open if context.was_resumed_after(self.set_at) => AccountState::Frozen,
-            state => state,
+    let (state, set_at) = match ACCOUNT_STATES.get(db, name)? {
+        Some(record) => (record.state, record.set_at),
+        None if name.sub_account.is_none() => (AccountState::Open, Offset::ZERO),
+        None => return Ok(None),
+    };
+    Ok(Some(match state {
+        AccountState::Open if context.was_resumed_after(set_at) => {
+            frozen_if(awaits_party(db, context, &name.party)?)
         }
-    }
+        state => state,
+    }))
 }
 
 /// As its issuer has set it. Only the issuer's node knows which instruments a resumption has frozen.
@@ -129,19 +128,30 @@ pub fn holding_state(
         Some(it) if it.state == AccountState::Frozen || !context.was_resumed_after(it.set_at) => {
             it.state
         }
-        _ if awaits_issuer(db, context, &holding.instrument)? => AccountState::Frozen,
-        _ => AccountState::Open,
+        _ => frozen_if(awaits_issuer(db, context, &holding.instrument)?),
     })
 }
 
-/// Whether a resumption has frozen the instrument's holdings, and its issuer has yet to open all of them.
+fn frozen_if(is_frozen: bool) -> AccountState {
+    if is_frozen { AccountState::Frozen } else { AccountState::Open }
+}
+
+/// Whether a resumption has frozen the holdings of an instrument whose issuer is here, and has yet to open all of them.
 pub fn awaits_issuer(
     db: &dyn Read,
     context: &Context,
     instrument: &Instrument,
 ) -> Result<bool, StoreError> {
+    let issuer = context.ticket().and_then(|_| context.directory.issuer(instrument).ok());
+    let Some(issuer) = issuer.filter(|it| context.hosts(it)) else { return Ok(false) };
+    Ok(awaits_party(db, context, &issuer)?
+        && context.was_resumed_after(INSTRUMENTS_REOPENED.get(db, instrument)?.unwrap_or_default()))
+}
+
+/// Whether the log has been resumed since a party here last opened `*`.
+pub fn awaits_party(db: &dyn Read, context: &Context, party: &Party) -> Result<bool, StoreError> {
     Ok(context.ticket().is_some()
-        && SUPERVISED_SINCE.get(db, instrument)?.is_some_and(|it| context.was_resumed_after(it)))
+        && context.was_resumed_after(PARTIES_REOPENED.get(db, party)?.unwrap_or_default()))
 }
 
 /// Returns the state to write, or `None` if the setting succeeds and alters nothing. It follows
@@ -160,9 +170,9 @@ pub fn judge(
         AccountScope::Holding(it) => {
             (Some(holding_state(db, context, it)?), HOLDING_STATES.get(db, it)?.map(|it| it.set_at))
         }
-        AccountScope::Instrument(it) => {
-            let is_open = !awaits_issuer(db, context, it)?;
-            (is_open.then_some(AccountState::Open), SUPERVISED_SINCE.get(db, it)?)
+        AccountScope::Instrument(it) => (Some(frozen_if(awaits_issuer(db, context, it)?)), None),
+        AccountScope::Everything => {
+            (Some(frozen_if(awaits_party(db, context, &setting.party)?)), None)
         }
     };
     match (setting.state, present, &setting.scope) {
@@ -263,6 +273,5 @@ fn unseen(as_of: Option<Offset>) -> Problem {
 /// Whether the store has any row that could bar a leg between main accounts.
 pub fn has_states(db: &dyn Read) -> Result<bool, StoreError> {
     Ok(ACCOUNT_STATES.with_prefix(db, &()).next().transpose()?.is_some()
-        || HOLDING_STATES.with_prefix(db, &()).next().transpose()?.is_some()
-        || SUPERVISED_SINCE.with_prefix(db, &()).next().transpose()?.is_some())
+        || HOLDING_STATES.with_prefix(db, &()).next().transpose()?.is_some())
 }

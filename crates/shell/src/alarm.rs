@@ -5,6 +5,8 @@ use crate::Health;
 /// Each has a section of docs/operate/runbook.md, and a rule in monitoring/alerts.yml.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Alarm {
+    /// A party here has not opened `*` since the log was resumed.
+    AccountsFrozen,
     ArchiveFailing,
     /// The archive has used most of its budget.
     ArchiveFilling,
@@ -43,7 +45,8 @@ pub enum Alarm {
 }
 
 impl Alarm {
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
+        Self::AccountsFrozen,
         Self::ArchiveFailing,
         Self::ArchiveFilling,
         Self::ArchiveGap,
@@ -67,6 +70,7 @@ impl Alarm {
 
     pub const fn code(self) -> &'static str {
         match self {
+            Self::AccountsFrozen => "ACCOUNTS_FROZEN",
             Self::ArchiveFailing => "ARCHIVE_FAILING",
             Self::ArchiveFilling => "ARCHIVE_FILLING",
             Self::ArchiveGap => "ARCHIVE_GAP",

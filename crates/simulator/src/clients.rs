@@ -10,6 +10,7 @@ mod market;
 mod offers;
 mod orders;
 mod reads;
+pub mod reopenings;
 mod second_thoughts;
 mod timelines;
 mod treasuries;
@@ -132,6 +133,7 @@ pub struct Clients {
     entrusted: intentions::Entrusted,
     timelines: Timelines,
     treasuries: Treasuries,
+    reopenings: reopenings::Reopenings,
     sealing_key: Seed,
     channels: seal::Channels,
     /// Fetched from some node, and kept until one turns a trade away for it.
@@ -216,6 +218,7 @@ impl Clients {
             entrusted: Default::default(),
             timelines: Timelines::default(),
             treasuries: Treasuries::default(),
+            reopenings: Default::default(),
             sealing_key: Seed::random(&mut env.dice.0),
             channels: seal::Channels::default(),
             registry: None,
@@ -278,6 +281,7 @@ impl Clients {
                 Event::Look.after(env, LOOK_EVERY);
                 self.advance_calls(env, nodes, |_| true)?;
                 self.mandates.advance(env, nodes)?;
+                self.reopenings.advance(env, nodes)?;
                 if !self.is_written_off {
                     self.adopt_what_may_commit(env);
                     self.read_something(env, nodes)?;

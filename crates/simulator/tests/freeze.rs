@@ -24,6 +24,7 @@ fn pass(stage: &mut Stage) {
 
 fn resume(stage: &mut Stage) {
     stage.resume_log(stage.now().plus(SECOND / 10));
+    stage.reopen_accounts();
 }
 
 fn held_if(is_held: bool) -> Controls {

@@ -29,8 +29,10 @@ const STATES = {
 };
 
 /** @type {(setting: Setting) => string} */
-const subjectOf = ({ account, instrument }) =>
-  instrument ? `${instrument} in ${account === "*" ? "every account" : account}` : account;
+const subjectOf = ({ account, instrument }) => {
+  if (instrument) return `${instrument} in ${account === "*" ? "every account" : account}`;
+  return account === "*" ? "all that the resumed log has frozen" : account;
+};
 
 /** @type {(setting: Setting) => string} */
 const titleOf = (setting) => `${STATES[setting.state].verb} ${subjectOf(setting)}`;
@@ -40,6 +42,17 @@ const Propose = ({ setting, mayAct, propose }) => html`
   <button aria-label=${titleOf(setting)} disabled=${!mayAct} onClick=${() => propose(setting)}>
     ${STATES[setting.state].verb}
   </button>
+`;
+
+/** @param {Shared & {as_of: string}} props */
+const Reopen = ({ as_of, ...shared }) => html`
+  <div class="fields">
+    <p>
+      The resumed log may have lost your last freezes, so it has frozen every account and instrument. Freeze again what should stay
+      frozen, and then open all the rest.
+    </p>
+    <div class="actions"><${Propose} ...${shared} setting=${{ account: "*", state: "STATE_OPEN", as_of }} /></div>
+  </div>
 `;
 
 /**
@@ -120,8 +133,10 @@ function Own({ account, ...shared }) {
     { title: "Change", cell: (row) => html`<div class="actions">${Object.keys(STATES).map((it) => action(row, it))}</div>` },
   ];
   /** @param {Listing} listing */
-  const show = ({ accounts }) =>
-    html`<${Table} columns=${columns} rows=${accounts} rowKey=${(/** @type {Status} */ it) => it.account} />${paging}`;
+  const show = ({ offset, accounts }) => html`
+    ${accounts.some((it) => it.frozen_by_resumption) && html`<${Reopen} ...${shared} as_of=${offset} />`}
+    <${Table} columns=${columns} rows=${accounts} rowKey=${(/** @type {Status} */ it) => it.account} />${paging}
+  `;
   return html`<${Card} title="Accounts of ${shared.party}"><${Loaded} result=${result} what="accounts">${show}<//><//>`;
 }
 

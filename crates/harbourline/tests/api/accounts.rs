@@ -7,7 +7,7 @@ use tokio::process::Command;
 
 use crate::helpers::{eventually, in_time};
 use crate::importing::command;
-use crate::support::disaster::{has_the_resumed_log, resume_from_the_last_replica};
+use crate::support::disaster::{has_the_resumed_log, reopen_accounts, resume_and_leave_frozen};
 use crate::support::{TestCluster, binary, failure, success};
 
 const PAGE: &str = include_str!("../../../../docs/integrate/accounts.md");
@@ -58,7 +58,8 @@ async fn the_manuals_commands_work_and_a_freeze_that_the_log_has_lost_allows_no_
     test.kill_once_it_has("sequencer-2", test.client("bank-b").await.now().await.unwrap()).await;
     run(&test, "accounts freeze bank-a/green-fund --as bank-a");
     run(&test, "accounts freeze bank-b --instrument XS0001 --as registrar");
-    resume_from_the_last_replica(&test).await;
+    run(&test, "accounts freeze bank-b --instrument EUR --as central-bank");
+    resume_and_leave_frozen(&test).await;
     for party in ["bank-a", "bank-b", "registrar", "central-bank"] {
         has_the_resumed_log(&test, party).await;
     }
@@ -69,10 +70,23 @@ async fn the_manuals_commands_work_and_a_freeze_that_the_log_has_lost_allows_no_
     let debits = [
         ("bank-a", "1 XS0001 from bank-a/green-fund to bank-a"),
         ("bank-b", "1 XS0001 from bank-b to bank-b/client-8"),
+        // Neither its owner nor its issuer had set this before.
+        ("bank-b", "1 EUR from bank-b to bank-b/client-8"),
     ];
-    assert_eq!(debits.map(|(party, leg)| commits(&test, party, leg)), [false; 2]);
+    assert_eq!(debits.map(|(party, leg)| commits(&test, party, leg)), [false; 3]);
+    let is_reported = || {
+        let status = command(&test, "status").output().unwrap().stdout;
+        String::from_utf8_lossy(&status).contains("ACCOUNTS_FROZEN")
+    };
+    crate::support::eventually("the status says what to do", async || is_reported().then_some(()))
+        .await;
     run_commands_of(&test, after_a_loss).await;
-    assert_eq!(debits.map(|(party, leg)| commits(&test, party, leg)), [true; 2]);
+    assert_eq!(debits.map(|(party, leg)| commits(&test, party, leg)), [true, false, false]);
+    run(&test, "accounts open bank-b --instrument XS0001 --as registrar");
+    reopen_accounts(&test).await;
+    assert_eq!(debits.map(|(party, leg)| commits(&test, party, leg)), [true; 3]);
+    crate::support::eventually("the alarm is cleared", async || (!is_reported()).then_some(()))
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -10,7 +10,7 @@ use ledger::{
 
 use crate::disks::wipe;
 use crate::lost_majority::{market, pay, resume_from_the_third};
-use crate::support::disaster::has_the_resumed_log;
+use crate::support::disaster::{has_the_resumed_log, reopen_accounts};
 use crate::support::trading::{balance, commit, leg, party, trade, trust};
 use crate::support::{self, TestCluster, eventually, failure, harbourline, success};
 
@@ -24,6 +24,7 @@ async fn resume(test: &TestCluster) {
     for name in ["bank-a", "bank-c", "central-bank"] {
         has_the_resumed_log(test, name).await;
     }
+    reopen_accounts(test).await;
 }
 
 /// Why `bank-c` could not take 400 of `bank-a`'s cash.
@@ -52,6 +53,7 @@ async fn a_revoked_mandate_allows_nothing_though_no_disk_and_no_backup_has_its_r
     resume_from_the_third(&test).await;
     test.bring_up("bank-a").await;
     has_the_resumed_log(&test, "bank-c").await;
+    reopen_accounts(&test).await;
 
     assert_eq!(take(&test, "frozen").await, Some(Code::NoMandate));
     let listed = success(&mut cli(&test, "mandate list bank-c --as bank-a"));

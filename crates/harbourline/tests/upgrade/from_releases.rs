@@ -10,7 +10,7 @@ use shell::Health;
 
 use super::saved::Saved;
 use crate::postgres::Postgres;
-use crate::support::disaster::tell_the_ticket;
+use crate::support::disaster::{reopen_with, tell_the_ticket};
 use crate::support::{PATIENCE, binary, eventually, failure, success};
 
 const PARTICIPANTS: [&str; 5] =
@@ -281,6 +281,10 @@ async fn assert_resumes(saved: Saved) {
             |it: &String| it.ends_with(&format!("format-version-{}", Version::CURRENT));
         let is_so = async || saved.files(&format!("nodes/{node}")).into_iter().find(is_upgraded);
         eventually(&format!("{node} has the upgrade"), is_so).await;
+    }
+    // The tokens of the saved participants' own profiles have expired.
+    for party in ["bank-a", "bank-b", "central-bank", "registrar"] {
+        reopen_with(&saved.test, &cluster.party_profile(party)).await;
     }
 
     let cash =

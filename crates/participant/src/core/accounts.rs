@@ -21,8 +21,8 @@ use crate::core::Step;
 use crate::matching::MatchState;
 use crate::state::schema::{
     ACCOUNT_CHANGES, ACCOUNT_REVIEW, ACCOUNT_STATES, AccountReview, EXPIRIES, HOLDING_STATES,
-    INSTRUCTION_RECORDS, InstructionKey, SETTINGS, SUPERVISED_SINCE, SettingRecord, StateRecord,
-    Timer, UNTOLD_STATES,
+    INSTRUCTION_RECORDS, INSTRUMENTS_REOPENED, InstructionKey, PARTIES_REOPENED, SETTINGS,
+    SettingRecord, StateRecord, Timer, UNTOLD_STATES,
 };
 use crate::{CallError, Topic, accounts};
 
@@ -40,8 +40,8 @@ impl Step<'_> {
             AccountNotice::Set { party, scope, state, as_of, ids, nonce }
                 if is_own && self.context.hosts(party) =>
             {
-                let Some(scope) = scope.read() else { return Ok(()) };
-                let setting = AccountSetting { party: party.clone(), scope, state: *state };
+                let setting =
+                    AccountSetting { party: party.clone(), scope: scope.read(), state: *state };
                 self.effects.touched.push(Topic::Accounts(party.clone()));
                 match self.take_setting(&setting, *as_of, *ids, *now) {
                     Ok(true) => Ok(()),
@@ -50,7 +50,7 @@ impl Step<'_> {
                 }
             }
             AccountNotice::Told { holding, is_frozen, set_at } => {
-                let Some(AccountScope::Holding(holding)) = holding.read() else { return Ok(()) };
+                let AccountScope::Holding(holding) = holding.read() else { return Ok(()) };
                 let state = if *is_frozen { AccountState::Frozen } else { AccountState::Open };
                 self.on_told_state(&holding, StateRecord { state, set_at: *set_at }, *sender, *now)
             }
@@ -91,13 +91,14 @@ impl Step<'_> {
         AccountSetting { party, scope, .. }: &AccountSetting,
         record @ StateRecord { state, set_at: now }: StateRecord,
     ) -> Result<(), StoreError> {
-        self.context.has_account_states = true;
         match scope {
             AccountScope::Account(name) => {
                 let before = accounts::account_state(&self.db, self.context, name)?;
-                let stored = ACCOUNT_STATES.get(&self.db, name)?.map(|it| it.state);
+                let stored =
+                    ACCOUNT_STATES.get(&self.db, name)?.map_or(AccountState::Open, |it| it.state);
+                self.context.has_account_states = true;
                 ACCOUNT_STATES.put(&mut self.db, name, &record);
-                if before != Some(state) || stored.is_some_and(|it| it != state) {
+                if before != Some(state) || stored != state {
                     let change = AccountChange {
                         offset: now,
                         account: name.clone(),
@@ -117,9 +118,6 @@ impl Step<'_> {
                 }
             }
             AccountScope::Holding(holding) => {
-                if SUPERVISED_SINCE.get(&self.db, &holding.instrument)?.is_none() {
-                    SUPERVISED_SINCE.insert(&mut self.db, &holding.instrument, &now);
-                }
                 if let Ok(host) = self.context.directory.host(&holding.owner)
                     && host != self.context.me()
                 {
@@ -129,7 +127,11 @@ impl Step<'_> {
                 self.set_holding_state(holding, party, record, now)
             }
             AccountScope::Instrument(instrument) => {
-                SUPERVISED_SINCE.put(&mut self.db, instrument, &now);
+                INSTRUMENTS_REOPENED.put(&mut self.db, instrument, &now);
+                self.begin_account_review(now)
+            }
+            AccountScope::Everything => {
+                PARTIES_REOPENED.put(&mut self.db, party, &now);
                 self.begin_account_review(now)
             }
         }
@@ -156,7 +158,6 @@ impl Step<'_> {
             }
             self.instructions.reminders.wake();
         } else if host == self.context.me() && known < Some(told.set_at) {
-            self.context.has_account_states = true;
             self.set_holding_state(holding, &issuer, told, now)?;
         }
         Ok(())
@@ -173,6 +174,7 @@ impl Step<'_> {
         let stored =
             HOLDING_STATES.get(&self.db, holding)?.map_or(AccountState::Open, |it| it.state);
         HOLDING_STATES.put(&mut self.db, holding, &record);
+        self.context.has_account_states = true;
         if [before, stored] == [record.state; 2] {
             return Ok(());
         }

@@ -167,8 +167,8 @@ pub const LOT_LABELS: Table<(Instrument, LotLabel), ()> = Table::new(b'l');
 pub const ACCOUNT_STATES: Table<AccountName, StateRecord> = Table::new(0x88);
 /// What issuers have set holdings to, at the issuer's node and the owner's.
 pub const HOLDING_STATES: Table<Account, StateRecord> = Table::new(0x89);
-/// When its issuer first set any holding of an instrument, or last opened all of them. Only the issuer's node has it.
-pub const SUPERVISED_SINCE: Table<Instrument, Offset> = Table::new(0x8a);
+/// When its issuer last opened all holdings of an instrument. Only the issuer's node has it.
+pub const INSTRUMENTS_REOPENED: Table<Instrument, Offset> = Table::new(0x8a);
 /// The holdings whose states their owners' nodes have yet to be told.
 pub const UNTOLD_STATES: Table<(MemberId, Account), ()> = Table::new(0x8b);
 /// The settings that have been taken, by a hash of party and id. None is ever pruned, since a copy may come at any time.
@@ -176,6 +176,8 @@ pub const SETTINGS: Table<DedupKey, SettingRecord> = Table::new(0x8c);
 /// Each party's history of those states. None is ever pruned.
 pub const ACCOUNT_CHANGES: Table<(Party, Offset), AccountChange> = Table::new(0x8d);
 pub const ACCOUNT_REVIEW: Table<(), AccountReview> = Table::new(0x8e);
+/// When each party here last opened all of its accounts and instruments.
+pub const PARTIES_REOPENED: Table<Party, Offset> = Table::new(0x8f);
 
 /// By grantor, grantee and instrument, at the grantor's node and the issuer's.
 pub const MANDATES: Table<MandateKey, MandateTerms> = Table::new(b'm');

@@ -116,18 +116,17 @@ impl<C: Command> OpenCall for Made<C> {
 }
 
 impl Custodians {
-    /// As the manual says: each goes by its own records. An issuer freezes again what it had frozen, and then opens the rest.
+    /// As the manual says: each goes by its own records. It freezes again what it had stopped, and then opens the rest.
     pub fn thaw(&mut self, env: &mut Environment) {
         for keeper in Keeper::all(env.scenario) {
             let mut tasks = Vec::new();
             for (scope, state) in self.record.last_asked_by(&keeper.party()) {
-                let is_owners = matches!(scope, AccountScope::Account(_));
-                // What an owner has frozen needs no call.
-                if state == AccountState::Open || !is_owners {
-                    tasks.push(Task::Set(scope, state));
-                }
+                // A closure may be refused.
+                let state = if state == AccountState::Open { state } else { AccountState::Frozen };
+                tasks
+                    .extend((scope != AccountScope::Everything).then_some(Task::Set(scope, state)));
             }
-            tasks.sort_by_key(|it| matches!(it, Task::Set(AccountScope::Instrument(_), _)));
+            tasks.push(Task::Set(AccountScope::Everything, AccountState::Open));
             let delay = env.dice.up_to(millis(600));
             self.begin(env, keeper, tasks.into_iter().map(|it| (it, Duration::ZERO)), delay);
         }

@@ -11,6 +11,7 @@ use stream::wire::{Reply, Resumption};
 use stream::{Position, Timestamp};
 
 use super::{LOOK_EVERY, Simulation, TIME_TO_END};
+use crate::clients::reopenings;
 use crate::consortium::member_of;
 use crate::dice::millis;
 use crate::disk::Platter;
@@ -463,6 +464,11 @@ impl Simulation<'_> {
         while self.env.now() < calm_since + millis(1_500) {
             self.run_until(self.env.now() + LOOK_EVERY)?;
             let mut obstacle = self.unrecovered(absent);
+            for node in &self.nodes.participants {
+                let frozen = reopenings::awaited_at(&self.env, node)?.pop();
+                obstacle =
+                    obstacle.or(frozen.map(|party| format!("{party} to reopen its accounts")));
+            }
             if self.nodes.sequencers.iter().any(|it| it.has_halted(&self.env))
                 || absent.is_some_and(|it| self.lacks_the_word_of(it))
             {

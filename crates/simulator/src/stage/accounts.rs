@@ -15,7 +15,7 @@ pub fn account(name: &str) -> AccountName {
     parse(name)
 }
 
-/// As in `a opens a/c7`, `a closes a/c7`, `registrar freezes a/c7 in BOND` or `registrar opens * in BOND`.
+/// As in `a opens a/c7`, `a closes a/c7`, `a opens *`, `registrar freezes a/c7 in BOND` or `registrar opens * in BOND`.
 pub fn setting(text: &str) -> AccountSetting {
     let (text, instrument) =
         text.split_once(" in ").map_or((text, None), |(a, b)| (a, Some(parse(b))));
@@ -52,6 +52,13 @@ impl Stage {
             self.run();
         }
         Ok(None)
+    }
+
+    /// Every party opens `*`, as it must after a resumption.
+    pub fn reopen_accounts(&mut self) {
+        for party in Vec::from_iter(self.registry.directory.parties.names()) {
+            self.set_account(&format!("{party} opens *")).expect("nothing stands in its way");
+        }
     }
 
     /// As its owner is shown it.

@@ -23,10 +23,8 @@ pub struct Record {
     /// In their order, each with how far the log had got when it was decided on.
     asked: Vec<(AccountSetting, Offset)>,
     freezes: Vec<Freeze>,
-    /// When each party's opening of its main account, and of all holdings of what it issues, had both been taken.
-    first_taken: BTreeMap<Party, Offset>,
-    /// The confirmed openings of main accounts. The first leaves no change, since the account was open already.
-    main_openings: Vec<(Party, Offset)>,
+    /// The confirmed openings of `*`, which leave no change.
+    reopenings: Vec<(Party, Offset)>,
     /// The members that may learn each sub-account's name.
     owed: BTreeMap<AccountName, BTreeSet<MemberId>>,
     /// Once it has been judged, this has the timestamp of the request that committed each trade.
@@ -44,8 +42,7 @@ struct Freeze {
 struct States {
     changes: Vec<AccountChange>,
     resumptions: BTreeSet<Offset>,
-    /// Those of [`Record::main_openings`] that no disaster has come before or taken away.
-    main_openings: Vec<(Party, Offset)>,
+    reopenings: Vec<(Party, Offset)>,
 }
 
 impl Record {
@@ -87,15 +84,8 @@ impl Record {
             issuer.is_none_or(|it| it.as_ref() == Ok(&setting.party)),
             "{setting:?} was taken"
         );
-        let is_first = self.asked.iter().filter(|it| it.0.scope == setting.scope).count() == 1;
-        if is_first && setting.scope.account().is_none_or(|it| it == setting.party) {
-            let taken = self.first_taken.entry(setting.party.clone()).or_default();
-            *taken = at.max(*taken);
-        }
-        if setting.state == AccountState::Open
-            && setting.scope == AccountScope::Account(setting.party.clone().into())
-        {
-            self.main_openings.push((setting.party.clone(), at));
+        if setting.scope == AccountScope::Everything {
+            self.reopenings.push((setting.party.clone(), at));
         }
         if setting.state == AccountState::Frozen {
             self.freezes.push(Freeze { setting, at, answered_at: env.witness.log.head().offset });
@@ -163,12 +153,8 @@ impl Record {
             let opening = AccountSetting { state: AccountState::Open, ..freeze.setting.clone() };
             let is_lifted =
                 self.asked.iter().any(|it| it.0 == opening && (freeze.at..at).contains(&it.1));
-            // The log may have lost all sign that this party freezes anything, as the manual says.
-            let is_unknown = env.witness.log.cut_at().is_some_and(|cut| {
-                self.first_taken.get(&freeze.setting.party).is_none_or(|it| cut < *it)
-            });
             require!(
-                at < freeze.at || is_lifted || is_unknown,
+                at < freeze.at || is_lifted,
                 "{id} debited {account:?}, frozen at {}",
                 freeze.at
             );
@@ -197,9 +183,11 @@ impl States {
                     .is_none_or(|it| directory.issuer(it).as_ref() == Ok(&party))
             }));
         }
-        let mut main_openings = record.main_openings.clone();
-        main_openings.retain(|(_, at)| env.witness.log.cut_at().is_none_or(|cut| *at <= cut));
-        Ok(Self { changes, resumptions: env.witness.log.resumptions(), main_openings })
+        Ok(Self {
+            changes,
+            resumptions: env.witness.log.resumptions(),
+            reopenings: record.reopenings.clone(),
+        })
     }
 
     fn has(&self, Freeze { at, .. }: &Freeze) -> bool {
@@ -222,17 +210,16 @@ impl States {
 
     /// As its owner had set it. One that was never opened counts as closed.
     fn own(&self, account: &Account, at: Offset) -> AccountState {
-        let is_outdated = |(party, opened_at): &(Party, Offset)| {
-            *party == account.owner && self.is_resumed(*opened_at, at)
+        let (state, set_at) = match self.last(account, false, at) {
+            Some(it) => (it.state, it.offset),
+            None if account.sub_account.is_some() => return AccountState::Closed,
+            None => (AccountState::Open, Offset::ZERO),
         };
-        match self.last(account, false, at) {
-            Some(it) if it.state == AccountState::Open && self.is_resumed(it.offset, at) => {
-                AccountState::Frozen
-            }
-            Some(it) => it.state,
-            None if account.sub_account.is_some() => AccountState::Closed,
-            None if self.main_openings.iter().any(is_outdated) => AccountState::Frozen,
-            None => AccountState::Open,
+        let reopenings = self.reopenings.iter().filter(|it| it.0 == account.owner && it.1 < at);
+        let opened_at = reopenings.map(|it| it.1).fold(set_at, Offset::max);
+        match state {
+            AccountState::Open if self.is_resumed(opened_at, at) => AccountState::Frozen,
+            state => state,
         }
     }
 

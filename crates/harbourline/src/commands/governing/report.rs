@@ -186,6 +186,9 @@ pub fn resumption(resumed: Resumed, output: Output) -> Result<ExitCode, Failure>
                  {lost_after} may be lost, and that applications must follow again from there.\n\
                  Every open instruction, offer and mandate is frozen until its owner gives it again, \
                  and every change must now name {named}.\n\
+                 No account can be debited until its owner and the instrument's issuer have reopened it. Each member \
+                 first makes its lost freezes again, and then runs, with the ticket:\n  \
+                 harbourline accounts reopen --profile clients/participants/NAME.toml\n\
                  {kept}Start any node that has ended with LOG_FORKED.\n{registry} \
                  Look at `harbourline registry --as PARTY`, and make again at once any change that it lacks."
             );

@@ -36,6 +36,10 @@ enum Action {
         #[arg(long, value_name = "OFFSET")]
         as_of: Option<u64>,
     },
+    /// After a resumed log, open all accounts and instruments that only it has frozen. Make your lost freezes again first
+    ///
+    /// With a participant's profile and no --as, it does so for every party that the token acts for.
+    Reopen(Caller),
     /// Stop all debits. It answers once those that were under way are decided
     Freeze(Target),
     /// Stop all debits and credits of an account that is empty
@@ -54,7 +58,7 @@ enum Action {
 
 #[derive(clap::Args)]
 struct Target {
-    /// PARTY or PARTY/SUB. An issuer opens '*' to lift what a resumed log has frozen
+    /// PARTY or PARTY/SUB. An issuer opens '*' to lift what a resumed log has frozen of one instrument
     account: String,
     /// As its issuer, set only what the account holds of this
     #[arg(long)]
@@ -75,6 +79,7 @@ struct Reader {
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     match arguments.action {
         Action::Open { target, as_of } => set(target, AccountState::Open, as_of, output),
+        Action::Reopen(caller) => reopen(caller, output),
         Action::Freeze(target) => set(target, AccountState::Frozen, None, output),
         Action::Close(target) => set(target, AccountState::Closed, None, output),
         Action::List { as_issuer, reader } => list(reader, as_issuer, output),
@@ -104,6 +109,22 @@ fn set(
     })
 }
 
+fn reopen(caller: Caller, output: Output) -> Result<ExitCode, Failure> {
+    caller.call(async |connection| {
+        let parties = match connection.party() {
+            Ok(party) => vec![party.clone()],
+            Err(_) => connection.client.parties_acted_for().await?,
+        };
+        let offset = connection.client.reopen(&parties).await?;
+        let whose = match &parties[..] {
+            [party] => party.to_string(),
+            all => format!("{} parties", all.len()),
+        };
+        let text = format!("The accounts and instruments of {whose} are open from offset {offset}, but for what has been frozen or closed.");
+        output.print(text, json!({ "offset": offset, "parties": parties }))
+    })
+}
+
 fn list(reader: Reader, as_issuer: bool, output: Output) -> Result<ExitCode, Failure> {
     reader.caller.call(async |connection| {
         let (client, party) = (&connection.client, connection.party()?);
@@ -128,7 +149,7 @@ fn list(reader: Reader, as_issuer: bool, output: Output) -> Result<ExitCode, Fai
             }
             Output::Text if awaiting.is_empty() => format!("As of offset {offset}.\n"),
             Output::Text => format!(
-                "The resumed log has frozen all holdings of {}. Freeze again what you intend to, and then open '*' for each.\nAs of offset {offset}.\n",
+                "The resumed log has frozen all holdings of {}. Freeze again what you intend to, and then run `accounts reopen`.\nAs of offset {offset}.\n",
                 names(&awaiting)
             ),
         })
@@ -149,8 +170,11 @@ fn status_json(it: &AccountStatus) -> Value {
 fn table_of(accounts: &[AccountStatus]) -> String {
     let mut rows = table(["account", "state", "frozen by issuers"]);
     for it in accounts {
-        let state =
-            if it.is_frozen_by_resumption { "frozen: open it again" } else { it.state.as_str() };
+        let state = if it.is_frozen_by_resumption {
+            "frozen until it is reopened"
+        } else {
+            it.state.as_str()
+        };
         rows.add_row([it.account.to_string(), state.into(), names(&it.frozen_instruments)]);
     }
     format!("{rows}\n")

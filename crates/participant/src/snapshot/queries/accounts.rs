@@ -8,10 +8,15 @@ use ledger::{
 
 use crate::accounts;
 use crate::snapshot::{Answer, LedgerSnapshot};
-use crate::state::schema::{ACCOUNT_CHANGES, ACCOUNT_STATES, HOLDING_STATES, SUPERVISED_SINCE};
+use crate::state::schema::{
+    ACCOUNT_CHANGES, ACCOUNT_STATES, HOLDING_STATES, HOSTED, INSTRUMENT_TABLES, ISSUERS,
+};
 
 /// An issuer's page ends after so many rows, however few of them it shows.
 const ROWS_PER_PAGE: usize = 16_384;
+
+/// An issuer is shown so many at most of the instruments that a resumption has frozen.
+const MOST_AWAITING: usize = 1_000;
 
 /// With the name at which the next page begins, if there is one.
 type AccountPage = (Vec<AccountStatus>, Option<AccountName>);
@@ -47,7 +52,7 @@ impl LedgerSnapshot<'_> {
         let state = accounts::account_state(self.db, self.context, &account)?;
         let state = state.ok_or_else(|| accounts::unknown(&account.party))?;
         let is_frozen_by_resumption = state == AccountState::Frozen
-            && ACCOUNT_STATES.get(self.db, &account)?.is_some_and(|it| it.state != state);
+            && ACCOUNT_STATES.get(self.db, &account)?.is_none_or(|it| it.state != state);
         let mut frozen_instruments = Vec::new();
         for row in HOLDING_STATES.scan(self.db, HOLDING_STATES.keys_of_account(&account)) {
             let (holding, record) = row?;
@@ -93,17 +98,44 @@ impl LedgerSnapshot<'_> {
         Ok((found.into_iter().map(status).collect(), next))
     }
 
-    /// The issuer's instruments whose holdings a resumption has frozen, until it opens all of them.
+    /// The first of the issuer's instruments whose holdings a resumption has frozen, until it opens all of them.
     pub fn awaiting_issuer(&self, issuer: &Party) -> Answer<Vec<Instrument>> {
         let mut found = Vec::new();
-        for row in SUPERVISED_SINCE.with_prefix(self.db, &()) {
-            let (instrument, since) = row?;
-            if self.context.was_resumed_after(since) && self.context.is_issuer(issuer, &instrument)
+        if !accounts::awaits_party(self.db, self.context, issuer)?
+            || ISSUERS.get(self.db, issuer)?.is_none()
+        {
+            return Ok(found);
+        }
+        for row in INSTRUMENT_TABLES.by_name.with_prefix(self.db, &()) {
+            let (instrument, (_, listing)) = row?;
+            if found.len() == MOST_AWAITING {
+                break;
+            } else if listing.issuer == *issuer
+                && accounts::awaits_issuer(self.db, self.context, &instrument)?
             {
                 found.push(instrument);
             }
         }
         Ok(found)
+    }
+
+    /// Looks at so many of the parties here from `first` on. Returns those that have not opened `*` since the last resumption,
+    /// and the next to look at.
+    pub fn awaiting_parties(
+        &self,
+        first: Option<&Party>,
+        count: usize,
+    ) -> Answer<(Vec<Party>, Option<Party>)> {
+        let mut found = Vec::new();
+        for (index, row) in HOSTED.resume(self.db, &(), first).enumerate() {
+            let (party, ()) = row?;
+            if index == count {
+                return Ok((found, Some(party)));
+            } else if accounts::awaits_party(self.db, self.context, &party)? {
+                found.push(party);
+            }
+        }
+        Ok((found, None))
     }
 
     /// Returns the oldest changes after that offset, and the offset up to which they are all.

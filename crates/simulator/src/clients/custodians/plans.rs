@@ -57,12 +57,10 @@ impl Keeper {
 }
 
 impl Custodians {
-    /// Each first sets all that it may later freeze, as the manual advises.
+    /// None sets its main account or an instrument, so a disaster may take the very first freeze of one.
     pub fn open_and_fund(&mut self, env: &mut Environment) {
         for keeper in Keeper::all(env.scenario) {
-            let mut scopes = vec![AccountScope::Account(keeper.main())];
-            let issued = Keeper::ISSUES.into_iter().filter(|it| it.0 == keeper);
-            scopes.extend(issued.map(|it| AccountScope::Instrument(name(it.1))));
+            let mut scopes = Vec::new();
             for peer in keeper.peers(env) {
                 scopes
                     .extend([FULL, BARE].map(|it| AccountScope::Account(keeper.account(it, peer))));
@@ -104,7 +102,9 @@ impl Custodians {
         if env.scenario.custody_count > 0 && self.unanswered().is_none() {
             let keeper = env.dice.pick(&Keeper::all(env.scenario));
             let peer = env.dice.pick(&keeper.peers(env));
-            self.set_something(env, keeper, keeper.account(FULL, peer), false);
+            let account =
+                if env.dice.chance(70) { keeper.account(FULL, peer) } else { keeper.main() };
+            self.set_something(env, keeper, account, false);
         }
     }
 
@@ -113,8 +113,12 @@ impl Custodians {
         for keeper in Keeper::all(env.scenario) {
             for (peer, delay) in keeper.peers(env).into_iter().flat_map(|it| [(it, 0), (it, 1_500)])
             {
-                let legs = vec![leg(keeper.account(FULL, peer), keeper.main(), SECURITY, 1)];
-                self.submit(env, keeper, legs, millis(delay));
+                let (full, main) = (keeper.account(FULL, peer), keeper.main());
+                for leg in
+                    [leg(full.clone(), main.clone(), SECURITY, 1), leg(main, full, CURRENCY, 1)]
+                {
+                    self.submit(env, keeper, vec![leg], millis(delay));
+                }
             }
         }
     }
