@@ -17,9 +17,9 @@ They were found by reading the code before anything was built.
 | part | what it does | where |
 | --- | --- | --- |
 | Attestation | Before a batch that ends in a change, a replica sends all its parts, and a MAC of the whole and its offset under the key for positions | `History::attestation_at` |
-| Copies | Participants and mediators keep one file for each change, named by the change before it, up to 256 MiB. The newer of two for one place stays | `link/src/change_folder.rs` |
-| Collection | Once the order is approved, the replica that will resume asks each node that dials for the successor of its log's last change, and for a newer rival of each that it has | `disaster/salvage.rs` |
-| First offset | The replayed change is followed by its first offset, as of which readers judge its signatures. Only a leader's replay may have one, and a reader heeds it only after a resumption | `Amendment::replay` |
+| Copies | Participants, mediators and governors keep one file for each change, named by the change before it, up to 256 MiB. The newer of two for one place stays | `link/src/change_folder.rs` |
+| Collection | Once the order is approved, the replica that will resume asks each node or governor that dials for the successor of its log's last change, and for a newer rival of each that it has | `disaster/salvage.rs` |
+| Renewal | The record of the resumption carries the governors' order, which [renews lapsed signatures](#who-may-waive-a-lapse) | `Charter::follow_resumption` |
 
 The other parts tell a member nothing new: they are keys that are sealed for their readers, and a copy of what the roster says. The founding is left out, since one of its parts has the salt of the replicas' key.
 
@@ -40,5 +40,21 @@ The order waits until every node has had nothing to add, or for 6 s after the ch
 ## What stays a limit
 
 A change is lost if no governor has its copy, and every node that had read it is away or has lost its disk. [The proof](what-a-member-cannot-get-back.md) covers just that.
-A ledger that is still in format 6 sends no attestations, since its nodes could not read them. Where a governor's copy and a member's differ for one place, the member's counts, since only that is known to have been in the log. At first the governor's did, and a lapsed copy could cost the whole chain (bug 8202).
-The price is a rarer case, which is argued and not tested. One order gives a change up, and another is made in its place. A second order then loses both, while only readers of the older are there. The older comes back, although a governor has the newer.
+A ledger that is still in format 6 sends no attestations, since its nodes could not read them. There a governor's own copies serve, which nothing attests. They only follow the end of the attested chain.
+At first they won over a member's (bug 8202), and then a member's won over any of a governor's (bug 8205). Both ended when governors got attestations too.
+
+## Who may waive a lapse
+
+At first a replayed change was followed by its first offset, as of which readers judged it. Readers cannot check the MAC, so that was the sequencer's word (bug 8203).
+
+| option | verdict |
+| --- | --- |
+| A first offset must be later than all that the reader has read | Readers have different slices, so they could disagree on an honest log, as when it is lost twice |
+| The resuming governor signs each replay | One governor and a sequencer would do what takes a quorum, and the signer may be removed half-way along the chain |
+| Each replay carries the order | The same: a lost change may replace the council that signed it |
+| **The record carries the order, which renews what held at its offset until it lapses itself** | Chosen. It deletes the suffix, and a record that is made up or shown again gains nothing |
+
+An earlier renewal that still held at a later order's offset is renewed too, since its changes may not have come back before the second loss.
+
+**What is left** is what the quorum has signed. While a real order holds, a hostile sequencer can order a proposal that has lapsed since the order's offset. `void-proposals` stops that.
+If the order was approved by a council that only a cut-off tail had, it renews nothing, and lapsed changes stay lost. That is argued, and not tested.

@@ -149,13 +149,7 @@ impl Governance {
     async fn open_at(cluster: Cluster, folder: &Path, replica: u8) -> Result<Self, ClusterError> {
         let credentials = Credentials::load(&cluster, folder)?;
         let _alone = DataDir::lock(folder)?;
-        let (link, events) = link::connect_near(
-            sequencer_addresses(&cluster),
-            Some(replica),
-            &credentials.tls,
-            Vec::new,
-            Governor::START,
-        )?;
+        let (link, events) = connect(&cluster, &credentials, folder, Some(replica))?;
         let records = records_of(&cluster, folder);
         let governor = Governor::new(credentials.keys.clone());
         let mut this = Self {
@@ -559,6 +553,20 @@ impl Governance {
         }
         Ok(file)
     }
+}
+
+/// A governor's link. As a node's does, it keeps in `folder` the changes that it reads, and hands them back to a lost log.
+fn connect(
+    cluster: &Cluster,
+    credentials: &Credentials,
+    folder: &Path,
+    home: Option<u8>,
+) -> Result<(link::Sender, link::Receiver), ClusterError> {
+    let sequencers = sequencer_addresses(cluster);
+    let (sender, mut driver) =
+        link::open(sequencers, home, &credentials.tls, Vec::new, Governor::START)?;
+    driver.keep_changes_in(folder);
+    Ok(link::spawn(sender, driver))
 }
 
 fn records_of(cluster: &Cluster, folder: &Path) -> PathBuf {

@@ -270,20 +270,20 @@ impl Roster {
         change.map(|change| self.after(&change, delivery.timestamp)).transpose()
     }
 
-    /// The change in `delivery`, if the charter [admits](Charter::admits) it. Only a log that has been resumed
-    /// is believed about an earlier offset that it had.
+    /// The change in `delivery`, if the charter [admits](Charter::admits) it. Not every reader is told what is replayed,
+    /// so any change may have been [renewed](stream::Renewal).
     pub fn admitted(&self, delivery: &Delivery) -> Option<Amendment> {
         let common = (delivery.sender == MemberId::GOVERNANCE).then_some(&delivery.common)?;
-        let (change, first_offset) = Amendment::decode_with_first_offset(common)?;
-        let at = self.last_resumption.and(first_offset).unwrap_or(delivery.timestamp);
-        self.charter.admits(&change, at).then_some(change)
+        let at = self.charter.renewed(delivery.timestamp);
+        Amendment::decode(common).filter(|change| self.charter.admits(change, at))
     }
 
-    /// This roster after the record of a resumption, which nobody signs. It can only stop trades, as the sequencer can anyway.
+    /// This roster after the record of a resumption. Without the governors' order it can only stop trades, as the
+    /// sequencer can anyway.
     pub fn resumed_by(&self, delivery: &Delivery) -> Option<Self> {
         let last_resumption = Some(LastResumption::of(delivery)?);
         let mut next = Self { last_resumption, ..self.clone() };
-        next.charter.follow_resumption();
+        next.charter.follow_resumption(&delivery.common);
         Some(next)
     }
 
@@ -336,4 +336,55 @@ pub fn changed<K: Clone + Ord, V: Clone + PartialEq, C: FromIterator<(K, V)>>(
 ) -> C {
     let changed = now.iter().filter(|(key, value)| earlier.get(key) != Some(value));
     changed.map(|(key, value)| (key.clone(), value.clone())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use base::Fingerprint;
+    use signing::Signer;
+    use stream::{Approval, Order, SignedResumption, Submission};
+
+    use super::*;
+
+    const GOVERNOR: [u8; 32] = [1; 32];
+
+    fn signed(secret: [u8; 32], subject: Fingerprint, valid_until: u64) -> Approval {
+        let (signer, mut approval) =
+            (Signer::new(&secret), Approval::until(Timestamp(valid_until)));
+        let signature = signer.sign(Approval::PURPOSE, &approval.statement(subject));
+        approval.signatures.insert(Fingerprint(signer.public()), signature);
+        approval
+    }
+
+    fn delivered(submission: &Submission, at: u64) -> Delivery {
+        submission.delivery_to(MemberId::MEDIATOR, MemberId::GOVERNANCE, Timestamp(at)).unwrap()
+    }
+
+    /// Each of the `orders` is who has signed it, the offset that it names, and when it lapses.
+    fn admits(orders: &[([u8; 32], u64, u64)], valid_until: u64, at: u64) -> bool {
+        let mut roster = Roster::default();
+        roster.charter.council = Some(Council::of_founder(Signer::new(&GOVERNOR).public()));
+        for &(secret, lost_after, until) in orders {
+            let lost_after = Timestamp(lost_after);
+            let order = Order::ResumeLog { lost_after }.digest(roster.charter.ledger);
+            let order = SignedResumption { lost_after, approval: signed(secret, order, until) };
+            roster = roster.resumed_by(&delivered(&Ticket(7).record(&order), at - 1)).unwrap();
+        }
+        let (previous, council, parts, body, approval) = Default::default();
+        let mut change = Amendment { previous, council, parts, body, approval };
+        change.approval = signed(GOVERNOR, change.subject(), valid_until);
+        roster.admitted(&delivered(&change.submission(Vec::new(), Timestamp::ZERO), at)).is_some()
+    }
+
+    /// Bug 8203.
+    #[test]
+    fn only_the_governors_order_renews_a_lapsed_proposal_and_only_as_far_as_it_says() {
+        let order = (GOVERNOR, 100, 300);
+        assert!(admits(&[order], 150, 200));
+        assert!(!admits(&[([2; 32], 100, 300)], 150, 200), "a sequencer made the order up");
+        assert!(!admits(&[order], 99, 200), "it had lapsed before the log was lost");
+        assert!(!admits(&[order, order], 150, 301), "a sequencer showed an old order again");
+        assert!(admits(&[order, (GOVERNOR, 250, 600)], 150, 500), "the log was lost again");
+        assert!(!admits(&[order, (GOVERNOR, 301, 600)], 150, 500));
+    }
 }

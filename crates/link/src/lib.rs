@@ -85,10 +85,14 @@ pub fn connect_near(
     passes: impl Fn() -> Vec<RotationSecret> + Send + Sync + 'static,
     start: Start,
 ) -> Result<(Sender, Receiver), NodeError> {
-    let (sender, driver) = open(sequencers, home, tls, passes, start)?;
+    open(sequencers, home, tls, passes, start).map(|(sender, driver)| spawn(sender, driver))
+}
+
+/// Leaves the turns of a link that has been [opened](open) to a task.
+pub fn spawn(sender: Sender, driver: Driver) -> (Sender, Receiver) {
     let (events, receiver) = mpsc::channel(EVENT_CAPACITY);
     tokio::spawn(drive(driver, PollSender::new(events), Arc::downgrade(&sender.alive)));
-    Ok((sender, receiver))
+    (sender, receiver)
 }
 
 /// Takes the driver's turns until the link breaks, or both of its ends have been dropped.

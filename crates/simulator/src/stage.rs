@@ -392,7 +392,7 @@ impl Stage {
 
     /// The log goes on at `at`, without whatever a [fork](Self::fork) has had since.
     pub fn resume_log(&mut self, at: Timestamp) {
-        let record = stream::Ticket(at.0).record();
+        let record = stream::Ticket(at.0).record(&Default::default());
         let delivery = record.delivery_to(MemberId::MEDIATOR, MemberId::GOVERNANCE, at);
         let roster = delivery.and_then(|it| self.registry.roster.resumed_by(&it));
         (self.now, self.registry.roster) = (at, roster.expect("it is such a record"));

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use signing::{Signature, Verifier};
 
-use crate::{AttestedChange, Class, LastResumption, MemberId, Submission, Timestamp};
+use crate::{Class, LastResumption, MemberId, SignedResumption, Submission, Timestamp};
 
 /// No message between members begins with it.
 const HEADING: u8 = b'G';
@@ -152,23 +152,7 @@ impl Amendment {
     }
 
     pub fn decode(common: &[u8]) -> Option<Self> {
-        Self::decode_with_first_offset(common).map(|(change, _)| change)
-    }
-
-    /// A change that a resumed log has got back from a member is followed by the offset that it first had. Its
-    /// signatures are judged as of then, since they may have lapsed during the halt, and no member can renew them.
-    pub fn decode_with_first_offset(common: &[u8]) -> Option<(Self, Option<Timestamp>)> {
-        let (change, rest) = postcard::take_from_bytes(common.strip_prefix(&[HEADING])?).ok()?;
-        Some((change, rest.try_into().ok().map(u64::from_be_bytes).map(Timestamp)))
-    }
-
-    /// What a resumed log orders for a change that a member has handed in.
-    pub fn replay(AttestedChange { offset, submission, .. }: AttestedChange) -> Submission {
-        let common = match Self::decode_with_first_offset(&submission.common) {
-            Some((_, None)) => [&submission.common[..], &offset.0.to_be_bytes()].concat().into(),
-            _ => submission.common,
-        };
-        Submission { class: Class::Registry, common, ..submission }.replayed()
+        postcard::from_bytes(common.strip_prefix(&[HEADING])?).ok()
     }
 
     /// The protocol that is in force from this change on, which this build may not know.
@@ -217,6 +201,14 @@ impl Order {
     }
 }
 
+/// A lost change may have lapsed during the halt, and no member can sign it afresh. So the governors' order to resume
+/// the log renews all signatures that still held at the offset that it names, for as long as its own do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewal {
+    as_of: Timestamp,
+    until: Timestamp,
+}
+
 /// How far a reader has followed the chain of changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {
@@ -232,6 +224,9 @@ pub struct Charter {
     /// A participant stores these in a row of their own too.
     #[serde(skip)]
     pub recent: VecDeque<(Fingerprint, [u8; 8])>,
+    /// A participant stores this beside the last resumption.
+    #[serde(skip)]
+    pub renewal: Option<Renewal>,
 }
 
 impl Charter {
@@ -281,28 +276,38 @@ impl Charter {
     pub fn admits_whole(&self, submission: &Submission, at: Timestamp) -> bool {
         let Some(council) = &self.council else { return true };
         // No signature covers the approval or the encoding, and the log keeps both for ever.
-        let is_unpadded = |change: &Amendment, first_offset: Option<Timestamp>| {
-            let suffix = first_offset.map_or(0, |it| size_of_val(&it));
+        let is_unpadded = |change: &Amendment| {
             change.approval.signatures.len() <= council.governors.len()
-                && change.encode() == submission.common[..submission.common.len() - suffix]
+                && change.encode() == submission.common
         };
         let is_replayed = submission.expires_at == Timestamp::ZERO;
         submission.class == Class::Registry
-            && Amendment::decode_with_first_offset(&submission.common).is_some_and(
-                |(change, first)| {
-                    self.admits(&change, first.unwrap_or(at))
-                    && (is_replayed || first.is_none())
+            && Amendment::decode(&submission.common).is_some_and(|change| {
+                self.admits(&change, if is_replayed { self.renewed(at) } else { at })
                     && change.parts == Amendment::digest_of_parts(&submission.parts)
-                    && is_unpadded(&change, first)
+                    && is_unpadded(&change)
                     // No leader orders an upgrade at which it would have to stop.
                     && change.protocol().is_none_or(|it| it.version() <= Version::newest())
-                },
-            )
+            })
+    }
+
+    /// The time as of which a lost change is judged, if it comes back `at` this one.
+    pub fn renewed(&self, at: Timestamp) -> Timestamp {
+        self.renewal.filter(|it| at <= it.until).map_or(at, |it| it.as_of.min(at))
     }
 
     /// The chain of changes goes on as it is, so that those which were lost can follow it again.
-    pub fn follow_resumption(&mut self) {
+    /// Any sequencer can make up such a `record`, so it renews nothing without a quorum's order.
+    pub fn follow_resumption(&mut self, record: &[u8]) {
         self.protocol = self.protocol.max(LastResumption::protocol());
+        if let Some(SignedResumption { lost_after, approval }) = SignedResumption::in_record(record)
+            && let order = (Order::ResumeLog { lost_after }).digest(self.ledger)
+            && self.council.as_ref().is_some_and(|it| it.approves(order, &approval, lost_after))
+        {
+            // What an earlier order had renewed still held too, and may not have come back yet.
+            let as_of = self.renewed(lost_after);
+            self.renewal = Some(Renewal { as_of, until: approval.valid_until });
+        }
     }
 
     pub fn follow(&mut self, change: &Amendment) {

@@ -28,7 +28,7 @@ pub mod wire;
 
 pub use admission::liveness::Liveness;
 pub use admission::{AdmissionError, AdmissionRequest, TIME_TO_SPARE, Work};
-pub use charter::{Amendment, Approval, Basis, Charter, Council, GovernorKeys, Order};
+pub use charter::{Amendment, Approval, Basis, Charter, Council, GovernorKeys, Order, Renewal};
 pub use epoch_history::EpochHistory;
 pub use fail_slow::{Limp, Sample};
 pub use kept_changes::{Attestation, AttestedChange, KeptChanges, WantedChange};
@@ -38,7 +38,7 @@ pub use outbox::{Busy, Congestion, Outbox};
 pub use policy::{MemberPolicy, Pins, Policy};
 pub use preview::{Premise, Preview};
 pub use quota::{LEAST_ENVELOPE_BYTES, LeakyBucket, Quota, QuotaUsage, quota_bytes};
-pub use resumption::{LastResumption, NoTicket, Ticket};
+pub use resumption::{LastResumption, NoTicket, SignedResumption, Ticket};
 pub use rotation_secret::{MAX_PASSES, RotationHash, RotationHashes, RotationSecret};
 pub use route::{Route, TICK};
 pub use second_front::SecondFront;

@@ -68,7 +68,7 @@ impl Policy {
         self.passes.extend(delta.passes);
         self.certificates.extend(delta.certificates);
         if Ticket::in_record(&change.common).is_some() {
-            self.charter.follow_resumption();
+            self.charter.follow_resumption(&change.common);
         }
         if let Some(change) = Amendment::decode(&change.common) {
             self.charter.follow(&change);

@@ -10,7 +10,7 @@ use std::str::FromStr;
 use base::version::{Feature, Protocol};
 use serde::{Deserialize, Serialize};
 
-use crate::{Class, Delivery, MemberId, Submission, Timestamp};
+use crate::{Approval, Class, Delivery, MemberId, Submission, Timestamp};
 
 /// No message of a member or a governor begins so.
 const PREFIX: &[u8] = b"\xff\xffresumed";
@@ -25,20 +25,34 @@ pub struct Ticket(pub u64);
 #[error("a ticket has 16 hexadecimal digits")]
 pub struct NoTicket;
 
+/// The governors' order, which a record carries after its ticket. See [`Renewal`](crate::Renewal).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SignedResumption {
+    pub lost_after: Timestamp,
+    pub approval: Approval,
+}
+
+impl SignedResumption {
+    pub fn in_record(common: &[u8]) -> Option<Self> {
+        postcard::from_bytes(common.strip_prefix(PREFIX)?.get(size_of::<Ticket>()..)?).ok()
+    }
+}
+
 impl Ticket {
-    pub fn record(self) -> Submission {
+    pub fn record(self, order: &SignedResumption) -> Submission {
+        let ticket = [PREFIX, &self.0.to_be_bytes()].concat();
         Submission {
             class: Class::Registry,
             expires_at: Timestamp::MAX,
             once: None,
-            common: [PREFIX, &self.0.to_be_bytes()].concat().into(),
+            common: postcard::to_extend(order, ticket).expect("it always encodes").into(),
             parts: Vec::new(),
         }
     }
 
     /// `common` is that of a change to the registry.
     pub fn in_record(common: &[u8]) -> Option<Self> {
-        Some(Self(u64::from_be_bytes(common.strip_prefix(PREFIX)?.try_into().ok()?)))
+        Some(Self(u64::from_be_bytes(*common.strip_prefix(PREFIX)?.first_chunk()?)))
     }
 }
 
@@ -105,7 +119,8 @@ mod tests {
     #[test]
     fn no_member_can_pass_a_record_off_as_the_sequencers() {
         let from = |sender| {
-            let delivery = Ticket(7).record().delivery_to(MemberId(3), sender, Timestamp(5));
+            let record = Ticket(7).record(&SignedResumption::default());
+            let delivery = record.delivery_to(MemberId(3), sender, Timestamp(5));
             LastResumption::of(&delivery.unwrap()).map(|it| it.ticket)
         };
         assert_eq!(from(MemberId::GOVERNANCE), Some(Ticket(7)));

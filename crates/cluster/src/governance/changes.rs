@@ -1,5 +1,8 @@
 //! A governor's copies of the signed changes that it has submitted, so that a resumed log gets them back.
 //!
+//! They serve where no [attested](stream::AttestedChange) copy does, which the link keeps beside them: for a change of an
+//! older format, or one that the command did not live to read.
+//!
 //! Each change names the one before it, so a copy counts only on a log that has lost just that change.
 //! A copy is written before the change is sent, and is played again only once the log was seen to have it, or one that follows it.
 
@@ -80,6 +83,14 @@ pub(super) fn note_resumed(
     files::replace(&note, "", Readers::Anyone)
 }
 
+/// This governor's, and the one with the records if that has copies too.
+pub(super) fn folders(cluster_dir: &Path, credentials: &Credentials) -> Vec<PathBuf> {
+    let (own, records) = (&credentials.folder, cluster_dir.join(GOVERNANCE_FOLDER));
+    let is_another =
+        records.join(FOLDER).exists() && own.canonicalize().ok() != records.canonicalize().ok();
+    [own.clone()].into_iter().chain(is_another.then_some(records)).collect()
+}
+
 /// Those that this governor or the records have, oldest first. One that this governor had signed alone is signed afresh.
 pub(super) fn made_after(
     lost_after: Offset,
@@ -87,7 +98,7 @@ pub(super) fn made_after(
     credentials: &Credentials,
 ) -> Result<Vec<Submission>, ClusterError> {
     let (mut paths, mut resumptions) = (BTreeSet::new(), BTreeSet::new());
-    let folders = [credentials.folder.clone(), cluster_dir.join(GOVERNANCE_FOLDER)];
+    let folders = folders(cluster_dir, credentials);
     for folder in &folders {
         for file in fs::read_dir(folder.join(FOLDER)).into_iter().flatten().flatten() {
             let name = file.file_name().to_string_lossy().into_owned();

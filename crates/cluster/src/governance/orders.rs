@@ -13,7 +13,7 @@ use stream::wire::{MAX_REPLAY_WEIGHT, Reply, Request, Resumption};
 use stream::{Approval, Charter, MAX_SUBMISSION_BYTES, Order, Submission, Ticket};
 
 use super::proposal::{not_approved, wall_clock};
-use super::{Credentials, Governance, PATIENCE, changes, sequencer_addresses};
+use super::{Credentials, Governance, PATIENCE, changes, connect, sequencer_addresses};
 use crate::layout::CLUSTER_FILE;
 use crate::processes::POLL_INTERVAL;
 use crate::{Cluster, ClusterError, Role};
@@ -89,7 +89,11 @@ pub async fn order_alone(
     folder: &Path,
     order: Order,
 ) -> Result<Obeyed, ClusterError> {
-    let mut approval = Approval::until(Offset::MAX);
+    // A resumption renews other signatures for as long as its own hold.
+    let mut approval = Approval::until(match order {
+        Order::ResumeLog { lost_after } => wall_clock().max(lost_after).plus(REPLAYED_WITHIN),
+        Order::RetireSequencer { .. } => Offset::MAX,
+    });
     let subject = order.digest(Charter::ledger_named(&cluster.id));
     Credentials::load(cluster, folder)?.sign(&mut approval, subject)?;
     give(cluster, folder, order, &approval).await
@@ -109,7 +113,11 @@ pub(super) async fn give(
             // Any that do not fit are sent once the log has been resumed.
             let first = &lost[..count_within(MAX_REPLAY_WEIGHT, &lost)];
             let replicas = Replicas { lost: first.to_vec(), ..replicas };
+            let folders = changes::folders(cluster.dir(), &credentials);
+            let links = folders.iter().map(|it| connect(cluster, &credentials, it, None));
+            let links = links.collect::<Result<Vec<_>, _>>()?;
             let mut resumed = resume_log(&replicas, Some(lost_after), approval).await?;
+            drop(links);
             if let Resumed::At { offset, changes, are_restored, ticket, .. } = &mut resumed {
                 if !lost.is_empty() {
                     // The log has been resumed, whatever becomes of the note.

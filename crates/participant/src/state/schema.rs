@@ -85,7 +85,8 @@ const EPOCHS_KEY: u8 = b'e';
 pub const LAST_DELIVERY: Table<(), Offset> = Table::new(b'T');
 /// See [`read_roster`].
 const ROSTER: Table<(), Roster> = Table::new(b'R');
-const LAST_RESUMPTION: Table<(), stream::LastResumption> = Table::new(0xf0);
+const LAST_RESUMPTION: Table<(), (stream::LastResumption, Option<stream::Renewal>)> =
+    Table::new(0xf0);
 /// When each instruction, offer and mandate was last given after a resumption. See [`freeze`](crate::freeze).
 pub const GIVEN_AGAIN: Table<DedupKey, Offset> = Table::new(0xf1);
 /// The first key of [`EXPIRIES`] whose subject has not been looked at since the last resumption.

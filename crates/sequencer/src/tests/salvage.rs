@@ -1,5 +1,6 @@
 //! Members hand back the changes to the registry that a resumed log would lose (bug 2001).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use base::Fingerprint;
@@ -82,6 +83,10 @@ fn lose_two_changes(world: &mut World, kept: Fingerprint) {
     world.lose_power(2);
     let first = make(world, kept, "rotation");
     make(world, first, "suspension");
+    lose_the_other_disks(world);
+}
+
+fn lose_the_other_disks(world: &mut World) {
     (0..2).for_each(|replica| world.lose_power(replica));
     (0..2).for_each(|replica| world.machines[replica].disk = Default::default());
     world.store_is_away = false;
@@ -91,6 +96,16 @@ fn lose_two_changes(world: &mut World, kept: Fingerprint) {
 
 /// Returns how long the order took, and the changes that the log has before it takes anybody's words.
 fn resume(world: &mut World) -> (Duration, Vec<String>) {
+    resume_as(world, BTreeMap::new())
+}
+
+/// By a governor that has those attested `copies`.
+fn resume_as(
+    world: &mut World,
+    copies: BTreeMap<Fingerprint, AttestedChange>,
+) -> (Duration, Vec<String>) {
+    let governor = world.join_from_the_beginning(MemberId::GOVERNANCE.0, 0);
+    world.members[governor].changes = copies;
     let Resumption::Proposed { lost_after, .. } = world.answer_to_resume(2, None) else { panic!() };
     world.approval = signed(Order::ResumeLog { lost_after }.digest(LEDGER), Timestamp::MAX);
     let began = world.now;
@@ -100,8 +115,9 @@ fn resume(world: &mut World) -> (Duration, Vec<String>) {
     world.members.iter_mut().for_each(|it| it.is_frozen = true);
     world.replay.clear();
     let thief = world.join_from_the_beginning(2, 2);
-    world.say(thief, "a thief's");
-    let earlier = world.members[thief].read.iter().take_while(|it| it.common != "a thief's");
+    let words = format!("thief {thief}");
+    world.say(thief, &words);
+    let earlier = world.members[thief].read.iter().take_while(|it| it.common != words);
     (took, earlier.filter_map(name).collect())
 }
 
@@ -166,20 +182,43 @@ fn a_change_that_an_earlier_order_gave_up_stays_given_up() {
 }
 
 #[test]
-fn no_governor_can_revive_a_lapsed_change_by_naming_a_first_offset() {
+fn no_governor_can_revive_a_lapsed_change_though_the_order_renews_what_was_lost() {
     let (mut world, kept) = governed();
-    let (offset, submission) = (world.true_time(), change(&world, kept, "lapsed"));
-    let dated = Amendment::replay(AttestedChange { offset, submission, mac: [0; 16] });
+    lose_two_changes(&mut world, kept);
+    let first = digest(&world.members[OTHER].changes[&kept].submission);
+    let last = digest(&world.members[OTHER].changes[&first].submission);
+    let lapsed = change(&world, last, "lapsed");
     world.run_ms(2000);
+    world.replay = vec![lapsed.clone()];
+    assert_eq!(resume(&mut world).1, ["kept", "rotation", "suspension"]);
     for expires_at in [Timestamp::ZERO, Timestamp::MAX] {
         let governance = world.join_from_the_beginning(MemberId::GOVERNANCE.0, 0);
-        world.send(governance, Submission { expires_at, ..dated.clone() });
+        world.send(governance, Submission { expires_at, ..lapsed.clone() });
         world.run_ms(1000);
+        let last_read = world.members[governance].read.iter().filter_map(name).next_back();
+        assert_eq!(last_read.unwrap(), "suspension");
         world.members[governance].is_frozen = true;
     }
+}
+
+/// Bug 8205.
+#[test]
+fn a_members_old_change_does_not_displace_a_governors_newer_one_after_two_lost_logs() {
+    let (mut world, kept) = governed();
     lose_two_changes(&mut world, kept);
-    world.replay = vec![dated];
-    assert_eq!(resume(&mut world).1, ["kept", "rotation", "suspension"]);
+    world.members.iter_mut().for_each(|it| it.is_frozen = true);
+    assert_eq!(resume(&mut world).1, ["kept"]);
+    world.run_ms(3000);
+
+    world.store_is_away = true;
+    world.lose_power(2);
+    make(&mut world, kept, "newer");
+    let governors = world.members.last().unwrap().changes.clone();
+    world.members.iter_mut().for_each(|it| it.is_frozen = true);
+    lose_the_other_disks(&mut world);
+    let hoarder = world.join_from_the_beginning(3, 0);
+    world.members[hoarder].changes = world.members[OTHER].changes.clone();
+    assert_eq!(resume_as(&mut world, governors).1, ["kept", "newer"]);
 }
 
 /// Bug 8202.

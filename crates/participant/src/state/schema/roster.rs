@@ -14,7 +14,9 @@ pub fn read_roster(db: &dyn Read) -> Result<Option<Roster>, StoreError> {
     let only_the_last = [(roster.charter.last, [0; 8])];
     roster.charter.recent = RECENT_CHANGES.get(db, &())?.unwrap_or(only_the_last.into());
     roster.netting_agent = NETTING_AGENT.get(db, &())?;
-    roster.last_resumption = LAST_RESUMPTION.get(db, &())?;
+    if let Some((resumption, renewal)) = LAST_RESUMPTION.get(db, &())? {
+        (roster.last_resumption, roster.charter.renewal) = (Some(resumption), renewal);
+    }
     Ok(Some(roster))
 }
 
@@ -25,8 +27,8 @@ pub fn write_roster(db: &mut Transaction, roster: &Roster) {
     if let Some(agent) = &roster.netting_agent {
         NETTING_AGENT.put(db, &(), agent);
     }
-    if let Some(resumption) = &roster.last_resumption {
-        LAST_RESUMPTION.put(db, &(), resumption);
+    if let Some(resumption) = roster.last_resumption {
+        LAST_RESUMPTION.put(db, &(), &(resumption, roster.charter.renewal));
     }
     if roster.protocol().allows(Feature::StoredProtocol) {
         PROTOCOL.put(db, &(), &roster.protocol());

@@ -585,7 +585,7 @@ impl Consensus {
         kept: LogId,
         unproven_after: Option<Timestamp>,
         archived: Option<Base>,
-        resumed: Resumed,
+        (resumed, approval): (Resumed, stream::Approval),
         time: Timestamp,
     ) {
         let survey = self.halt().expect("only a halted replica is resumed");
@@ -614,8 +614,9 @@ impl Consensus {
         let previous = previous.in_new_run(epoch, resumed.at, false);
         let previous = Stamp { resumed, ..previous.with_unproven_after(unproven_after) };
         let mut draft = Draft::new(previous, resumed.at);
+        let order = stream::SignedResumption { lost_after: resumed.named, approval };
         // The epoch's id is random, and names this resumption alone.
-        draft.push(Origin::of_own_change(resumed.at), &stream::Ticket(epoch).record());
+        draft.push(Origin::of_own_change(resumed.at), &stream::Ticket(epoch).record(&order));
         // It closes a segment, so that the archive soon knows what has been given up.
         let data = draft.finish(true).1.into();
         let entry = Entry { id: LogId { term, index: after.index + 1 }, data };

@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use stream::wire::Reply;
-use stream::{Approval, Charter, Class, Order, Policy, Timestamp};
+use stream::{Approval, Charter, Class, Order, Policy, Ticket, Timestamp};
 
 use crate::Now;
 use crate::consensus::Consultation;
@@ -167,7 +167,9 @@ impl Replica {
         let end = self.audit.archive_end().and_then(|end| end.as_ref().ok());
         let archived = end.and_then(|end| end.base.as_ref());
         for change in archived.iter().flat_map(|base| &base.registry) {
-            if policy.charter.admits_whole(&change.submission, change.position.offset) {
+            if policy.charter.admits_whole(&change.submission, change.position.offset)
+                || Ticket::in_record(&change.submission.common).is_some()
+            {
                 policy.amend(&change.submission);
             }
         }

@@ -1,6 +1,6 @@
 //! The changes to the registry that a resumed log had lost, until it has them again.
 //!
-//! They come from the governor who gives the order, and [from the members](super::salvage).
+//! They come [from their readers](super::salvage), and from the copies of the governor who gives the order.
 //! Whichever replica leads must order them before it welcomes any outbox. They are in no log yet, so each
 //! replica that has them keeps them on its disk, and keeps telling the others,
 //! for as long as its committed log would take one of them.
@@ -55,9 +55,9 @@ impl Replica {
         let is_approved = order.is_some_and(|it| self.authorise(now, it, approval).is_ok());
         let reply = self.resume(now, lost_after, approval);
         if is_approved && let Reply::Resumption(Resumption::Begun { at, .. }) = reply {
-            // Only an attestation shows a first offset, or one governor could revive a proposal that has lapsed.
+            // The order renews only what a log is known to have had, or one governor could revive a proposal that has lapsed.
             copies.retain(|it| {
-                Amendment::decode_with_first_offset(&it.common).is_none_or(|it| it.1.is_none())
+                Amendment::decode(&it.common).is_none_or(|it| at <= it.approval.valid_until)
             });
             let changes = match self.salvage.take() {
                 Some(salvage) => salvage.merged_with(copies),

@@ -166,7 +166,7 @@ impl Replica {
             kept,
             unproven_after,
             archived.cloned(),
-            Resumed { at, ..order },
+            (Resumed { at, ..order }, approval.clone()),
             time,
         );
         self.inquiry = None;

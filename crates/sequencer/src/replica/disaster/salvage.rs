@@ -1,7 +1,7 @@
-//! Collecting from the members the changes to the registry that an order to resume the log would lose.
+//! Collecting from members and governors alike the changes to the registry that an order to resume the log would lose.
 //!
 //! **Invariant.** Only what a log of this ledger has committed is taken, in the place that it had there, since the
-//! replicas' MAC covers a change's every byte and its offset. Of two for one place, the newer is taken. So a member can add
+//! replicas' MAC covers a change's every byte and its offset. Of two for one place, the newer is taken. So a reader can add
 //! nothing else, and take nothing away. Each change that it adds may delay the order by [`WAIT_FOR_NODES`], and silence once.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,27 +79,25 @@ impl Salvage {
             Some(pins) => pins.iter().all(|pin| self.heard.contains(&(member, *pin))),
             None => self.heard.iter().any(|(it, _)| *it == member),
         };
-        now >= self.waits_until || policy.remaining().all(is_heard)
+        now >= self.waits_until || policy.remaining().chain([MemberId::GOVERNANCE]).all(is_heard)
     }
 
-    /// One chain of its changes and a governor's `copies`. Where both have one for a place, the member's counts,
-    /// since only that is known to have been in the log.
+    /// Its chain, and what follows that among `copies` that nothing attests, as a governor has of older formats' changes.
     pub fn merged_with(self, copies: Vec<Submission>) -> Vec<Submission> {
-        let replayed = |it: Link| (it.digest, Amendment::replay(it.change));
-        let mut by_previous =
-            BTreeMap::from_iter(self.chain.into_iter().map(|it| (it.previous, replayed(it))));
-        // Of a governor's two copies for one place, the later counts.
-        for copy in copies.into_iter().rev() {
-            if let Some(change) = Amendment::decode(&copy.common) {
-                by_previous.entry(change.previous).or_insert((change.digest(), copy));
-            }
-        }
-        let mut last = self.first.previous;
-        Vec::from_iter(std::iter::from_fn(|| {
+        // Of two for one place, the later counts.
+        let mut by_previous = BTreeMap::from_iter(copies.into_iter().filter_map(|copy| {
+            Amendment::decode(&copy.common).map(|it| (it.previous, (it.digest(), copy)))
+        }));
+        let mut last = self.chain.last().map_or(self.first.previous, |it| it.digest);
+        let rest = std::iter::from_fn(|| {
             let (digest, change) = by_previous.remove(&last)?;
             last = digest;
             Some(change)
-        }))
+        });
+        // The attestation leaves the rest of a submission to whoever hands it in.
+        let replayed =
+            |it: Link| Submission { class: Class::Registry, ..it.change.submission }.replayed();
+        self.chain.into_iter().map(replayed).chain(rest).collect()
     }
 }
 
@@ -150,8 +148,7 @@ impl Replica {
     /// Returns false if it wants none from this reader, which is then dealt with as usual.
     pub(crate) fn ask_for_changes(&mut self, connection: ConnectionId) -> bool {
         self.salvage.take_if(|_| self.consensus.halt().is_none());
-        let is_member = self.connections.member(connection) != Some(MemberId::GOVERNANCE);
-        let Some(salvage) = self.salvage.as_ref().filter(|_| is_member) else { return false };
+        let Some(salvage) = &self.salvage else { return false };
         if self.connections.has_room(connection) {
             self.connections.send(connection, Reply::WantsChanges(salvage.wanted()));
         } else {
