@@ -109,7 +109,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4499: an import for one large issuer hangs under a token's quota](4499-an-import-for-one-large-issuer-hangs-under-a-tokens-quota.md)
 - [4502: a description with a currency and a year is refused](4502-a-description-with-a-currency-and-a-year-is-refused.md)
 
-## The ISO 20022 gateway and the feed (60)
+## The ISO 20022 gateway and the feed (62)
 
 - [286: a feed could choose a frozen host again and again](286-a-feed-kept-choosing-a-frozen-host.md)
 - [325: a feed never caught up under a quota, and waited for a frozen database for ever](325-a-feed-never-caught-up.md)
@@ -171,6 +171,8 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4493: a node of format 5 tells no gateway of a lost hold](4493-a-node-of-format-5-tells-no-gateway-of-a-lost-hold.md)
 - [5050: semt.017 called an instructed delivery against payment free](5050-semt-017-called-an-instructed-dvp-free.md)
 - [5051: semt.018 omitted a pending instruction](5051-semt-018-omitted-a-pending-instruction.md)
+- [5080: the feed took passing failures for final ones, and the reverse (5081, 5090, 5091)](5080-the-feed-took-passing-failures-for-final-ones.md)
+- [5092: a waiting feed made the restore fail](5092-a-waiting-feed-made-the-restore-fail.md)
 
 ## Old formats under new code (26)
 
@@ -244,7 +246,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7201: an attempt that met a frozen side was called contended](7201-an-attempt-that-met-a-frozen-side-was-called-contended.md)
 - [8201: a lost first freeze allowed debits](8201-a-lost-first-freeze-allows-debits.md)
 
-## Resuming a lost log (70)
+## Resuming a lost log (72)
 
 - [106: `resume-log` lost commits from before the offset that it named](106-resume-log-names-the-wrong-offset.md)
 - [107: `resume-log` passed over the archive](107-resume-log-passes-over-the-archive.md)
@@ -316,6 +318,8 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4497: resume-log on a new store and an old disk strands all members](4497-resume-log-on-a-new-store-and-an-old-disk-strands-all-members.md)
 - [6200: a count of resumptions came again](6200-a-count-of-resumptions-came-again.md)
 - [8202: a governor's copy displaced a member's change](8202-a-governors-copy-displaced-a-members-change.md)
+- [8203: a sequencer could revive a lapsed proposal](8203-a-sequencer-could-revive-a-lapsed-proposal.md)
+- [8205: a member's old change displaced a governor's newer one](8205-a-members-old-change-displaced-a-governors-newer-one.md)
 
 ## Sequencers' old disks and snapshots (55)
 
@@ -463,7 +467,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4489: a payment gets a date that governance passes over](4489-a-payment-gets-a-date-that-governance-passes-over.md)
 - [4491: a sealed trade is dropped after a rotation](4491-a-sealed-trade-is-dropped-after-a-rotation.md)
 
-## Backups, the archive and the object store (84)
+## Backups, the archive and the object store (85)
 
 - [105: an altered archive made a party show a committed trade as aborted](105-altered-archive-splits-a-trade.md)
 - [111: a backup's object that could not be read was never replaced](111-an-unreadable-part-is-never-replaced.md)
@@ -547,6 +551,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4220: earlier states left a restore no room](4220-earlier-states-left-a-restore-no-room.md)
 - [4224: ordering stays halted although the object store is back](4224-a-store-that-comes-back-does-not-end-a-bare-quorums-halt.md)
 - [4500: altered bytes in the archive raise no alarm](4500-altered-bytes-in-the-archive-raise-no-alarm.md)
+- [5085: a variable overrode the store's endpoint](5085-a-variable-overrode-the-stores-endpoint.md)
 - [5086: a store that takes no more notes raised no alarm](5086-notes-failed-in-silence.md)
 - [9100: damage stayed unseen until the backups were lost](9100-damage-stayed-unseen-until-the-backups-were-lost.md)
 
@@ -905,7 +910,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7700: a leader that often freezes keeps the lead](7700-a-leader-that-often-freezes-keeps-the-lead.md)
 - [7701: a follower that catches up holds up commits](7701-a-follower-that-catches-up-holds-up-commits.md)
 
-## Calls, reads and the operator's tools (81)
+## Calls, reads and the operator's tools (85)
 
 - [101: a head was taken for a commit](101-a-head-taken-for-a-commit.md)
 - [118: new folders were synced without their parent](118-folders-synced-without-their-parent.md)
@@ -985,6 +990,10 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4465: an exact read omits an emptied account of lots](4465-an-exact-read-omits-an-emptied-account-of-lots.md)
 - [4501: a token that may not read refills a total](4501-a-token-that-may-not-read-refills-a-total.md)
 - [5003: a flood of calls starved streams, reads and cancellations](5003-a-flood-of-calls-starved-streams-and-reads.md)
+- [5082: a proxy's 404 ended a Java stream](5082-a-proxys-404-ended-a-java-stream.md)
+- [5083: waiting calls made the Java client dial 800 times](5083-waiting-calls-made-java-redial.md)
+- [5087: Python took a very large request for an outage](5087-python-took-a-very-large-request-for-an-outage.md)
 - [5088: after a stall, the node hung up on a client whose calls have deadlines](5088-a-stall-made-the-node-hang-up-on-a-client-with-deadlines.md)
+- [5089: a fault of the token passed for a missing key](5089-a-fault-of-the-token-passed-for-a-missing-key.md)
 - [7403: a read got an earlier offset than it asked for](7403-a-read-got-an-earlier-offset-than-it-asked-for.md)
 - [8200: an opened account was unknown at a busy twin](8200-an-opened-account-was-unknown-at-a-busy-twin.md)

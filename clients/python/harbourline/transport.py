@@ -18,6 +18,8 @@ from .selection import SLOWEST_SECONDS, Selection
 # A node that says nothing for this long is asked again, or its other replica is.
 SILENCE_SECONDS = 10
 
+MAX_REQUEST_BYTES = 4 << 20
+
 # OpenSSL's code for a certificate that the authority has issued, but for another name.
 _NAME_MISMATCH = 62
 
@@ -167,6 +169,9 @@ class Transport:
             pool.clear()
 
     def _send(self, replica: int, path: str, body: bytes, headers: dict[str, str]) -> HTTPSConnection:
+        # The node would hang up before it had all of it, which looks like an outage.
+        if len(body) > MAX_REQUEST_BYTES:
+            raise Problem("TOO_LARGE", "A request has at most 4 MiB.")
         host = self._hosts[replica]
         link = self._pools[replica].take() or self._link(host, SILENCE_SECONDS)
         with _closing_on_failure(link):

@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 use tokio_postgres::config::{ChannelBinding, SslMode};
 use tokio_postgres::{Client, Config};
 
+use crate::FeedError::{Refused, Unfit};
 use crate::conninfo::ConnInfo;
 use crate::tls::Tls;
 use crate::{FeedError, passfile};
@@ -79,12 +80,14 @@ impl DatabaseConfig {
     pub(crate) async fn connect(&self, server: &Host) -> Result<Connection, FeedError> {
         let (first, second) = self.tls.attempts(server.ip);
         match (self.attempt(server, first).await, second) {
-            (Err(FeedError::Refused(why)), Some(second)) => {
-                self.attempt(server, second).await.map_err(|error| match error {
-                    FeedError::Refused(again) if again != why => {
-                        FeedError::Refused(format!("{why}, and then {again}"))
+            (Err(first @ (Refused(_) | Unfit(_))), Some(second)) => {
+                self.attempt(server, second).await.map_err(|error| match (first, error) {
+                    (first, error) if first.to_string() == error.to_string() => error,
+                    (Unfit(why), Unfit(again)) => Unfit(format!("{why}, and then {again}")),
+                    (why, Refused(again) | Unfit(again)) => {
+                        Refused(format!("{why}, and then {again}"))
                     }
-                    error => error,
+                    (_, error) => error,
                 })
             }
             (result, _) => result,

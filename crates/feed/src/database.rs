@@ -4,7 +4,6 @@
 //! outlasts its transaction.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::error::Error as _;
 use std::time::{Duration, Instant};
 
 use ledger::{AccountChange, Balance, Offset, Party};
@@ -415,7 +414,8 @@ async fn prepare_tables(
 /// A restore adds its rows to any that it finds, and makes the keys last. So nothing is written until those are there.
 async fn check_restored(transaction: &Transaction<'_>, keyed: &[&str]) -> Result<(), FeedError> {
     let lacking = "SELECT name FROM unnest($1) AS name WHERE NOT EXISTS (
-        SELECT FROM pg_index WHERE indrelid = to_regclass('harbourline.' || name) AND indisprimary)";
+        SELECT FROM pg_index JOIN pg_class ON pg_class.oid = indrelid
+        WHERE relnamespace = to_regnamespace('harbourline') AND relname = name AND indisprimary)";
     let lacking = transaction.query_typed(lacking, &[texts(&keyed)]).await?;
     let Some(row) = lacking.first() else { return Ok(()) };
     let table: &str = row.try_get(0)?;
@@ -427,8 +427,9 @@ async fn check_restored(transaction: &Transaction<'_>, keyed: &[&str]) -> Result
 
 /// Returns whether the tables' keys have `trade_number` now. Only their owner can add it, and only a batch needs it.
 async fn prepare_for_batches(transaction: &mut Transaction<'_>) -> Result<bool, FeedError> {
+    // A restore makes the function first and its triggers last, and would stop at any that the feed had made.
     let facts = "SELECT bool_and(pg_has_role(relowner, 'USAGE')) AND has_schema_privilege('harbourline', 'CREATE'),
-            bool_and(EXISTS (SELECT FROM pg_trigger WHERE tgrelid = indrelid AND tgname = 'first_trade')),
+            to_regproc('harbourline.first_trade') IS NOT NULL,
             bool_and(pg_get_indexdef(indexrelid) LIKE '%trade_number%')
         FROM pg_class JOIN pg_index ON indrelid = pg_class.oid AND indisprimary
         WHERE indrelid IN ('trades'::regclass, 'legs'::regclass, 'receipts'::regclass)";
@@ -478,7 +479,7 @@ fn cannot_create(table: &str, error: tokio_postgres::Error) -> FeedError {
     if error.code() != Some(&SqlState::INSUFFICIENT_PRIVILEGE) {
         return error.into();
     }
-    FeedError::Refused(format!(
+    FeedError::Unfit(format!(
         "it lacks the table harbourline.{table}, which this role may not create (run the feed once \
          as the schema's owner, and grant this role the new tables)"
     ))
@@ -507,37 +508,4 @@ async fn add_to_balances(
 /// An offset counts microseconds, so it fits.
 fn column(offset: Offset) -> i64 {
     offset.0.cast_signed()
-}
-
-/// Whatever a restart, a failover or more room can cure is an interruption.
-impl From<tokio_postgres::Error> for FeedError {
-    fn from(error: tokio_postgres::Error) -> Self {
-        // The server's detail is left out, since it can quote a row and so a memo.
-        if let Some(error) = error.as_db_error() {
-            let (class, why) = (error.code().code().get(..2), error.message().to_owned());
-            if [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_SCHEMA, SqlState::UNDEFINED_DATABASE]
-                .contains(error.code())
-            {
-                return Self::Absent(why);
-            }
-            let can_pass = matches!(class, Some("08" | "25" | "40" | "53" | "55" | "57" | "58"))
-                || *error.code() == SqlState::INTERNAL_ERROR;
-            return if can_pass { Self::Interrupted(why) } else { Self::Refused(why) };
-        }
-        let cause = error.source();
-        let mut why = cause.map_or(error.to_string(), |cause| format!("{error}: {cause}"));
-        if why.ends_with("server does not support TLS") {
-            why += " (`sslmode=disable` would send the trades in the clear)";
-        } else if why.contains("UnsupportedCertVersion") {
-            why += " (only a certificate of X.509 version 3 can be verified, so issue one with a subjectAltName)";
-        } else if why.contains("invalid peer certificate") {
-            why += " (--database-authority names the certificate to trust)";
-        }
-        let io = cause.and_then(|cause| cause.downcast_ref::<std::io::Error>());
-        let is_distrust = io.and_then(|io| io.get_ref()).is_some_and(|it| it.is::<rustls::Error>());
-        match error.is_closed() || io.is_some() && !is_distrust {
-            true => Self::Interrupted(why),
-            false => Self::Refused(why),
-        }
-    }
 }

@@ -9,6 +9,7 @@
 mod connection;
 mod conninfo;
 mod database;
+mod failures;
 mod missed_offers;
 mod offers;
 mod passfile;
@@ -52,9 +53,9 @@ pub enum FeedError {
     /// The database cannot be used at present, or is not where this feed left it.
     #[error("{0}")]
     Interrupted(String),
-    /// The database or a table is not there. A feed that has seen its tables waits for their restore.
+    /// Something is missing or not allowed. At the start that is a mistake, but a feed that has seen its tables waits.
     #[error("{0}")]
-    Absent(String),
+    Unfit(String),
     /// An operator must see to the database or its address.
     #[error("{0}")]
     Refused(String),
@@ -87,7 +88,7 @@ impl Feed {
             // A file that is being replaced may be unreadable for a moment.
             let renewed = Profile::load(&self.profile_file).ok().filter(|it| *it != profile);
             let complaint = match error {
-                FeedError::Interrupted(why) | FeedError::Absent(why) => why,
+                FeedError::Interrupted(why) | FeedError::Unfit(why) => why,
                 FeedError::Node(problem) if problem.retryable() || renewed.is_some() => {
                     problem.to_string()
                 }
@@ -98,7 +99,7 @@ impl Feed {
                 tracing::warn!(why = complaint, "the feed is interrupted, and keeps trying");
                 last_complaint = complaint;
             }
-            tokio::time::sleep(RETRY_AFTER).await;
+            patience.pause().await;
         }
     }
 
@@ -187,7 +188,7 @@ impl Feed {
         }
         let why = Vec::from_iter(failures.iter().map(|(host, why)| format!("at {host}, {why}")));
         let is_hopeless = failures.iter().all(|it| match it.1 {
-            FeedError::Absent(_) => !has_seen_tables,
+            FeedError::Unfit(_) => !has_seen_tables,
             FeedError::Refused(_) => true,
             FeedError::Node(_) | FeedError::Interrupted(_) => false,
         });

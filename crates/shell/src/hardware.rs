@@ -81,9 +81,15 @@ impl Pkcs11Token {
             let mut refusal = is_another();
             // Machines that share a token may each have made a key of this label at once.
             for key in find(session, ObjectClass::SECRET_KEY, Attribute::Label(self.label()))? {
-                match session.decrypt(&gcm(&mut nonce)?, key, ciphertext) {
+                let mut opened = session.decrypt(&gcm(&mut nonce)?, key, ciphertext);
+                if opened.is_err() {
+                    // Modules differ in how they report a tag that does not hold, and some as they do a fault.
+                    // So the key is another only if it fails again, just after it has been seen to work.
+                    check_opens_its_own(session, key)?;
+                    opened = session.decrypt(&gcm(&mut nonce)?, key, ciphertext);
+                }
+                match opened {
                     Ok(secret) => return Ok(Ok(secret)),
-                    // Modules differ in how they report a tag that does not hold.
                     Err(error) => {
                         let label = &self.key_label;
                         refusal = self
@@ -270,6 +276,13 @@ fn under_nonce(
         encrypt(&mut nonce).ok().filter(|_| nonce != [0; NONCE_BYTES]).ok_or(refusal)
     })?;
     Ok([&nonce[..], &ciphertext].concat())
+}
+
+fn check_opens_its_own(session: &Session, key: ObjectHandle) -> Result<(), Error> {
+    let sealed =
+        under_nonce(crate::secret::random(), |it| session.encrypt(&gcm(it)?, key, &[0; 32]))?;
+    let (&(mut nonce), ciphertext) = sealed.split_first_chunk().ok_or(Error::InvalidValue)?;
+    session.decrypt(&gcm(&mut nonce)?, key, ciphertext).map(drop)
 }
 
 #[cfg(test)]

@@ -172,14 +172,16 @@ impl ObjectStoreConfig {
                     s3 = s3.with_region(region);
                 }
                 if let Some(endpoint) = endpoint {
-                    s3 = s3.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http:"));
+                    // This key outranks the plain endpoint, and so replaces either variable.
+                    s3 = s3.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
+                    s3 = s3.with_allow_http(endpoint.starts_with("http:"));
                 }
                 if let Some(path) = credentials {
                     let key_file = Arc::new(KeyFile::open(path)?);
                     if *proves_answers {
                         s3 = s3.with_http_connector(Tenant::new(key_file.clone()));
                     }
-                    s3 = s3.with_credentials(key_file);
+                    s3 = s3.with_credentials(key_file).with_skip_signature(false);
                 }
                 if !proves_answers {
                     // A bucket under Object Lock takes no upload without a checksum. And some servers lack

@@ -132,7 +132,7 @@ pub(crate) fn read_or(
     Secret::read(path).map(|secret| secret.text)
 }
 
-fn random<const N: usize>() -> [u8; N] {
+pub(crate) fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
     aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
     bytes

@@ -61,7 +61,7 @@ fn failure(error: FeedError) -> Failure {
              or give --accept-gaps to go on from the node's balances.",
         ),
         FeedError::Node(problem) => problem.into(),
-        FeedError::Interrupted(why) | FeedError::Absent(why) | FeedError::Refused(why) => {
+        FeedError::Interrupted(why) | FeedError::Unfit(why) | FeedError::Refused(why) => {
             Failure::new(
                 "BAD_DATABASE",
                 format!("The feed cannot use the database: {why}. Correct that, or name another."),

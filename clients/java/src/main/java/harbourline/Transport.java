@@ -9,6 +9,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
 import io.grpc.stub.MetadataUtils;
@@ -16,6 +17,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
@@ -24,6 +26,14 @@ import org.apache.commons.io.IOUtils;
 /** The connections to the replicas of one participant. */
 final class Transport implements AutoCloseable {
   private static final int MAX_RESPONSE_BYTES = 256 << 20;
+
+  /**
+   * Only an unanswered ping shows that a connection is dead, since a silent call may just be
+   * waiting. gRPC allows no shorter time.
+   */
+  private static final int PING_AFTER_MS = 10_000;
+
+  private static final int SILENCE_MS = 5_000;
   private static final Pattern HOST_AND_PORT = Pattern.compile("[\\w.-]+:(\\d{1,5})");
   private static final Pattern TOKEN = Pattern.compile("\\p{Print}{0,262144}");
   private static final Metadata.Key<String> AUTHORIZATION =
@@ -60,6 +70,9 @@ final class Transport implements AutoCloseable {
                           .overrideAuthority(profile.serverName())
                           .maxInboundMessageSize(MAX_RESPONSE_BYTES)
                           .intercept(interceptors)
+                          .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, SILENCE_MS)
+                          .keepAliveTime(PING_AFTER_MS, TimeUnit.MILLISECONDS)
+                          .keepAliveTimeout(SILENCE_MS, TimeUnit.MILLISECONDS)
                           .disableRetry()
                           .directExecutor()
                           .build())

@@ -102,8 +102,6 @@ final class Try<Q, A> implements AutoCloseable {
         return event.answer();
       } else if (System.nanoTime() - began >= within.toNanos()) {
         hasTimedOut = true;
-        // The connection may be dead without having been closed, so the next try dials afresh.
-        channel.enterIdle();
         throw heed(ProblemException.unavailable("The node did not answer in time."));
       }
       whileQuiet.run();
@@ -138,10 +136,10 @@ final class Try<Q, A> implements AutoCloseable {
       isDistrusted |= cause instanceof CertificateException;
       why = Objects.requireNonNullElse(cause.getMessage(), why);
     }
-    return switch (end.getCode()) {
-      case UNIMPLEMENTED -> ProblemException.badProfile(ProblemException.UNSERVED);
-      default -> ProblemException.unavailable("The node did not answer (" + why + ").");
-    };
+    // gRPC also makes that code of a bare 404, which a proxy gives while it lacks a route.
+    return end.getCode() == Status.Code.UNIMPLEMENTED && !why.startsWith("HTTP status code")
+        ? ProblemException.badProfile(ProblemException.UNSERVED)
+        : ProblemException.unavailable("The node did not answer (" + why + ").");
   }
 
   int replica() {
