@@ -29,3 +29,12 @@ and `a_side_ends_at_the_time_of_a_cancelled_coordinator_that_named_it_only_among
 
 **A party that the coordinator has named in no call is not its side.** The coordinator's node reads the same log whether that party is meant to take part or has guessed the id. Telling it is 3733. Ending with it would let any member end
 any coordinator's instruction, which could still settle without it (`a_strangers_expiry_ends_no_instruction_of_a_coordinator`). It hears from its own counterparties, and until then its status is true: it waits for them.
+
+## The same after a cancellation
+
+A `Coordinate` that came after its coordinator had cancelled, or had closed the id, was answered `CANCELLED` from the store, so its list never reached the core either.
+It now waits for the same refusal in the log. While the cancelled instruction's time lasts, the cancellation goes with it, to each side that it names. After that time the core answers them as it does after an expiry.
+
+A closed id has no time of its own, so it takes the coordination's. Our first fix told its sides of an expiry at once, and four of the simulator's seeds found instructions that had expired before any deadline.
+
+`a_side_ends_with_a_cancelled_coordinator_whose_late_coordination_names_it` failed without the fix. A second coordination with other sides still tells nobody, since the first stands and those parties were never sides.

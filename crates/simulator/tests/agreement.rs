@@ -8,8 +8,8 @@ use std::time::Duration;
 use harbourline_simulator::stage::{Stage, key, legs, member, offer, party, trade};
 use ledger::InstructionState::{self, Alleged, Expired, InFlight, Pending, Settled, Unmatched};
 use ledger::{
-    Amendment, Amount, Code, Controls, Coordination, Instruction, Offer, Offset, Sides, Term,
-    TradeState,
+    Amendment, Amount, Code, Controls, Coordination, Instruction, Obstacle, Offer, Offset, Sides,
+    Term, TradeState,
 };
 use participant::state::schema::CHARGES;
 use participant::{Notice, PendingCommand, Poll, SubmitCommand};
@@ -123,21 +123,65 @@ fn a_side_expires_with_a_coordinator_whose_late_coordination_names_it() {
             side(&mut stage);
         }
         pass(&mut stage, 3 * SECOND);
-        let sides = ["a", "b", "c"].map(party).into();
-        let (late, term) = (Coordination { key: key("b/t"), sides }, Term::SettleBy(stage.now()));
-        let late = stage.ask(&party("b"), |it| it.coordinate(late, term)).unwrap();
-        let mut call = PendingCommand::new(SubmitCommand::new(late, false), Duration::ZERO);
-        let answer = (0..10).find_map(|_| {
-            pass(&mut stage, SECOND / 10);
-            let polled = stage.poll_at(member("b"), &mut call, Duration::ZERO).unwrap();
-            if let Poll::Ready(status) = polled { Some(status) } else { None }
-        });
-        assert_eq!(answer.map(|it| it.state), Some(TradeState::Refused));
+        assert_eq!(coordinate_all_three(&mut stage, Duration::ZERO), Ok(TradeState::Refused));
         if !is_there_before {
             side(&mut stage);
         }
         pass(&mut stage, SECOND);
         assert_eq!(state(&stage, "c", "b/t"), Ok(Expired), "{is_there_before}");
+    }
+}
+
+/// Returns the answer to `b`'s call, which must come within a second.
+fn coordinate_all_three(stage: &mut Stage, span: Duration) -> Result<TradeState, Code> {
+    let (sides, term) = (["a", "b", "c"].map(party).into(), Term::SettleBy(stage.now().plus(span)));
+    let coordination = Coordination { key: key("b/t"), sides };
+    let command = stage.ask(&party("b"), |it| it.coordinate(coordination, term)).unwrap();
+    let mut call = PendingCommand::new(SubmitCommand::new(command, false), Duration::ZERO);
+    let answer = (0..10).find_map(|_| {
+        pass(stage, SECOND / 10);
+        match stage.poll_at(member("b"), &mut call, Duration::ZERO) {
+            Ok(Poll::Ready(status)) => Some(Ok(status.state)),
+            Ok(_) => None,
+            Err(problem) => Some(Err(problem.code)),
+        }
+    });
+    answer.unwrap()
+}
+
+/// Bug 2304. The coordination comes before the cancelled instruction's time or after it, or the id was closed.
+#[test]
+fn a_side_ends_with_a_cancelled_coordinator_whose_late_coordination_names_it() {
+    for (has_instructed, delay) in [(true, 1), (true, 5), (false, 1)] {
+        for is_there_before in [true, false] {
+            let (mut stage, case) = (Stage::default(), (has_instructed, delay, is_there_before));
+            let side = |stage: &mut Stage| {
+                stage.instruct_within(Some(HOUR), "c", trade("b/t", "a pays c 5 EUR")).unwrap();
+            };
+            if has_instructed {
+                instruct(&mut stage, "b", "b/t", 4 * SECOND);
+            }
+            if is_there_before {
+                side(&mut stage);
+            }
+            assert_eq!(stage.cancel("b", "b/t").is_ok(), has_instructed);
+            pass(&mut stage, delay * SECOND);
+            assert_eq!(
+                coordinate_all_three(&mut stage, 3 * SECOND),
+                Err(Code::Cancelled),
+                "{case:?}"
+            );
+            if !is_there_before {
+                side(&mut stage);
+            }
+            pass(&mut stage, SECOND);
+            if delay == 1 {
+                let told = stage.instruction("c", "b/t").unwrap().waiting_for;
+                assert!(told.contains(&Obstacle::CancelledBy(party("b"))), "{case:?}: {told:?}");
+                pass(&mut stage, 3 * SECOND);
+            }
+            assert_eq!(state(&stage, "c", "b/t"), Ok(Expired), "{case:?}");
+        }
     }
 }
 

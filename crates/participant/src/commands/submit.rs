@@ -19,7 +19,7 @@ use crate::commands::barrier::SEND_AGAIN_AFTER;
 use crate::commands::{Command, LOOK_AGAIN, Node, PendingCommand, Step};
 use crate::snapshot::DEFAULT_EXPIRY;
 use crate::snapshot::submissions::admission::refusal;
-use crate::{LedgerSnapshot, Progress, Rider, Topic, TradeCommand};
+use crate::{CallError, LedgerSnapshot, Progress, Rider, Topic, TradeCommand};
 
 /// If an expiry of the node's choosing is earlier than it should be by more than this, the caller is
 /// told to try again.
@@ -130,7 +130,14 @@ impl SubmitCommand {
     ) -> Result<Step<TradeStatus>, Problem> {
         let trade_command = &mut self.trade_command;
         let advance = |snapshot: &LedgerSnapshot| {
-            let progress = snapshot.advance(trade_command, rng)?;
+            let progress = match snapshot.advance(trade_command, rng) {
+                Err(CallError::Problem(Problem { code: Code::Cancelled, .. }))
+                    if snapshot.has_untold_sides(trade_command)? =>
+                {
+                    snapshot.ruled_out()
+                }
+                progress => progress?,
+            };
             let state = &progress.status.state;
             let must_close = (trade_command.has_default_expiry || trade_command.closes_if_refused)
                 && state.is_final()

@@ -108,19 +108,21 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// A refusal has closed the id of a party that has no instruction under it, or one that has expired. Each of
-    /// the `named` parties is told once it has alleged its own.
+    /// A refusal has closed the id of a party that has no instruction under it, or one that has expired or been
+    /// cancelled. Each of the `named` parties is told once it has alleged its own, and that one's time is over.
     pub(crate) fn announce_refusal(
         &mut self,
         case: &InstructionKey,
         named: &BTreeSet<Party>,
         now: Offset,
     ) -> Result<(), StoreError> {
-        let has_record = INSTRUCTION_RECORDS.get(&self.db, case)?.is_some();
-        if named.is_empty()
-            || has_record && !(self.context.is_live() && self.owed_an_answer(case, now)?.is_some())
-        {
-            return Ok(());
+        match INSTRUCTION_RECORDS.get(&self.db, case)? {
+            _ if named.is_empty() => return Ok(()),
+            None => {}
+            Some(_) if !self.context.is_live() => return Ok(()),
+            Some(it) if it.state == InstructionState::Cancelled && it.coordinates.is_none() => {}
+            Some(_) if self.owed_an_answer(case, now)?.is_some() => {}
+            Some(_) => return Ok(()),
         }
         let mut unanswered = UNANSWERED.get(&self.db, case)?.unwrap_or_default();
         unanswered.extend(named.iter().cloned());

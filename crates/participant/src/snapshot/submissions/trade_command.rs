@@ -4,12 +4,13 @@
 //! not met the id (`dedup.rs`), and under a tag that lets the sequencer drop a rival which is
 //! still on its way. What it sends is made in `request.rs` or `notices.rs`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use envelope::Seed;
 use ledger::{
-    Code, Controls, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey,
-    TradeState, TradeStatus, Until,
+    Code, Controls, Coordination, Instruction, InstructionState, Offset, Party, Problem, Term,
+    Trade, TradeKey, TradeState, TradeStatus, Until,
 };
 use rand::CryptoRng;
 use seal::{Authority, CommandHash, Draft, Opened, Sealed};
@@ -21,7 +22,7 @@ use crate::snapshot::submissions::dedup::DedupStatus;
 use crate::snapshot::submissions::request::{stale, unsound};
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
-    CONTRIBUTORS, INSTRUCTION_RECORDS, InstructionKey, OfferLink, REFUSALS, Role,
+    CONTRIBUTORS, INSTRUCTION_RECORDS, InstructionKey, OfferLink, REFUSALS, Role, TRADES,
 };
 use crate::{Notice, Rider, overload};
 
@@ -489,7 +490,14 @@ impl LedgerSnapshot<'_> {
         Ok(())
     }
 
-    /// Whether it is a coordination that the expiry of its coordinator's own instruction has ruled out, and names a
+    /// For a trade command whose id the log has closed.
+    pub(crate) fn ruled_out(&self) -> Progress {
+        let status =
+            TradeStatus { offset: self.offset, state: TradeState::Refused, in_flight: None };
+        Progress { status, send: None, awaited: Vec::new(), is_sequenced: true }
+    }
+
+    /// Whether it is a coordination that its coordinator's own expiry or cancellation has ruled out, and names a
     /// side of which the core does not know. Only its [refusal](Self::refusal) can tell that side that the id is closed.
     pub(crate) fn has_untold_sides(&self, trade_command: &TradeCommand) -> Answer<bool> {
         let Task::Coordinate(coordination, ..) = &trade_command.task else { return Ok(false) };
@@ -499,11 +507,13 @@ impl LedgerSnapshot<'_> {
         let own = MatchState::own_part(self.db, case, life)?;
         let needed = own.needed(self.context);
         Ok(coordination.sides.iter().any(|it| !needed.contains(it))
-            && REFUSALS.get(self.db, row)?.is_none())
+            && REFUSALS.get(self.db, row)?.is_none()
+            && !TRADES.get(self.db, &case.1)?.is_some_and(|it| it.is_conclusive()))
     }
 
     /// The notice that closes the trade command's id. Ask for it only at a ledger snapshot that has just found the trade command
-    /// absent and out of time: a rival is then either sequenced first, or never.
+    /// absent and out of time: a rival is then either sequenced first, or never. A cancellation that still
+    /// stands goes with it, to the sides that a coordination names.
     pub(crate) fn refusal(
         &self,
         trade_command: &TradeCommand,
@@ -514,9 +524,22 @@ impl LedgerSnapshot<'_> {
             Role::Side => self.instruction_tag(&party, &key),
             Role::Submitter => self.request_tag(&key),
         });
-        let named = trade_command.named().into_iter().filter(|it| **it != party).cloned().collect();
-        let notice = Notice::Refusal { party, key, role, is_overloaded, named };
-        Ok(Submission { once, ..self.note_to_self(notice, &(), Offset::MAX)? })
+        let named = trade_command.named().into_iter().filter(|it| **it != party).cloned();
+        let (mut named, mut cancellation) = (BTreeSet::from_iter(named), None);
+        if let Task::Coordinate(_, given, _) = trade_command.task
+            && let Some(life) = INSTRUCTION_RECORDS.get(self.db, &(party.clone(), key.clone()))?
+            && life.state == InstructionState::Cancelled
+            && let term = if life.is_closure() { given } else { life.term }
+            && self.offset < term.end()
+        {
+            // A closure's own time is over at once, and must not count as an expiry before the coordination's.
+            let to = if life.is_closure() { std::mem::take(&mut named) } else { named.clone() };
+            let (from, key) = (party.clone(), key.clone());
+            cancellation = Some(Notice::CancelledAlone { from, key, term, to });
+        }
+        let refusal = Notice::Refusal { party, key, role, is_overloaded, named };
+        let notices = [refusal].into_iter().chain(cancellation).map(|it| (self.context.me(), it));
+        Ok(Submission { once, ..self.notices(notices, &(), Offset::MAX)? })
     }
 
     fn awaited_hosts(&self, coordination: &Coordination) -> Answer<Vec<MemberId>> {
