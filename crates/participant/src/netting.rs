@@ -21,6 +21,7 @@ mod defaulters;
 mod host;
 mod links;
 mod saving;
+mod unsent;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -35,6 +36,7 @@ use self::agent::Agent;
 pub use self::book::{Book, Placing};
 use self::defaulters::Defaulters;
 use self::host::Host;
+use self::unsent::Unsent;
 use crate::netting_notice::NettingNotice;
 use crate::state::schema::Resource;
 use crate::{CallError, Context, LedgerSnapshot, Notice};
@@ -56,6 +58,7 @@ pub struct Netting {
     agent: Agent,
     defaulters: Defaulters,
     unread: BTreeMap<MemberId, VecDeque<(Offset, MemberId, NettingNotice)>>,
+    unsent: Unsent,
     /// The last message was of this offset. It is in the questions' tag, since one may be asked again.
     heard_at: Offset,
     ask_at: Offset,
@@ -99,6 +102,7 @@ impl Netting {
 
     pub fn is_due(&self, now: Offset) -> bool {
         !self.unread.is_empty()
+            || self.unsent.is_due(now)
             || self.agent.has_questions() && self.ask_at <= now
             || self.suggest_at <= now && self.book.candidates.is_due(now)
     }
@@ -116,7 +120,13 @@ impl Netting {
         let host_of = |party: &_| context.directory.host(party).ok().filter(|it| !is_absent(*it));
         self.book.pass_to(now);
         let mut host = Host { book: &mut self.book, surroundings };
-        let mut messages = Vec::new();
+        // Twins give these the same tags, so the agent hears one of them.
+        let to_agent = |agent, notices: Vec<NettingNotice>, subject: (&'static str, u64)| {
+            notices.into_iter().enumerate().filter_map(move |(index, notice)| {
+                let notices = [(agent, Notice::Netting(notice))];
+                snapshot.notices(notices, &(subject, index), now.plus(PATIENCE)).ok()
+            })
+        };
 
         if self.suggest_at <= now {
             (self.suggest_at, self.answers_left) = (now.plus(SUGGESTION_INTERVAL), MAX_ANSWERS);
@@ -130,7 +140,9 @@ impl Netting {
             if let Some(agent) = roster.netting_agent.filter(|it| !is_absent(*it)) {
                 let round = now.since(Offset::ZERO).as_micros() / SUGGESTION_INTERVAL.as_micros();
                 let notices = NettingNotice::suggestions(suggestions);
-                messages.push((agent, notices, ("suggestions", round as u64)));
+                // The next round makes up for any that are turned away.
+                to_agent(agent, notices, ("suggestions", round as u64))
+                    .for_each(|it| _ = send(it, Work::Unpaced));
             }
         }
         let mut unread = Vec::from_iter(std::mem::take(&mut self.unread).into_values().flatten());
@@ -145,7 +157,8 @@ impl Netting {
                     self.answers_left -= questions.len();
                     let answers = questions.iter().map(|it| Ok((it.id, host.answer(it, rng)?)));
                     let answers = answers.collect::<Result<_, StoreError>>()?;
-                    messages.push((sender, NettingNotice::answers(answers), ("answers", at.0)));
+                    to_agent(sender, NettingNotice::answers(answers), ("answers", at.0))
+                        .for_each(|it| self.unsent.push(it, Work::Unpaced, now));
                 }
                 NettingNotice::Suggestions(suggestions) => {
                     for (index, trades) in (0..=u16::MAX).zip(suggestions) {
@@ -154,22 +167,16 @@ impl Netting {
                 }
                 NettingNotice::Answers(answers) => {
                     for (id, answer) in answers {
-                        let batch = self.agent.on_answer(id, sender, answer, &host_of);
-                        batch.map_or(Ok(()), |it| submit(&it, snapshot, rng, &mut send))?;
+                        if let Some(trades) = self.agent.on_answer(id, sender, answer, &host_of)
+                            && let Some(batch) = request(&trades, snapshot, rng)?
+                        {
+                            self.unsent.push(batch, Work::Promised(Duration::ZERO), now);
+                        }
                     }
                 }
             }
         }
 
-        // Twins give these the same tags, so the agent hears one of them.
-        for (agent, notices, subject) in messages {
-            for (index, notice) in notices.into_iter().enumerate() {
-                let notices = [(agent, Notice::Netting(notice))];
-                if let Ok(it) = snapshot.notices(notices, &(subject, index), now.plus(PATIENCE)) {
-                    let _ = send(it, Work::Unpaced);
-                }
-            }
-        }
         if self.agent.has_questions() && self.ask_at <= now {
             self.ask_at = now.plus(QUESTION_INTERVAL);
             let questions = self.agent.take_questions(now.plus(PATIENCE), &self.defaulters.at(now));
@@ -181,30 +188,29 @@ impl Netting {
                 let notices = Vec::from_iter(next.map(|(to, it)| (to, Notice::Netting(it))));
                 let subject = (&notices, self.heard_at);
                 if let Ok(it) = snapshot.notices(notices.clone(), &subject, now.plus(PATIENCE)) {
-                    let _ = send(it, Work::Unpaced);
+                    self.unsent.push(it, Work::Unpaced, now);
                 }
                 by_host.retain(|(_, left)| !left.is_empty());
             }
         }
+        self.unsent.offer(now, rng, send);
         Ok(())
     }
 }
 
-/// A batch that cannot be made or sent is dropped, and its trades are suggested again.
-fn submit(
+/// A batch that cannot be made is dropped, and its trades are suggested again.
+fn request(
     trades: &[seal::BatchTrade],
     snapshot: &LedgerSnapshot,
     rng: &mut impl CryptoRng,
-    send: impl FnOnce(Submission, Work) -> Result<(), AdmissionError>,
-) -> Result<(), StoreError> {
+) -> Result<Option<Submission>, StoreError> {
     let Context { keyring, directory, .. } = snapshot.context();
     if trades.iter().flat_map(|it| &it.releases).any(|it| it.check(keyring, directory).is_err()) {
-        return Ok(());
+        return Ok(None);
     }
     match snapshot.batch_request(trades, Offset::MAX, rng) {
-        Ok(request) => _ = send(request, Work::Promised(Duration::ZERO)),
-        Err(CallError::Problem(_)) => {}
-        Err(CallError::Store(error)) => return Err(error),
+        Ok(request) => Ok(Some(request)),
+        Err(CallError::Problem(_)) => Ok(None),
+        Err(CallError::Store(error)) => Err(error),
     }
-    Ok(())
 }

@@ -5,13 +5,15 @@
 
 use std::time::Duration;
 
-use harbourline_simulator::stage::{Stage, key, legs, member, offer, party};
+use harbourline_simulator::stage::{NODES, Stage, key, legs, member, offer, party};
 use ledger::InstructionState::{self, InFlight, Pending, Settled};
 use ledger::{
     Amendment, Code, Controls, Coordination, Instruction, LegKind, Offset, Priority, Problem, Term,
     TradeKey, TradeState,
 };
 use participant::{NettingAnswer, NettingNotice, NettingQuestion, Notice};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use seal::Change;
 use stream::DedupKey;
 
@@ -713,4 +715,54 @@ fn a_ring_nets_after_a_suspension_that_ended_while_a_side_stood_in_line() {
     agree_with(&mut stage, ("c/spent", "a pays c 200 EUR"), |_| Controls::default());
     pass(&mut stage, 20 * SECOND);
     assert_eq!(["c/spent", "c/there"].map(|it| state(&stage, it)), [Settled; 2]);
+}
+
+/// Every node reads the log a little late, and loses its link `outages` times in a hundred ticks, for up to 3 s.
+fn pass_with_failing_links(stage: &mut Stage, seed: u64, outages: f64) -> Option<u32> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let (tick, mut outage) = (SECOND / 10, NODES.map(|_| 0..0));
+    NODES.iter().for_each(|it| stage.pause(it));
+    (1..=6000).find(|&count| {
+        let through = stage.now();
+        stage.pass_to(through.plus(tick));
+        for (node, outage) in NODES.iter().zip(&mut outage) {
+            if outage.end < count && rng.random_bool(outages / 100.0) {
+                *outage = count..count + rng.random_range(3..=30);
+            }
+            stage.silence(node, outage.contains(&count) && outage.start + 10 <= count);
+            if !outage.contains(&count) {
+                stage.read(node, through);
+            }
+        }
+        ring(stage) == [Settled; 3]
+    })
+}
+
+#[test]
+fn a_ring_settles_while_links_keep_failing() {
+    for seed in 0..10 {
+        let mut stage = market("mint");
+        agree(&mut stage, &RING);
+        let ticks = pass_with_failing_links(&mut stage, seed, 2.0);
+        assert!(ticks.is_some_and(|it| it <= 300), "{ticks:?} with the seed {seed}");
+    }
+}
+
+/// Bug 7402. Each message uses up its sender's quota until after the answers to it have come.
+#[test]
+fn a_ring_settles_although_the_quota_turns_each_message_of_the_search_away_at_first() {
+    for tight in ["mint", "a"] {
+        let mut stage = market("mint");
+        agree(&mut stage, &RING);
+        NODES.iter().for_each(|it| stage.pause(it));
+        let has_settled = (0..200).any(|_| {
+            let through = stage.now();
+            stage.pass_to(through.plus(SECOND / 20));
+            let last = stage.log.iter().rfind(|it| it.sender == member(tight)).unwrap();
+            stage.use_up_quota(tight, through.since(last.timestamp) < SECOND / 4);
+            NODES.iter().for_each(|it| stage.read(it, through));
+            ring(&stage) == [Settled; 3]
+        });
+        assert!(has_settled, "{tight}");
+    }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use stream::wire::{RateLimit, Reply, Role, Status};
 use stream::{
-    AdmissionError, AdmissionRequest, Liveness, MemberId, Outbox, Route, Submission, Timestamp,
-    Work,
+    AdmissionError, AdmissionRequest, Liveness, MemberId, Outbox, Quota, QuotaUsage, Route,
+    Submission, Timestamp, Work,
 };
 
 use super::{NODES, Stage, member};
@@ -18,6 +18,7 @@ pub struct Doors {
     outboxes: BTreeMap<MemberId, Outbox>,
     liveness: Option<Liveness>,
     roles: BTreeMap<MemberId, Role>,
+    usages: BTreeMap<MemberId, QuotaUsage>,
 }
 
 /// One node's, at one moment.
@@ -33,6 +34,7 @@ impl Doors {
             time,
             role: self.roles.get(&member).copied().unwrap_or_default(),
             paces: self.paces.get(&member).cloned().unwrap_or_default(),
+            usage: self.usages.get(&member).copied(),
             ..Status::default()
         };
         outbox.receive(now, Reply::Status(status));
@@ -74,6 +76,13 @@ impl Stage {
     pub fn silence(&mut self, name: &str, is_silent: bool) {
         let present = NODES.into_iter().filter(|it| !is_silent || *it != name).map(member);
         self.doors.liveness = Some(present.chain([MemberId::MEDIATOR]).collect());
+    }
+
+    /// The node is just over its quota, or has all of it.
+    pub fn use_up_quota(&mut self, name: &str, is_used_up: bool) {
+        let quota = Quota::default();
+        let used_bytes = if is_used_up { quota.burst_bytes.get() } else { 0 };
+        self.doors.usages.insert(member(name), QuotaUsage { quota, used_bytes });
     }
 
     /// As when a node's own share of the log is full, which no other is told.
