@@ -483,10 +483,12 @@ impl Scheduler {
         let is_silent = |member| self.reporter.congestion.is_silent(member);
         if context.directory.host(&case.1.submitter).is_ok_and(is_silent) {
             self.waitlists.forgo_turn(&case);
-        } else if let Some(life) = INSTRUCTION_RECORDS.get(db, &case)?
-            && life.needed_members.iter().copied().any(is_silent)
-        {
-            self.waitlists.expect_no_attempt(&case);
+        } else if let Some(life) = INSTRUCTION_RECORDS.get(db, &case)? {
+            if life.term.end() <= life.filed_at.plus(TIME_TO_SPARE) {
+                self.waitlists.free_from_window(&case);
+            } else if life.needed_members.iter().copied().any(is_silent) {
+                self.waitlists.expect_no_attempt(&case);
+            }
         }
         Ok(Some(case))
     }

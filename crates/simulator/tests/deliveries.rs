@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use commit::Message;
 use commit::codec::decode;
-use harbourline_simulator::stage::{Stage, member, party, trade};
+use harbourline_simulator::stage::{NODES, Stage, member, party, trade};
 use ledger::{BusinessDay, Controls, Instruction, InstructionState, Outcome, Priority, Term};
 use seal::Change;
 use stream::wire::Role;
@@ -228,4 +228,33 @@ fn a_funded_delivery_does_not_miss_the_cut_off_behind_an_overtaken_one() {
         pass(&mut stage, 20);
         assert_eq!(stage.balance("b", "BOND", "b"), 10 + amount);
     }
+}
+
+/// Bug 8400. Every node reads the log 150 ms late, as across distant sites under load.
+#[test]
+fn deliveries_that_are_short_of_time_all_settle_in_a_slow_ledger_once_their_receipt_has_come() {
+    let (mut stage, span) = (Stage::default(), Some(Duration::from_secs(3)));
+    stage.fund("b", "1000 EUR");
+    // The ledger has been prompt before.
+    deliver(&mut stage, "c/first", 1, Priority::Unspecified);
+    stage.fund("c", "1 BOND");
+    let names = Vec::from_iter((1..=200).map(|it| (format!("c/t{it}"), it)));
+    for (name, amount) in &names {
+        let trade = trade(name, &format!("c pays b {amount} BOND, b pays c 1 EUR"));
+        for side in ["b", "c"] {
+            stage.instruct_within(span, side, trade.clone()).unwrap();
+        }
+        stage.coordinate_within(span, name, &["b", "c"]).unwrap();
+    }
+    let readers = Vec::from_iter(NODES.into_iter().chain(["mediator"]));
+    readers.iter().for_each(|it| stage.pause(it));
+    let began = stage.now();
+    stage.submit(&trade("registrar/receipt", "registrar issues c 20100 BOND")).unwrap();
+    for _ in 0..80 {
+        stage.pass_to(stage.now().plus(Duration::from_millis(50)));
+        let through = began.max(stage.now().minus(Duration::from_millis(150)));
+        readers.iter().for_each(|it| stage.read(it, through));
+    }
+    let is_left = |name| stage.outcome("b", name) != Some(Outcome::Committed);
+    assert_eq!(names.iter().filter(|(name, _)| is_left(name)).count(), 0);
 }

@@ -192,7 +192,7 @@ fn an_overload_counts_even_if_only_its_first_moment_reaches_the_log_but_a_hiccup
     }
 }
 
-/// Nobody coordinates, so no turn ends and the node gives few.
+/// They were filed with time to spare, and nobody coordinates, so no turn ends and the node gives few.
 #[test]
 fn funded_instructions_whose_turn_has_not_come_in_time_say_so_and_those_that_are_short_expire() {
     let mut stage = Stage::default();
@@ -200,10 +200,12 @@ fn funded_instructions_whose_turn_has_not_come_in_time_say_so_and_those_that_are
     let all = names.iter().map(|it| (it.as_str(), "a pays b 1 EUR"));
     for (name, legs) in all.chain([("c/short", "a pays b 999 EUR")]) {
         for side in ["a", "b"] {
-            stage.instruct_within(DEADLINE, side, trade(name, legs)).unwrap();
+            let span = DEADLINE.map(|it| it + stream::TIME_TO_SPARE);
+            stage.instruct_within(span, side, trade(name, legs)).unwrap();
         }
     }
     pass(&mut stage, 200);
+    stage.pass_to(stage.now().plus(stream::TIME_TO_SPARE));
     stage.fund("a", "300 EUR");
     pass(&mut stage, 110);
     assert_eq!(stage.instruction("a", "c/t299").unwrap().state, InstructionState::OVERLOADED);

@@ -5,6 +5,9 @@
 //! ends with its attempt's outcome. So a million that wait cost nothing until funds come, a small credit
 //! wakes few of them, and a large one wakes them no faster than the ledger decides trades promptly.
 //!
+//! The window is only for those that have had time to pile up. One that was filed with no time to spare has just
+//! passed admission control, and would expire if it were paced again.
+//!
 //! **Invariant:** this decides only *when* something is sent, as the rest of the scheduler does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -195,7 +198,7 @@ struct Turn {
     /// `None` once it has run out of patience with no attempt.
     promise: Option<Shortfall>,
     has_attempt: bool,
-    /// It has run out of patience, and takes no room in the window.
+    /// It has run out of patience or is short of time, and takes no room in the window.
     is_overdue: bool,
     /// It has been released for a date and no attempt has begun, so the other sides are probably in their own waitlists.
     awaits_other_turns: bool,
@@ -399,11 +402,16 @@ impl Waitlists {
         self.turns.get_mut(case).into_iter().for_each(|turn| turn.expects_no_attempt = true);
     }
 
-    /// Nothing will be released in this turn, so it gives up its funds and its place in the window.
-    pub(super) fn forgo_turn(&mut self, case: &InstructionKey) {
+    /// The turn keeps its funds, and holds up no other.
+    pub(super) fn free_from_window(&mut self, case: &InstructionKey) {
         let Some(turn) = self.turns.get_mut(case) else { return };
         self.turns_out -= u32::from(!std::mem::replace(&mut turn.is_overdue, true));
-        let promise = turn.promise.take();
+    }
+
+    /// Nothing will be released in this turn, so it gives up its funds and its place in the window.
+    pub(super) fn forgo_turn(&mut self, case: &InstructionKey) {
+        self.free_from_window(case);
+        let promise = self.turns.get_mut(case).and_then(|it| it.promise.take());
         self.take_back(promise, |same| same);
     }
 
