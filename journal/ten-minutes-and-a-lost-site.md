@@ -9,3 +9,34 @@ Every run on separate machines since format 5 has lasted 40 s, and only one lost
 3. Where does the counterparty's time go when it has a machine to itself?
 
 The layout is that of [the last runs](where-the-time-goes.md#the-method), with one more machine of participants in each site, since the issuers and the busiest members now have twins.
+That is 23 machines with 176 cores, and `--twins 50`. The builds lack link-time optimisation. Each run added 2 million contracts.
+
+## The first runs
+
+These are of `22a5a70c`. **The hosts were far busier than before.** Most machines lost 10 to 30% of their time over nine minutes, and no second had a median under 142 ms, where 127 had been the whole run's.
+A machine's loss in one run said little about the next, so choosing among machines would not have helped. Every guarantee held in both runs.
+
+| load | goodput | wait, ms | what the machines did | why the last were last |
+| --- | --- | --- | --- | --- |
+| 12,000/s for 40 s | 9,739 | 342, infinite | The deciders were 48 and 53% busy, and 89% at most. 10% were turned away | The lead moved in the first second, and refusals went on for ten more |
+| 6,000/s for 540 s, with four faults | 5,547 | 258, infinite | They waited: each was idle for 43% or more | Stalls of 1 to 3 s, each followed by refusals |
+
+The canaries of the second run were audited. 16 machines had none. The audits of the counterparty's two, of one of the cash issuer's and of one object server did not finish in 170 s.
+
+**Nothing grew with time.** The medians of the last minute were the run's lowest. But the counterparty's store took 1 KB a trade, and each twin uploaded all of its own.
+
+| second | fault | the trades that could do without the site |
+| --- | --- | --- |
+| 283 | A site is cut off and loses power, with the counterparty's primary twin, the cash issuer's, and two sequencers | Medians of 1,581, 350, 1,057 and 465 ms, with refusals in two of those seconds. Then as before |
+| 318 to 372 | None | **Five stalls of 2 to 3 s.** Most began as the front of the counterparty's last twin called itself slow, and sent it to another site |
+| 333 | A surviving sequencer is killed and started | Three of six are no majority, so there was no leader for 2 s. The backlog took 5 s |
+| 379 | The site returns | Two seconds had p99s of 2,303 and 1,470 ms. The narrow window for a follower that is far behind had mended the rest |
+| 465 | The second twin is wiped | It was ready after 48 s. Its backup was 45 s old, and a store that is still being fetched replayed no faster than the log grew. Three seconds had refusals |
+
+The lead was not in the lost site, since it had moved three times by then, for no fault.
+
+**So at 6,000 a second nothing was full, and the ledger's own reactions made the tail:** moves of the lead, moves between fronts, and refusals after each.
+
+In the counterparty's own profile, helpers had 38% of the time, the API 14, backups 13, the decider 9, the link 7, the core's thread 6, the bookkeeper and the flusher 4 each, and merges 3. No function had over 2.5%.
+
+**The judge was slower than the run.** It took 11 minutes for 3.2 million trades, on a third of a core. Its scratch blocks were dealt out to all three drivers, so two of three cost a round trip at each of many readings. The first 8 GiB now stay at home.
