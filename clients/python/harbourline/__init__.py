@@ -51,6 +51,7 @@ from .messages import (
     UpdateBatch,
     UpdatePage,
 )
+from .offers import NewOffer
 from .registry import Instrument, Member, Party, Registry
 
 __all__ = [
@@ -81,6 +82,7 @@ __all__ = [
     "MandateUsage",
     "Member",
     "NearMiss",
+    "NewOffer",
     "Obstacle",
     "Offer",
     "Party",

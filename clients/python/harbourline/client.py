@@ -1,20 +1,23 @@
 """One party's calls to its participant."""
 
 import logging
-import random
 import time
 import tomllib
 import uuid
 from base64 import b64encode
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import asdict
 from datetime import date, timedelta
+from functools import cache
 from os import PathLike
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
+from .backoff import Backoff
 from .dates import When, fields_of, start_of
+from .doubt import after_doubt, gave_up, in_doubt, is_behind, leaves_doubt
+from .exchange import Exchange
 from .messages import (
     Access,
     AccountChange,
@@ -45,11 +48,11 @@ from .messages import (
     UpdatePage,
     parse,
 )
+from .offers import NewOffer
 from .registry import Registry
 from .transport import (
     SILENCE_SECONDS,
     InColumns,
-    NotDialled,
     Transport,
     may_be_outdated,
     read_text,
@@ -70,19 +73,12 @@ CHANGES = {
     "/v1/cancel-instruction",
     "/v1/amend-instruction",
     "/v1/announce-entry",
+    "/v1/exchange",
     "/v1/make-offer",
     "/v1/amend-offer",
     "/v1/cancel-offer",
     "/v1/set-mandates",
     "/v1/set-account",
-}
-# These say what the log holds under an id, and not what became of one try.
-ABOUT_EVERY_TRY = {
-    "ID_CONFLICT",
-    "CANCELLED",
-    "TOO_LATE",
-    "INSTRUCTION_MISMATCH",
-    "EXPIRED",
 }
 Batch = TypeVar("Batch", UpdateBatch, AllUpdatesBatch)
 
@@ -296,24 +292,34 @@ class Client:
         The two accounts hold the securities, and the cash moves between the main accounts. They,
         `common_id` and `trade_date` must each be the same on both sides, or be left out on both.
         """
-        request: Json = {
-            "party": self.party,
-            "reference": reference,
-            "direction": f"DIRECTION_{direction.upper()}",
-            "counterparty": counterparty,
-            "instrument": instrument,
-            "quantity": quantity,
-            "currency": currency,
-            "cash_amount": cash_amount,
-            "tolerance": tolerance,
-            "min_partial": min_partial,
-            "note": note,
-            "wait": wait,
-            **_given(netting=netting, account=account, counterparty_account=counterparty_account),
-            **_given(common_id=common_id, trade_date=trade_date and trade_date.isoformat()),
-        }
-        request |= self._controls(settle_from, hold, priority)
-        return parse(Offer, self.call("/v1/make-offer", **request, **self._deadline(settle_by)))
+        offer = NewOffer(
+            reference, direction, counterparty, instrument, quantity,
+            settle_by=settle_by, settle_from=settle_from, hold=hold, priority=priority, netting=netting,
+            currency=currency, cash_amount=cash_amount, tolerance=tolerance, min_partial=min_partial, note=note,
+            account=account, counterparty_account=counterparty_account, common_id=common_id, trade_date=trade_date,
+        )
+        request = offer.to_json() | self._deadline(settle_by)
+        return parse(Offer, self.call("/v1/make-offer", party=self.party, wait=wait, **request))
+
+    def make_offers(self, offers: Iterable[NewOffer]) -> list[Offer | Problem]:
+        """Makes many offers side by side, and returns each as it stands, or why it has failed, in the same order.
+
+        It is as safe to repeat as `make_offer`. Every span counts from this call.
+        """
+        now = cache(lambda: int(self.call("/v1/offset")["now"]))
+        calls = [{"make_offer": it.to_json() | self._deadline(it.settle_by, now) | {"party": self.party}} for it in offers]
+        return [it if isinstance(it, Problem) else parse(Offer, it) for it in self.exchange(calls)]
+
+    def exchange(self, calls: Iterable[Json]) -> list[Json | Problem]:
+        """As `call`, for many changes side by side, each such as `{"cancel_offer": {...}}`. They take effect in any order.
+
+        Returns the answer or the problem of each, in the same order. `patience` counts from the last call that has ended.
+        """
+        exchange = Exchange(self._transport, list(calls), self._seen)
+        try:
+            return exchange.run(self.patience)
+        finally:
+            self._seen = max(self._seen, exchange.seen)
 
     def amend_offer(
         self,
@@ -640,7 +646,7 @@ class Client:
             try:
                 afresh = self.offset(LIFETIME)
             except Problem as problem:
-                raise _in_doubt(problem, request | {"expires_at": expires_at}) from problem
+                raise in_doubt(problem, request | {"expires_at": expires_at}) from problem
             due = afresh - int((time.monotonic() - began) * 1e6)
             if due <= status.offset:
                 return close({"expires_at": sent_expiry, "wait": True})
@@ -648,11 +654,11 @@ class Client:
             time.sleep(0.25)
         return status
 
-    def _deadline(self, settle_by: When | timedelta) -> Json:
+    def _deadline(self, settle_by: When | timedelta, now: Callable[[], int] | None = None) -> Json:
         """A span goes with its offset, so that every try of this call has the same."""
         if isinstance(settle_by, timedelta):
             span_us = max(0, settle_by // timedelta(microseconds=1))
-            return {"settle_by": self.offset(settle_by), "settle_within_us": span_us}
+            return {"settle_by": now() + span_us if now else self.offset(settle_by), "settle_within_us": span_us}
         return fields_of(settle_by, "settle_by", "settle_by_date")
 
     def _persist(
@@ -670,14 +676,13 @@ class Client:
                 with closing(self._transport.lines(path, request)) as lines:
                     answer = next(lines)
                 self._seen = max(self._seen, int(answer.get("offset", 0)))
-                if path in CHANGES and _is_behind(answer, seen):
+                if path in CHANGES and is_behind(answer, seen):
                     raise unavailable("The node is behind its twin")
                 if will_do(answer):
                     return answer
                 raise unavailable("The trade is not decided yet")
             except Problem as problem:
-                if path in CHANGES and not isinstance(problem, NotDialled):
-                    may_be_out |= problem.code in ("UNAVAILABLE", "INTERNAL")
+                may_be_out |= path in CHANGES and leaves_doubt(problem)
                 if may_be_outdated(problem) and twins_left:
                     twins_left -= 1
                     continue
@@ -690,18 +695,15 @@ class Client:
                 if may_help and time.monotonic() < gives_up_at:
                     backoff.wait(problem)
                 elif may_help:
-                    gave_up = unavailable(f"Gave up after {self.patience}")
-                    gave_up.message += _subject(request) if path in CHANGES else ""
-                    raise gave_up from problem
-                elif may_be_out and problem.code not in ABOUT_EVERY_TRY:
-                    raise _in_doubt(problem, request) from problem
+                    raise gave_up(self.patience, request if path in CHANGES else {}) from problem
+                elif may_be_out and (told := after_doubt(problem, request)) is not problem:
+                    raise told from problem
                 else:
-                    problem.message += _subject(request) if may_be_out else ""
                     raise
             except Exception as error:
                 # The function that fetches a token may fail between two tries.
                 if may_be_out:
-                    raise _in_doubt(error, request) from error
+                    raise in_doubt(error, request) from error
                 raise
 
     def _controls(self, settle_from: When, hold: bool, priority: Priority | None) -> Json:
@@ -779,12 +781,6 @@ class Client:
         return InColumns(request, min_offset=max(request["min_offset"], self._seen))
 
 
-def _is_behind(answer: Json, seen: int) -> bool:
-    """A replica answers a repeat from what it has read. Only a trade's outcome holds for ever."""
-    is_open = "state" in answer or answer.get("status") in ("STATUS_PENDING", "STATUS_UNKNOWN")
-    return is_open and int(answer["offset"]) < seen
-
-
 def _given(**fields: Any) -> Json:
     """Those that are given. A node of an earlier release refuses the very names."""
     return {name: value for name, value in fields.items() if value}
@@ -792,27 +788,3 @@ def _given(**fields: Any) -> Json:
 
 def _floor_of(request: Json) -> object:
     return request.get("min_offset") or request.get("at", {}).get("at_least")
-
-
-def _in_doubt(last: Exception, request: Json) -> Problem:
-    """A refusal speaks only for the try that it answers."""
-    what = "The outcome is not known, as an earlier try may have taken effect."
-    return Problem("UNAVAILABLE", f"{what} The last met {last}{_subject(request)}", retryable=True)
-
-
-def _subject(request: Json) -> str:
-    """What a caller needs in order to find out what became of a request."""
-    names = ("reference", "coordinator", "trade_id", "change_id", "expires_at", "settle_by", "settle_by_date")
-    given = ", ".join(f"{name}={request[name]}" for name in names if request.get(name))
-    return f" The request has {given}." if given else ""
-
-
-class Backoff:
-    """Spreads out the calls that one fault has failed, lest they all come back together."""
-
-    def __init__(self) -> None:
-        self._seconds = 0.02
-
-    def wait(self, problem: Problem) -> None:
-        time.sleep(problem.retry_after_ms / 1000 + random.uniform(0.5, 1) * self._seconds)
-        self._seconds = min(2 * self._seconds, 1)

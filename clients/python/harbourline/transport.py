@@ -39,6 +39,15 @@ def _refuse_rounded(value: object) -> None:
         raise Problem("INVALID_REQUEST", "A float of 2**53 or more is not exact. Give an int.")
 
 
+def encode(request: Json) -> bytes:
+    _refuse_rounded(request)
+    body = json.dumps(request).encode()
+    # The node would hang up before it had all of it, which looks like an outage.
+    if len(body) >= MAX_REQUEST_BYTES:
+        raise Problem("TOO_LARGE", "A request has at most 4 MiB.")
+    return body
+
+
 def server_name(party: str, participant: str | None) -> str:
     """The name that only the certificate of this party's node has. Members may share a host."""
     owner = f"participant-{participant}" if participant else f"party-{party}"
@@ -114,14 +123,16 @@ class Transport:
     def replica_count(self) -> int:
         return len(self._hosts)
 
-    def lines(self, path: str, request: Json) -> Generator[Json, None, None]:
-        """Yields each line of the answer. A call has one, and a stream has no last one."""
-        _refuse_rounded(request)
-        replica, body = self._selection.replica, json.dumps(request).encode()
+    def lines(self, path: str, request: Json | bytes) -> Generator[Json, None, None]:
+        """Yields each line of the answer. A call has one, and a stream has no last one.
+
+        An exchange, whose `request` is its encoded lines, has one for each of those.
+        """
+        replica, body = self._selection.replica, request if isinstance(request, bytes) else encode(request)
         host, headers = self._hosts[replica], self._headers_for(request)
         try:
             link = self._sent_ahead.pop((replica, path, body), None) or self._send(replica, path, body, headers)
-            if not path.endswith("/stream"):
+            if not path.endswith(("/stream", "/exchange")):
                 yield self._receive(replica, link)
                 return
             with closing(link), link.getresponse() as response:
@@ -169,9 +180,6 @@ class Transport:
             pool.clear()
 
     def _send(self, replica: int, path: str, body: bytes, headers: dict[str, str]) -> HTTPSConnection:
-        # The node would hang up before it had all of it, which looks like an outage.
-        if len(body) > MAX_REQUEST_BYTES:
-            raise Problem("TOO_LARGE", "A request has at most 4 MiB.")
         host = self._hosts[replica]
         link = self._pools[replica].take() or self._link(host, SILENCE_SECONDS)
         with _closing_on_failure(link):
@@ -194,7 +202,7 @@ class Transport:
         self._selection.note_use()
         return answer
 
-    def _headers_for(self, request: Json) -> dict[str, str]:
+    def _headers_for(self, request: Json | bytes) -> dict[str, str]:
         headers = {"authorization": f"Bearer {self._token()}", "content-type": "application/json"}
         if self._ticket:
             headers["harbourline-ticket"] = self._ticket

@@ -23,7 +23,7 @@ class CallsTest(unittest.TestCase):
         self.addCleanup(link.close)
         link.request("GET", "/openapi.json")
         paths = json.load(link.getresponse())["paths"]
-        source = Path("harbourline/client.py").read_text()
+        source = Path("harbourline/client.py").read_text() + Path("harbourline/exchange.py").read_text()
         self.assertEqual(set(re.findall(r'\("(/v1/[^"]+)"', source)), set(paths))
         self.assertEqual(CHANGES, {path for path in paths if "get" not in paths[path]})
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
-use axum::http::{HeaderName, Method};
+use axum::http::{HeaderName, Method, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, BufMut, Bytes};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
@@ -21,7 +21,7 @@ use tower::{Service, ServiceExt};
 use crate::route::Route;
 use crate::transcode::Lists;
 use crate::upload::Upload;
-use crate::{JSON, JSON_LINES, json, problem, transcode};
+use crate::{JSON, JSON_LINES, exchange, json, problem, transcode};
 
 /// Unless this header says otherwise, nginx holds a quiet stream back until it has filled a buffer.
 const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
@@ -61,9 +61,17 @@ where
         if wants_columns { (Lists::Columns, JSON_COLUMNS) } else { (Lists::Rows, JSON) };
     // They say who is calling.
     let extensions = std::mem::take(request.extensions_mut());
-    // This runs when the service asks for the body, so nothing is read before the token is checked.
-    let frame = async move { frame(route, request).await.map_err(api::to_status) };
-    let mut call = call.body(Body::from_stream(stream::once(frame))).expect("its parts are valid");
+    let upload = request.body().clone();
+    // Either way, nothing is read before the token is checked.
+    let (body, exchange) = if route.call.is_client_streaming() {
+        check_has_no_query(request.uri())?;
+        let (body, lines) = exchange::calls(route.call.input());
+        (body, Some(lines))
+    } else {
+        let frame = async move { frame(route, request).await.map_err(api::to_status) };
+        (Body::from_stream(stream::once(frame)), None)
+    };
+    let mut call = call.body(body).expect("its parts are valid");
     *call.extensions_mut() = extensions;
     let Ok(response) = ledger.oneshot(call).await;
     let (head, body) = response.into_response().into_parts();
@@ -75,41 +83,59 @@ where
         let line = line(route.call.output(), sole_answer(body).await?, lists).await?;
         return Ok(([(CONTENT_TYPE, content_type)], line).into_response());
     }
+    let answers = match exchange {
+        Some(lines) => lines.begin(upload, answers(body)).await?.boxed(),
+        None => answers(body).boxed(),
+    };
     // Nothing is fetched until the line before has been taken, so a slow reader costs no memory.
-    let lines = answers(body).and_then(move |it| line(route.call.output(), it, lists));
+    let lines = answers.and_then(move |it| line(route.call.output(), it, lists));
     let mut lines = Box::pin(lines.peekable());
     if let Ok(Some(Err(problem))) =
         tokio::time::timeout(FIRST_LINE_WAIT, lines.as_mut().peek()).await
     {
         return Err(problem.clone());
     }
-    let last_line = |problem| [problem::to_json(problem), b"\n".into()].concat();
-    let lines = lines.map(move |line| Ok::<_, Infallible>(line.unwrap_or_else(last_line)));
+    let lines = stream::unfold(Some(lines), async |lines| {
+        let mut lines = lines?;
+        Some(match lines.next().await? {
+            Ok(line) => (Ok::<_, Infallible>(line), Some(lines)),
+            Err(problem) => (Ok([problem::to_json(problem), b"\n".into()].concat()), None),
+        })
+    });
     let headers = [(CONTENT_TYPE, JSON_LINES), (PROXY_BUFFERING, "no")];
     Ok((headers, Body::from_stream(lines)).into_response())
 }
 
-/// The request as gRPC frames it: a byte that says it is not compressed, its length, and itself.
 async fn frame(route: &Route, request: Request<Upload>) -> Result<Vec<u8>, Problem> {
     let (descriptor, (head, body)) = (route.call.input(), request.into_parts());
-    let message = match head.uri.query() {
-        query if head.method == Method::GET => {
-            json::read_query(descriptor, query.unwrap_or_default())?.encode_to_vec()
-        }
-        Some(_) => {
-            let what = "A POST has its fields in the body, and none in the query";
-            return Err(Problem::new(Code::InvalidRequest, what));
-        }
-        None => {
-            let body = body.receive().await?;
-            let turn = if body.len() > SMALL_BYTES { Some(PARSING.lock().await) } else { None };
-            let encode = move |body: &[u8]| {
-                let _until_it_is_done = turn;
-                Ok(json::read(descriptor, body)?.encode_to_vec())
-            };
-            convert(body, encode).await?
-        }
-    };
+    if head.method == Method::GET {
+        let query = head.uri.query().unwrap_or_default();
+        return framed(json::read_query(descriptor, query)?.encode_to_vec());
+    }
+    check_has_no_query(&head.uri)?;
+    let encode = |body: &[u8]| Ok(json::read(descriptor, body)?.encode_to_vec());
+    framed(parse(body.receive().await?, encode).await?)
+}
+
+fn check_has_no_query(uri: &Uri) -> Result<(), Problem> {
+    let what = "A POST has its fields in the body, and none in the query";
+    uri.query().map_or(Ok(()), |_| Err(Problem::new(Code::InvalidRequest, what)))
+}
+
+pub async fn parse(
+    text: Bytes,
+    encode: impl FnOnce(&[u8]) -> Result<Vec<u8>, Problem> + Send + 'static,
+) -> Result<Vec<u8>, Problem> {
+    let turn = if text.len() > SMALL_BYTES { Some(PARSING.lock().await) } else { None };
+    convert(text, move |text| {
+        let _until_it_is_done = turn;
+        encode(text)
+    })
+    .await
+}
+
+/// A message as gRPC frames it: a byte that says it is not compressed, its length, and itself.
+pub fn framed(message: Vec<u8>) -> Result<Vec<u8>, Problem> {
     let mut frame = vec![0];
     frame.put_u32(message.len().try_into().map_err(|_| api::request_too_large())?);
     frame.extend(message);
@@ -123,7 +149,7 @@ async fn sole_answer(body: Body) -> Result<Bytes, Problem> {
     if let Some(failure) = status.filter(|it| it.code() != tonic::Code::Ok) {
         return Err(explain(failure));
     }
-    unframed(&whole.to_bytes())
+    take_message(&mut whole.to_bytes())
 }
 
 async fn line(
@@ -158,19 +184,27 @@ fn explain(status: Status) -> Problem {
     api::to_problem(&api::explain_status(status)).unwrap_or_else(|| Code::Internal.into())
 }
 
-/// The node gives each message of a stream as one piece of the body, so no buffer is needed.
+/// Each piece of the body is of whole messages, so no buffer is needed.
 fn answers(body: Body) -> impl Stream<Item = Result<Bytes, Problem>> {
-    BodyStream::new(body).map(|piece| {
+    let pieces = BodyStream::new(body).map(|piece| {
         let piece = piece.map_err(|it| explain(Status::from_error(it.into_inner())))?;
-        if let Some(end) = piece.trailers_ref().and_then(Status::from_header_map) {
-            return Err(explain(end));
+        let end = piece.trailers_ref().and_then(Status::from_header_map);
+        if let Some(failure) = end.filter(|it| it.code() != tonic::Code::Ok) {
+            return Err(explain(failure));
         }
-        unframed(piece.data_ref().ok_or(Code::Internal)?)
-    })
+        let mut piece = piece.into_data().unwrap_or_default();
+        Ok(stream::iter(std::iter::from_fn(move || {
+            (!piece.is_empty()).then(|| take_message(&mut piece))
+        })))
+    });
+    pieces.try_flatten()
 }
 
-fn unframed(frame: &Bytes) -> Result<Bytes, Problem> {
-    let (header, message) = frame.split_at_checked(FRAME_HEADER_BYTES).ok_or(Code::Internal)?;
-    let is_whole = (&header[1..]).get_u32() as usize == message.len();
-    is_whole.then(|| frame.slice_ref(message)).ok_or_else(|| Code::Internal.into())
+fn take_message(frames: &mut Bytes) -> Result<Bytes, Problem> {
+    let whole = std::mem::take(frames);
+    let (header, rest) = whole.split_at_checked(FRAME_HEADER_BYTES).ok_or(Code::Internal)?;
+    let length = (&header[1..]).get_u32() as usize;
+    let (message, rest) = rest.split_at_checked(length).ok_or(Code::Internal)?;
+    *frames = whole.slice_ref(rest);
+    Ok(whole.slice_ref(message))
 }

@@ -63,14 +63,17 @@ fn descriptor_of<M: Name>() -> MessageDescriptor {
 }
 
 pub fn read(descriptor: MessageDescriptor, body: &[u8]) -> Result<DynamicMessage, Problem> {
-    let unreadable = |why: &dyn Display| invalid(format!("The body cannot be read: {why}"));
-    let text = input::decode(body).map_err(|error| unreadable(&error))?;
+    let text = input::decode(body).map_err(unreadable)?;
     // Each value takes far more memory once it is parsed, so they are counted first.
     if input::json::count_values(&text) > api::MAX_REQUEST_VALUES {
         return Err(invalid("The body has more values than any call takes".to_owned()));
     }
     let json = input::json::parse(if body.is_empty() { "{}" } else { &text });
-    Ok(read_value(descriptor, json.map_err(|error| unreadable(&error))?)?)
+    Ok(read_value(descriptor, json.map_err(unreadable)?)?)
+}
+
+pub fn unreadable(why: impl Display) -> Problem {
+    invalid(format!("The body cannot be read: {why}"))
 }
 
 /// An unknown field is refused: a misspelt `expires_at` must not pass for none.

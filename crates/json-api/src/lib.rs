@@ -1,6 +1,6 @@
 //! The gRPC API as JSON over HTTP.
 //!
-//! The gateway knows no call by name, and decides nothing. It turns a request into the gRPC call
+//! The gateway knows no call by name but `Exchange`, and decides nothing. It turns a request into the gRPC call
 //! that the definition in `proto/` describes, hands that to the node's own gRPC service, token and
 //! all, and turns the answer back. So both APIs have one implementation and one check of tokens, and
 //! a new call is served, and listed in `/openapi.json`, as soon as it is defined.
@@ -8,6 +8,7 @@
 //! The definition is parsed at the first request, so a node that gets none pays nothing.
 
 mod call;
+mod exchange;
 mod json;
 mod openapi;
 mod problem;

@@ -66,7 +66,8 @@ impl Schemas {
             operation["parameters"] = self.parameters(&call.input(), "").into();
             return json!({ "get": operation });
         }
-        let content = json!({ JSON: { "schema": self.message(&call.input()) } });
+        let media_type = if call.is_client_streaming() { JSON_LINES } else { JSON };
+        let content = json!({ media_type: { "schema": self.message(&call.input()) } });
         operation["requestBody"] = json!({ "required": true, "content": content });
         json!({ "post": operation })
     }

@@ -16,11 +16,10 @@ pub static DEFINITION: LazyLock<DescriptorPool> = LazyLock::new(|| {
     DescriptorPool::decode(api::v1::FILE_DESCRIPTOR_SET).expect("the definition is compiled in")
 });
 
-/// A call that takes a stream is left out: HTTP/1.1 clients and browsers cannot make one.
 pub static ROUTES: LazyLock<Vec<Route>> = LazyLock::new(|| {
     let service = DEFINITION.get_service_by_name(api::v1::ledger_server::SERVICE_NAME);
     let service = service.expect("the definition has the service");
-    service.methods().filter(|call| !call.is_client_streaming()).map(Route::new).collect()
+    service.methods().map(Route::new).collect()
 });
 
 pub struct Route {

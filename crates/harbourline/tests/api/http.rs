@@ -249,3 +249,37 @@ async fn a_trade_commits_exactly_as_it_was_written_or_not_at_all() {
     let answer = submit("9000000000000001.0", "").await.ok();
     assert_eq!(answer["update"]["legs"][0]["amount"], "9000000000000001");
 }
+
+#[tokio::test]
+async fn each_line_of_an_exchange_gets_its_answer_and_a_bad_one_costs_no_other() {
+    let test = market().await;
+    let curl = Curl::of(&test, "bank-a");
+    let submit = |id| json!({ "submit": submission(id, 1) }).to_string();
+    let foreign = submit("t3").replace(r#""submitter":"bank-a""#, r#""submitter":"bank-b""#);
+    let lines = [&submit("t1"), "{", "", r#"{"cancel": {}}"#, &foreign, "{}", &submit("t2")];
+    let file = test.dir().join("calls.jsonl");
+    let text = lines.join("\r\n");
+    let wide = Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes));
+    let upload = format!("@{}", file.display());
+    for (version, bytes) in
+        [("--http1.1", format!("\u{feff}{text}").into_bytes()), ("--http2", wide)]
+    {
+        std::fs::write(&file, bytes).unwrap();
+        let answer = curl.call("/v1/exchange", &[version, "--data-binary", &upload]).await.ok();
+        let mut answers = Vec::from_iter(answer.as_str().unwrap().lines().map(|line| {
+            let line: Value = serde_json::from_str(line).unwrap();
+            let outcome = line["status"]["status"].as_str().or(line["problem"]["code"].as_str());
+            format!("{} {}", line["number"].as_str().unwrap(), outcome.unwrap())
+        }));
+        answers.sort();
+        assert_eq!(
+            answers.join(", "),
+            "1 STATUS_COMMITTED, 2 INVALID_REQUEST, 4 INVALID_REQUEST, 5 PERMISSION_DENIED, 6 INVALID_REQUEST, 7 STATUS_COMMITTED"
+        );
+    }
+    std::fs::write(&file, "\n".repeat(api::MAX_REQUEST_BYTES + 1)).unwrap();
+    let large = ["--data-binary", &upload];
+    assert_eq!(curl.call("/v1/exchange", &large).await.error(), (413, "TOO_LARGE"));
+    let stranger = curl.with_token("");
+    assert_eq!(stranger.call("/v1/exchange", &large).await.error(), (401, "UNAUTHENTICATED"));
+}
