@@ -16,7 +16,8 @@ use std::time::{Duration, Instant};
 use ledger::Party;
 
 use crate::folder::{Folder, Stamp};
-use crate::read::{MAX_MESSAGE_BYTES, Unreadable};
+use crate::read::many::{MAX_FILE_BYTES, Piece, split};
+use crate::read::{MAX_MESSAGE_BYTES, Unreadable, decode_within, read};
 use crate::requests::tasks_of;
 use crate::session::Session;
 use crate::state::{StatementOrder, Task};
@@ -30,7 +31,7 @@ const FILES_PER_THREAD: usize = 64;
 const CLAIM: &str = ".claim-";
 const STATEMENTS: &str = ".statements";
 
-/// A file's name, and what it asks for.
+/// What a file's message is called unless it has an id, and what it asks for.
 type Taken = (String, Result<Vec<Task>, Unreadable>);
 
 /// Work on files holds this, and may outlive its session. So the next session waits for it.
@@ -40,6 +41,7 @@ pub struct Inbox {
     folder: PathBuf,
     party: Option<Party>,
     patience: Duration,
+    takes_many: bool,
     /// The files that do not read well, each with the time since which it has been as it is.
     unfinished: HashMap<OsString, (Stamp, Instant)>,
 }
@@ -47,7 +49,8 @@ pub struct Inbox {
 impl Inbox {
     pub fn of(gateway: &Gateway) -> Self {
         let (folder, party) = (gateway.folder.join("inbox"), gateway.party.clone());
-        Self { folder, party, patience: gateway.patience, unfinished: HashMap::new() }
+        let takes_many = gateway.messages_per_file.is_some();
+        Self { folder, party, takes_many, patience: gateway.patience, unfinished: HashMap::new() }
     }
 
     fn list(&mut self) -> io::Result<Vec<(Stamp, OsString)>> {
@@ -62,25 +65,60 @@ impl Inbox {
             return since.elapsed() >= self.patience
                 && inbox.stamp(name).is_ok_and(|it| it == Some(stamp));
         }
-        let is_whole =
-            name.to_string_lossy().ends_with(STATEMENTS) || self.read(inbox, name).1.is_ok();
+        let is_whole = name.to_string_lossy().ends_with(STATEMENTS)
+            || self.bytes_of(inbox, name).is_ok_and(|bytes| {
+                self.pieces_of(&bytes).is_ok_and(|it| !it.is_empty()) || read(&bytes).is_ok()
+            });
         if !is_whole {
             self.unfinished.insert(name.clone(), (stamp, Instant::now()));
         }
         is_whole
     }
 
-    fn read(&self, folder: &Folder, name: &OsStr) -> Taken {
-        let read = || {
-            let (file, mut bytes) = (folder.file(name)?, Vec::with_capacity(4096));
-            file.take(MAX_MESSAGE_BYTES as u64 + 1).read_to_end(&mut bytes).map(|_| bytes)
+    fn bytes_of(&self, folder: &Folder, name: &OsStr) -> Result<Vec<u8>, Unreadable> {
+        let most = if self.takes_many { MAX_FILE_BYTES } else { MAX_MESSAGE_BYTES };
+        let mut bytes = Vec::with_capacity(4096);
+        match folder.file(name).and_then(|it| it.take(most as u64 + 1).read_to_end(&mut bytes)) {
+            Ok(_) => Ok(bytes),
+            Err(error) => {
+                Err(Unreadable { id: None, why: format!("It is no readable file: {error}") })
+            }
+        }
+    }
+
+    /// There are none if the file is to be read as one message.
+    fn pieces_of(&self, bytes: &[u8]) -> Result<Vec<Piece>, Unreadable> {
+        if !self.takes_many {
+            return Ok(Vec::new());
+        }
+        let pieces = split(&decode_within(("A file", MAX_FILE_BYTES), bytes)?);
+        let pieces = pieces.map_err(|why| Unreadable { id: None, why })?;
+        Ok(if pieces.len() > 1 { pieces } else { Vec::new() })
+    }
+
+    fn read(&self, folder: &Folder, name: &OsStr) -> Vec<Taken> {
+        let (bytes, name) = (self.bytes_of(folder, name), name.to_string_lossy().into_owned());
+        let tasks_in = |bytes: &[u8]| tasks_of(bytes, self.party.as_ref());
+        let bytes = match bytes {
+            Ok(bytes) if !name.ends_with(STATEMENTS) => bytes,
+            unread => return vec![(name, unread.map(|_| Vec::new()))],
         };
-        let bytes = read().map_err(|error| Unreadable {
-            id: None,
-            why: format!("It is no readable file: {error}"),
+        let pieces = match self.pieces_of(&bytes) {
+            Ok(pieces) if pieces.is_empty() => return vec![(name, tasks_in(&bytes))],
+            Ok(pieces) => pieces,
+            // A lone message may have its header last.
+            Err(why) => {
+                return vec![(name, tasks_in(&bytes).map_err(|it| Unreadable { id: it.id, ..why }))];
+            }
+        };
+        let taken = (1..).zip(pieces).map(|(number, Piece { line, xml })| {
+            let placed = |Unreadable { id, why }| Unreadable {
+                id,
+                why: format!("Message {number}, from line {line} of its file: {why}"),
+            };
+            (format!("{name} #{number}"), tasks_in(xml.as_bytes()).map_err(placed))
         });
-        let tasks = bytes.and_then(|it| tasks_of(&it, self.party.as_ref()));
-        (name.to_string_lossy().into_owned(), tasks)
+        taken.collect()
     }
 
     /// It gets the first number after `last` whose name is free. There is none if no file is ready.
@@ -147,6 +185,17 @@ fn claim_name(number: u64) -> String {
     format!("{CLAIM}{number}")
 }
 
+/// A claim's files are all in memory at once.
+fn in_claims(mut files: &[(Stamp, OsString)]) -> impl Iterator<Item = &[(Stamp, OsString)]> {
+    std::iter::from_fn(move || {
+        let totals = files.iter().take(FILES_PER_CLAIM).scan(0, |total, ((_, length), _)| {
+            *total += length;
+            Some(*total)
+        });
+        files.split_off(..totals.take_while(|it| *it <= MAX_FILE_BYTES as i128).count().max(1))
+    })
+}
+
 fn list_into(folder: &Folder, files: &mut HashMap<OsString, Stamp>) -> io::Result<()> {
     for name in folder.names()? {
         let name = name?;
@@ -183,7 +232,7 @@ impl Session {
         loop {
             let files;
             (files, inbox) = blocking(move || (inbox.list(), inbox)).await;
-            for files in files?.chunks(FILES_PER_CLAIM).map(<[_]>::to_vec) {
+            for files in in_claims(&files?).map(<[_]>::to_vec) {
                 self.wait_for_room().await;
                 let last = self.state.place().claim.unwrap_or_default();
                 let claim;
@@ -199,7 +248,8 @@ impl Session {
         let number = claim.number;
         let read = move || {
             let files = list(&claim.folder)?;
-            let contents = Vec::from_iter(files.iter().map(|it| inbox.read(&claim.folder, &it.1)));
+            let contents =
+                Vec::from_iter(files.iter().flat_map(|it| inbox.read(&claim.folder, &it.1)));
             io::Result::Ok((contents, files, claim, inbox))
         };
         let (contents, files, claim, inbox) = blocking(read).await?;

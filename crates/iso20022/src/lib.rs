@@ -25,6 +25,7 @@ mod write;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -76,6 +77,8 @@ pub struct Gateway {
     pub patience: Duration,
     /// Whether to go on if the node has pruned history that was not reported, or has given up some that was.
     pub accepts_gaps: bool,
+    /// With this, a file of the inbox may have many messages, and one of the outbox has up to so many.
+    pub messages_per_file: Option<NonZeroU16>,
     pub https: Option<Https>,
 }
 

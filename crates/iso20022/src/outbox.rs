@@ -3,6 +3,7 @@
 //! A file is synced and then renamed, so it is whole even after a power cut. Its message stays queued until the file system has been synced, so what
 //! is queued at a start may have been published before, and is marked as a possible duplicate.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::fs::File;
 use std::io::{self, Write};
@@ -10,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::Party;
+use ledger::{Offset, Party};
 use tokio::sync::watch;
 
 use crate::folder::Folder;
@@ -33,16 +34,36 @@ impl Gateway {
         }
     }
 
+    /// `epoch` is an offset that is later for a later state, whose `messages` are numbered afresh.
+    fn files_of(&self, epoch: Offset, messages: Vec<(u64, Outgoing)>) -> Vec<Parcel> {
+        let Some(most) = self.messages_per_file else {
+            let alone =
+                |(_, it): (_, Outgoing)| Parcel { name: it.file_name(), messages: vec![it] };
+            return messages.into_iter().map(alone).collect();
+        };
+        let mut by_party = BTreeMap::<_, Vec<_>>::new();
+        for it in messages {
+            by_party.entry(it.1.to.clone().filter(|_| self.party.is_none())).or_default().push(it);
+        }
+        let parcels = by_party.values().flat_map(|it| it.chunks(most.get().into())).map(|part| {
+            // A restart may group them otherwise, and a file must replace none that has other messages.
+            let (first, last) = (part[0].0, part[part.len() - 1].0);
+            let name = format!("{:016}-{first:012}-{last:012}.messages.xml", epoch.0);
+            Parcel { name, messages: part.iter().map(|it| it.1.clone()).collect() }
+        });
+        parcels.collect()
+    }
+
     /// Making a file is slow, so several threads write drafts. The files still appear in the order of their messages.
-    fn publish(&self, messages: &[Outgoing]) -> io::Result<()> {
-        let shares = messages.chunks(messages.len().div_ceil(WRITERS).max(LEAST_SHARE));
+    fn publish(&self, files: &[Parcel]) -> io::Result<()> {
+        let shares = files.chunks(files.len().div_ceil(WRITERS).max(LEAST_SHARE));
         std::thread::scope(|scope| {
             let start = |(writer, share)| (share, scope.spawn(move || self.draft(writer, share)));
             for (share, drafts) in Vec::from_iter(shares.enumerate().map(start)) {
                 let drafts = drafts.join().expect("work on files does not panic")?;
-                for (place, message) in share.iter().enumerate() {
-                    let folder = self.outbox(message.to.as_ref())?;
-                    drafts.rename(place.to_string(), &folder, message.file_name())?;
+                for (place, Parcel { name, messages }) in share.iter().enumerate() {
+                    let folder = self.outbox(messages[0].to.as_ref())?;
+                    drafts.rename(&place.to_string(), &folder, name)?;
                 }
             }
             Ok(())
@@ -50,17 +71,26 @@ impl Gateway {
     }
 
     /// Each writer has its own folder, since a folder is locked while a file is made in it.
-    fn draft(&self, writer: usize, messages: &[Outgoing]) -> io::Result<Folder> {
+    fn draft(&self, writer: usize, files: &[Parcel]) -> io::Result<Folder> {
         let drafts = self.outbox(None)?.folder_or_new(".drafts")?;
         let folder = drafts.folder_or_new(&writer.to_string())?;
-        for (place, message) in messages.iter().enumerate() {
-            let xml = message.to_xml(self.bic.as_ref());
+        for (place, Parcel { messages, .. }) in files.iter().enumerate() {
+            let xml = match self.messages_per_file {
+                Some(_) => Outgoing::all_to_xml(messages, self.bic.as_ref()),
+                None => messages[0].to_xml(self.bic.as_ref()),
+            };
             let mut file = folder.new_file(&place.to_string())?;
             file.write_all(xml.as_bytes())?;
             file.sync_data()?;
         }
         Ok(folder)
     }
+}
+
+/// What one file has, which is never nothing.
+struct Parcel {
+    name: String,
+    messages: Vec<Outgoing>,
 }
 
 pub async fn keep_publishing(
@@ -72,14 +102,14 @@ pub async fn keep_publishing(
     let publish = async {
         let (mut first, mut next) = (None, 0);
         loop {
-            let (gateway, batch) = (gateway.clone(), state.outgoing(&mut next, BATCH).await?);
+            let (gateway, mut batch) = (gateway.clone(), state.outgoing(&mut next, BATCH).await?);
             let first = *first.get_or_insert(batch.first().map_or(next, |it| it.0));
+            let epoch = state.place().doubted_through;
             let write = move || {
-                let messages = batch.into_iter().map(|(number, mut message)| {
-                    message.is_possible_duplicate |= number < first_new;
-                    message
-                });
-                gateway.publish(&Vec::from_iter(messages))
+                for (number, message) in &mut batch {
+                    message.is_possible_duplicate |= *number < first_new;
+                }
+                gateway.publish(&gateway.files_of(epoch, batch))
             };
             blocking(write).await?;
             published.send_replace(first..next);

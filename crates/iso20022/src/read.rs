@@ -5,6 +5,7 @@
 
 mod fields;
 mod instruction;
+pub(crate) mod many;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -79,9 +80,16 @@ pub fn read(bytes: &[u8]) -> Result<Message, Unreadable> {
 }
 
 pub(crate) fn decode(bytes: &[u8]) -> Result<String, Unreadable> {
+    decode_within(("A message", MAX_MESSAGE_BYTES), bytes)
+}
+
+pub(crate) fn decode_within(
+    (what, most): (&str, usize),
+    bytes: &[u8],
+) -> Result<String, Unreadable> {
     let anonymous = |why| Unreadable { id: None, why };
-    if bytes.len() > MAX_MESSAGE_BYTES {
-        return Err(anonymous(format!("A message has at most {} KiB", MAX_MESSAGE_BYTES >> 10)));
+    if bytes.len() > most {
+        return Err(anonymous(format!("{what} has at most {} KiB", most >> 10)));
     }
     // XML that declares the order of its bytes has no mark for it.
     let mark: &[u8] = match bytes {

@@ -21,7 +21,7 @@ pub(crate) use self::changes::cancellation_verdict;
 use self::queue::{Kind, Queue};
 use crate::GatewayError;
 use crate::directory::{Directory, Holder};
-use crate::read::{Action, PartyId, Reason, Request, Unreadable, decode, read, read_text};
+use crate::read::{Action, PartyId, Reason, Request, Unreadable, decode, read_text};
 use crate::session::Session;
 use crate::state::{Passer, Tables, Task, broken};
 use crate::write::answers::{Verdict, cancellation_status, modification_status};
@@ -32,7 +32,8 @@ const TASKS_PER_READ: usize = 256;
 const PASS_AFTER: Duration = Duration::from_secs(1);
 
 pub fn tasks_of(bytes: &[u8], party: Option<&Party>) -> Result<Vec<Task>, Unreadable> {
-    let (count, xml) = (read(bytes)?.requests.len(), decode(bytes)?);
+    let xml = decode(bytes)?;
+    let count = read_text(&xml)?.requests.len();
     let task = |index| Task {
         party: party.cloned(),
         xml: xml.to_string(),

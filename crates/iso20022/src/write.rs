@@ -13,6 +13,8 @@ use self::xml::{ISSUER, Xml, time};
 use crate::directory::Holder;
 use crate::read::NAMESPACE;
 
+const PROLOG: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+
 /// What a message's `Document` holds.
 pub struct Document {
     definition: &'static str,
@@ -95,6 +97,16 @@ impl Outgoing {
 
     /// The header is the third line and the document the fourth, and each can be validated by itself.
     pub fn to_xml(&self, depository: Option<&Bic>) -> String {
+        [PROLOG, &self.payload(depository)].concat()
+    }
+
+    /// Each message has the four lines that it would have after the first of a file of its own.
+    pub fn all_to_xml(messages: &[Self], depository: Option<&Bic>) -> String {
+        let payloads = String::from_iter(messages.iter().map(|it| it.payload(depository)));
+        [PROLOG, "<Messages>\n", &payloads, "</Messages>\n"].concat()
+    }
+
+    fn payload(&self, depository: Option<&Bic>) -> String {
         let mut header = Xml::default();
         let recipient = self.to.as_ref().map_or("NOTPROVIDED", Party::as_str);
         for (side, bic, name) in [("Fr", depository, ISSUER), ("To", self.bic.as_ref(), recipient)]
@@ -112,7 +124,7 @@ impl Outgoing {
         }
         let (Self { definition, content, .. }, header) = (self, header.text);
         format!(
-            "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<RequestPayload>\n\
+            "<RequestPayload>\n\
              <AppHdr xmlns=\"{NAMESPACE}head.001.001.03\">{header}</AppHdr>\n\
              <Document xmlns=\"{NAMESPACE}{definition}\">{content}</Document>\n</RequestPayload>\n"
         )

@@ -173,7 +173,14 @@ impl Bank {
         for file in messages_in(&self.folder.join("outbox")) {
             let taken = self.folder.join("taken");
             fs::rename(file, &taken).expect("it moves");
-            self.received.push(fs::read_to_string(&taken).expect("a message"));
+            let text = fs::read_to_string(&taken).expect("a message");
+            match Vec::from_iter(text.split_inclusive('\n'))[..] {
+                [prolog, "<Messages>\n", ref lines @ .., "</Messages>\n"] => {
+                    self.received
+                        .extend(lines.chunks(4).map(|it| prolog.to_owned() + &it.concat()));
+                }
+                _ => self.received.push(text),
+            }
             fs::remove_file(taken).expect("it goes");
         }
     }

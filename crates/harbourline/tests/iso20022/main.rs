@@ -11,6 +11,7 @@ mod faults;
 mod folders;
 mod https;
 mod losses;
+mod many;
 mod other_trades;
 mod refusing;
 mod settling;

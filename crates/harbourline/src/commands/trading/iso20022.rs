@@ -44,6 +44,9 @@ pub struct Arguments {
     /// If the node has pruned history that was not reported, or the ledger has given up some that was, say so in the outbox and go on
     #[arg(long)]
     accept_gaps: bool,
+    /// Take files of many messages, and write files of up to so many. It is far quicker than a file for each
+    #[arg(long, value_name = "COUNT")]
+    messages_per_file: Option<std::num::NonZeroU16>,
     /// Also serve HTTPS here, to callers with a token of the node
     #[arg(long, value_name = "HOST:PORT", requires_all = ["certificate", "key"])]
     listen: Option<String>,
@@ -75,6 +78,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode, Failure> {
             matches_particulars: arguments.matches_particulars,
             patience: arguments.wait_for_writer,
             accepts_gaps: arguments.accept_gaps,
+            messages_per_file: arguments.messages_per_file,
             folder: folder.clone(),
             profile_file,
             party,
