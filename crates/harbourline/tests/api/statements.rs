@@ -289,3 +289,25 @@ async fn a_closed_days_fail_keeps_the_order_of_its_legs_when_it_settles() {
         .await;
     assert_eq!(monday.fails("2031-03-03"), at_the_close);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_command_gives_the_statements_of_all_of_a_nodes_parties() {
+    let test = TestCluster::start().await;
+    let (date, start) = ("2031-03-13", test.client("bank-b").await.now().await.unwrap());
+    let day = |closes_at: Offset| vec![(date, Offset(closes_at.0 - 1), closes_at)];
+    list_days(&test, &day(start.plus(HOUR))).await.unwrap();
+    fund(test.cluster(), "bank-b", "EUR", 7).await;
+    fund(test.cluster(), "pension-fund", "EUR", 9).await;
+    close_soon(&test, day).await;
+    let printed = |options: &str| {
+        let output = command(&test, &format!("statement {date} {options}")).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let all = "--all-parties --profile clients/participants/custodian.toml";
+    let each = |form| ["bank-b", "pension-fund"].map(|it| printed(&format!("{form} --as {it}")));
+    assert_eq!(printed(&format!("--json {all}")), each("--json").concat());
+    let [first, second] = each("--csv");
+    assert!(second.contains("pension-fund"));
+    assert_eq!(printed(&format!("--csv {all}")), first + second.split_once('\n').unwrap().1);
+}

@@ -30,7 +30,8 @@ The statement is printed as it comes, so only an exit code of 0 says that it is 
 Examples:
   harbourline statement 2027-03-01 --as bank-a
   harbourline statement 2027-03-01 --instrument EUR --csv --as bank-a > statement.csv
-  harbourline statement 2027-03-01 --account bank-a/client-7 --as bank-a")]
+  harbourline statement 2027-03-01 --account bank-a/client-7 --as bank-a
+  harbourline statement 2027-03-01 --all-parties --csv --profile clients/participants/custodian.toml")]
 pub struct Arguments {
     /// Such as 2027-03-01
     #[arg(value_parser = date)]
@@ -40,6 +41,9 @@ pub struct Arguments {
     instrument: Option<Instrument>,
     #[command(flatten)]
     accounts: AccountChoice,
+    /// One for each of the node's parties that the token may read, all of the same period
+    #[arg(long, conflicts_with = "account")]
+    all_parties: bool,
     /// Print CSV, for a spreadsheet
     #[arg(long, conflicts_with = "json")]
     csv: bool,
@@ -69,37 +73,47 @@ struct Statement<'a> {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let Arguments { date, instrument, accounts, csv, caller } = arguments;
+    let Arguments { date, instrument, accounts, all_parties, csv, caller } = arguments;
     caller.call(async |connection| {
-        let (client, party) = (&connection.client, connection.party()?);
-        let holdings =
-            Holdings { instrument, ..Holdings::of(party).in_accounts(accounts.of(party)?) };
+        let client = &connection.client;
         // A replica catches up before it gives the calendar. So the present is recent, and the calendar no older.
         client.calendar().await?;
         let (founded_at, present) = (client.founded_at().await?, client.offset().await?);
         let (opening, closing, is_final) =
             client.calendar().await?.statement_period(date, founded_at, present)?;
-        let statement = Statement {
-            connection: &connection,
-            party,
-            holdings,
-            opening: client.offset_at(opening).await?,
-            closing,
-            day_before: opening,
-            last_deadline: Offset(closing.0 + u64::from(is_final)),
+        let parties = match all_parties {
+            true => client.access().await?.read,
+            false => [connection.party()?.clone()].into(),
         };
-        let mut printer = Printer::new(
-            client,
-            output,
-            csv,
-            (&statement.holdings, date),
-            (opening, closing, is_final),
-        );
-        statement.balances(Section::Opening, opening, &mut printer).await?;
-        statement.movements(&mut printer).await?;
-        statement.balances(Section::Closing, closing, &mut printer).await?;
-        statement.fails(present, &mut printer).await?;
-        printer.finish().await
+        let stream_opening = client.offset_at(opening).await?;
+        for (place, party) in parties.iter().enumerate() {
+            let holdings = Holdings::of(party).in_accounts(accounts.of(party)?);
+            let statement = Statement {
+                connection: &connection,
+                party,
+                holdings: Holdings { instrument: instrument.clone(), ..holdings },
+                opening: stream_opening,
+                closing,
+                day_before: opening,
+                last_deadline: Offset(closing.0 + u64::from(is_final)),
+            };
+            let mut printer = Printer::new(
+                client,
+                output,
+                csv,
+                (&statement.holdings, date),
+                (opening, closing, is_final),
+            );
+            if place > 0 {
+                printer.follow_another();
+            }
+            statement.balances(Section::Opening, opening, &mut printer).await?;
+            statement.movements(&mut printer).await?;
+            statement.balances(Section::Closing, closing, &mut printer).await?;
+            statement.fails(present, &mut printer).await?;
+            printer.finish().await?;
+        }
+        Ok(())
     })
 }
 

@@ -157,6 +157,15 @@ impl<'a> Printer<'a> {
         Self { client, form, heading, summary, quantities, json, section, page, counts }
     }
 
+    /// For a statement that is not the first of its output. A CSV file has one header.
+    pub fn follow_another(&mut self) {
+        match self.form {
+            Form::Csv => self.heading.clear(),
+            Form::Tables => self.heading.insert(0, '\n'),
+            Form::Json => {}
+        }
+    }
+
     /// The sections must come in their order.
     pub async fn add(
         &mut self,
