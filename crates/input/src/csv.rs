@@ -193,6 +193,12 @@ impl CsvFile {
 
     /// Moves on to the next row that is not empty. Returns false at the end of the file.
     pub fn advance(&mut self) -> Result<bool, CsvError> {
+        Ok(self.advance_unchecked()? && self.check_width().map(|()| true)?)
+    }
+
+    /// The same, for a reader that passes over bad rows. It must [check each one's width](Self::check_width).
+    /// An error is of the whole file, since it leaves in doubt where rows begin.
+    pub fn advance_unchecked(&mut self) -> Result<bool, CsvError> {
         let has_row = self.read_row()?;
         self.rows_read += u64::from(has_row);
         match self.shape.rows {
@@ -222,17 +228,19 @@ impl CsvFile {
             if self.shape.rows.is_none() && self.row.cells().any(|it| it.contains(&b'\n')) {
                 return Err(self.error("a quote encloses a line break, so it may hide rows. If the cell is meant so, give --rows with the number of rows that you expect below the header"));
             }
-            let cells = self.row.cells().enumerate();
-            let mut filled = cells.filter(|(_, it)| !it.trim_ascii().is_empty()).peekable();
-            if filled.peek().is_none() {
-                continue;
+            if self.row.cells().any(|it| !it.trim_ascii().is_empty()) {
+                return Ok(true);
             }
-            // Even an empty cell too many may have been pushed out by one that nothing checks.
-            if self.row.len() > self.header.len() && filled.any(|it| self.is_passed_over(it.0)) {
-                return Err(self.error("it has more cells than the header. Put quotes around a cell that has the separator in it"));
-            }
-            return Ok(true);
         }
+    }
+
+    pub fn check_width(&self) -> Result<(), CsvError> {
+        let mut filled = self.row.cells().enumerate().filter(|(_, it)| !it.trim_ascii().is_empty());
+        // Even an empty cell too many may have been pushed out by one that nothing checks.
+        if self.row.len() > self.header.len() && filled.any(|it| self.is_passed_over(it.0)) {
+            return Err(self.error("it has more cells than the header. Put quotes around a cell that has the separator in it"));
+        }
+        Ok(())
     }
 
     /// Where the present row begins, counted from 1.

@@ -64,16 +64,16 @@ pub fn exact_time(offset: Offset) -> impl Display {
 pub struct ControlArgs {
     /// It settles no earlier than this time or the opening of this date, and only in business hours
     #[arg(long, value_name = "WHEN")]
-    settle_from: Option<When>,
+    pub settle_from: Option<When>,
     /// It is matched, and does not settle until you release it
     #[arg(long)]
-    hold: bool,
+    pub hold: bool,
     /// Which of your waiting instructions get your funds first: high, normal or low
     #[arg(long)]
-    priority: Option<Priority>,
+    pub priority: Option<Priority>,
     /// It may settle in one batch with other trades, which then fund each other. All parties must give it
     #[arg(long)]
-    netting: bool,
+    pub netting: bool,
 }
 
 impl ControlArgs {

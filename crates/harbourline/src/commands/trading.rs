@@ -11,6 +11,7 @@ mod mandate;
 mod offer;
 mod offers;
 mod redeem;
+mod sheets;
 mod submit;
 
 use std::process::ExitCode;
@@ -22,7 +23,7 @@ use crate::output::Output;
 pub enum Command {
     /// Offer to deliver or receive securities, under your own reference
     Offer(offer::Arguments),
-    /// List, show, amend or cancel offers, and see those that await you
+    /// Book offers from a file, list, show, amend or cancel them, and see those that await you
     Offers(offers::Arguments),
     /// Run a gateway that takes and sends ISO 20022 messages
     Iso20022(iso20022::Arguments),

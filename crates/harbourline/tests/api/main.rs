@@ -8,6 +8,7 @@ mod support;
 
 mod accounts;
 mod bad_input;
+mod booking;
 mod bulk;
 mod command_line;
 mod controls;

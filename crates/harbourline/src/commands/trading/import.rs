@@ -12,13 +12,12 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use input::csv::CsvError;
-use input::number::DecimalMark;
 use ledger::{Code, Problem};
 use serde_json::json;
 
 use self::positions::Positions;
+use super::sheets::{self, Mark};
 use crate::calls::Caller;
 use crate::failure::Failure;
 use crate::output::Output;
@@ -60,31 +59,15 @@ pub struct Arguments {
     caller: Caller,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum Mark {
-    Point,
-    Comma,
-}
-
-impl From<CsvError> for Failure {
-    fn from(error: CsvError) -> Self {
-        Self::new(Code::InvalidRequest.as_str(), format!("{error}. Nothing has been changed."))
-    }
-}
-
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let Arguments { file, rows, consent, check, skip_existing, decimal_mark, caller } = arguments;
-    let mark = decimal_mark.map(|it| match it {
-        Mark::Point => DecimalMark::Point,
-        Mark::Comma => DecimalMark::Comma,
-    });
     caller.call(async |connection| {
         let client = &connection.client;
         let ours = match connection.party() {
             Ok(party) => BTreeSet::from([party.clone()]),
             Err(_) => client.access().await?.act,
         };
-        let mut positions = Positions::read(&file, rows, mark, client, output).await?;
+        let mut positions = Positions::read(&file, rows, decimal_mark, client, output).await?;
         let in_file = positions.rows.len();
         positions.rows.retain(|it| ours.contains(if consent { &it.owner.party } else { &it.issuer }));
         let (count, role) = (positions.rows.len(), if consent { "owner" } else { "issuer" });
@@ -111,13 +94,8 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     })
 }
 
-/// It is drawn on standard error, and only on a terminal.
-fn progress(what: &'static str, positions: usize) -> ProgressBar {
-    let style = ProgressStyle::with_template(
-        "{msg} {bar:30} {human_pos} of {human_len} positions, {eta} to go",
-    );
-    let bar = ProgressBar::new(positions as u64).with_style(style.expect("the template is sound"));
-    bar.with_message(what).with_finish(ProgressFinish::AndClear)
+fn progress(doing: &'static str, positions: usize) -> indicatif::ProgressBar {
+    sheets::progress(doing, positions, "positions")
 }
 
 /// For a problem that is met after some positions may have been done.

@@ -1,5 +1,8 @@
 //! `harbourline offers`: where a party's offers stand, and amending or cancelling one.
 
+mod book;
+mod rows;
+
 use std::process::ExitCode;
 
 use ledger::{InstructionState, OfferFilter, Offset, Party, Reference};
@@ -16,6 +19,7 @@ use crate::output::Output;
 With --json, an offer is printed as the JSON API gives it.
 
 Examples:
+  harbourline offers book today.csv --as bank-a
   harbourline offers list --as bank-a --counterparty bank-b --date 2027-03-02
   harbourline offers amend P/77 --hold --as bank-a
   harbourline offers cancel P/77 --as bank-a")]
@@ -26,6 +30,13 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Make an offer of each row of a CSV file
+    Book {
+        #[command(flatten)]
+        arguments: book::Arguments,
+        #[command(flatten)]
+        caller: Caller,
+    },
     /// List your open offers, and those of others that await you, newest first
     List {
         #[command(flatten)]
@@ -92,6 +103,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         Action::List { search, caller } => {
             return caller.call(async |connection| list(&connection, search, output).await);
         }
+        Action::Book { arguments, caller } => return book::run(arguments, caller, output),
         Action::Show(one) => (one, None, false),
         Action::Amend { one, amendment } => (one, Some(amendment), false),
         Action::Cancel(one) => (one, None, true),

@@ -1,14 +1,12 @@
 //! Reads a file of positions, and checks every row against the registry.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use client::Client;
 use input::csv::{Column, CsvError, CsvFile, Shape};
-use input::number::{self, BadNumber, DecimalMark};
 use ledger::{AccountName, Amount, Instrument, Isin, Party};
-use seal::Directory;
 
+use crate::commands::trading::sheets::{Mark, Names};
 use crate::failure::Failure;
 use crate::output::Output;
 
@@ -62,7 +60,7 @@ impl Positions {
     pub async fn read(
         path: &Path,
         expected_rows: Option<u64>,
-        mark: Option<DecimalMark>,
+        mark: Option<Mark>,
         client: &Client,
         output: Output,
     ) -> Result<Self, Failure> {
@@ -76,9 +74,7 @@ impl Positions {
         }
         output.note_unused_columns(&file.unused_headings());
         let (amount, mut rows) = (if file.has(UNITS) { UNITS } else { AMOUNT }, Vec::new());
-        let details = directory.details.instruments.iter();
-        let by_isin = details.filter_map(|(name, it)| Some((it.isin.as_ref()?, name))).collect();
-        let names = Names { directory, by_isin, mark, is_in_units: amount == UNITS };
+        let names = Names::new(directory, mark);
         while file.advance()? {
             let row = Row {
                 owner: file.required(OWNER)?,
@@ -87,7 +83,7 @@ impl Positions {
                 amount: file.required_number(amount)?,
                 line: file.line(),
             };
-            rows.extend(names.position(row).map_err(|why| file.error(why))?);
+            rows.extend(row.position(&names, amount == UNITS).map_err(|why| file.error(why))?);
         }
         rows.sort_unstable_by(|a, b| (a.key(), a.line).cmp(&(b.key(), b.line)));
         let this = Self { path: path.to_owned(), rows };
@@ -105,55 +101,17 @@ impl Positions {
     }
 }
 
-/// What it takes to make positions of some rows.
-struct Names<'a> {
-    directory: &'a Directory,
-    by_isin: BTreeMap<&'a Isin, &'a Instrument>,
-    mark: Option<DecimalMark>,
-    is_in_units: bool,
-}
-
-impl Names<'_> {
+impl Row {
     /// `None` if its amount is zero.
-    fn position(&self, row: Row) -> Result<Option<Position>, String> {
-        let Row { owner, instrument, isin, amount, line } = row;
-        let instrument = self.instrument(instrument, isin)?;
-        self.directory.host(&owner.party).map_err(|it| it.message)?;
-        let issuer = self.directory.issuer(&instrument).map_err(|it| it.message)?;
-        let decimals = self.directory.details.decimals(&instrument).get();
-        let read = if self.is_in_units { number::count } else { number::units };
-        let unreadable = |why| {
-            let advice = match why {
-                BadNumber::Ambiguous => ". Give --decimal-mark",
-                BadNumber::NotWhole => ". If it counts whole ones, call the column `quantity`",
-                _ => "",
-            };
-            let shown = String::from_iter(amount.chars().take(40));
-            format!("the amount {shown:?} of {instrument} cannot be read. {why}{advice}")
-        };
-        let amount = match read(&amount, decimals, self.mark).map_err(unreadable)? {
+    fn position(self, names: &Names, is_in_units: bool) -> Result<Option<Position>, String> {
+        let Self { owner, instrument, isin, amount, line } = self;
+        let instrument = names.instrument(instrument, isin)?;
+        names.directory.host(&owner.party).map_err(|it| it.message)?;
+        let issuer = names.directory.issuer(&instrument).map_err(|it| it.message)?;
+        let amount = match names.units(("amount", &amount), &instrument, is_in_units)? {
             0 => return Ok(None),
-            units => Amount::try_from(units).map_err(|_| unreadable(BadNumber::TooLarge))?,
+            units => Amount::try_from(units).map_err(|it| it.message)?,
         };
         Ok(Some(Position { issuer, owner, instrument, amount, line }))
-    }
-
-    /// A row may give both, as long as the registry does not contradict that.
-    fn instrument(
-        &self,
-        name: Option<Instrument>,
-        isin: Option<Isin>,
-    ) -> Result<Instrument, String> {
-        let Some(isin) = isin else { return name.ok_or_else(|| "it has no instrument".into()) };
-        let has_isin =
-            |name| self.directory.details.instruments.get(name).is_some_and(|it| it.isin.is_some());
-        match (&name, self.by_isin.get(&isin).copied()) {
-            (None, None) => Err(format!("no instrument has the ISIN {isin}")),
-            (None, Some(found)) => Ok(found.clone()),
-            (Some(name), found) if found.map_or(!has_isin(name), |it| it == name) => {
-                Ok(name.clone())
-            }
-            (Some(name), _) => Err(format!("{isin} is not the ISIN of {name}")),
-        }
     }
 }
