@@ -384,6 +384,7 @@ class ClientTest(unittest.TestCase):
         schemas = json.load(link.getresponse())["components"]["schemas"]
         schemas["ReconciliationReport"] = schemas["GetReconciliationResponse"]
         schemas |= {name: schemas[f"Get{name}Response"] for name in ("Access", "Registry")}
+        schemas["NewOffer"] = schemas["MakeOfferRequest"]
         schemas["UpdatePage"] = schemas["ListUpdatesResponse"]
         for name in harbourline.__all__:
             kind = getattr(harbourline, name)

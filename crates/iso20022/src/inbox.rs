@@ -108,7 +108,10 @@ impl Inbox {
             Ok(pieces) => pieces,
             // A lone message may have its header last.
             Err(why) => {
-                return vec![(name, tasks_in(&bytes).map_err(|it| Unreadable { id: it.id, ..why }))];
+                return vec![(
+                    name,
+                    tasks_in(&bytes).map_err(|it| Unreadable { id: it.id, ..why }),
+                )];
             }
         };
         let taken = (1..).zip(pieces).map(|(number, Piece { line, xml })| {

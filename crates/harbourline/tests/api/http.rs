@@ -154,7 +154,9 @@ async fn every_call_that_names_a_party_needs_the_right_to_read_it_or_to_act_for_
     let actor = holder_of(Parties::NONE, Parties::All);
 
     let (document, mut open) = (neighbour.get("/openapi.json").await.ok(), Vec::new());
-    for (path, operations) in document["paths"].as_object().unwrap() {
+    // Each line of an exchange is one of the other calls, and has a test of its own.
+    let paths = document["paths"].as_object().unwrap().iter().filter(|it| it.0 != "/v1/exchange");
+    for (path, operations) in paths {
         let (fields, lacks_the_right) = match operations["get"]["parameters"].as_array() {
             Some(parameters) => {
                 (Vec::from_iter(parameters.iter().map(|it| text(&it["name"]))), &actor)

@@ -212,7 +212,8 @@ async fn a_column_of_smallest_units_takes_no_amount_that_has_the_instruments_dec
         command(&test, "import p.csv --check --as registrar")
     };
     for row in ["F;1,500.000", "F;1500,0", "F;1500.250"] {
-        assert!(failure(&mut check(row)).1.contains("call the column `quantity`"), "{row}");
+        let (_, why) = failure(&mut check(row));
+        assert!(why.contains("call the column `quantity`"), "{row}: {why}");
     }
     for row in ["F;1,500,000", "F;1500", "XS0001;1500.00"] {
         assert_eq!(success(&mut check(row))["positions"], 1, "{row}");
