@@ -178,10 +178,8 @@ impl Contribution {
             require(ciphertext.len() <= MAX_WRAPPING_BYTES + legs * MAX_LEG_BYTES)?;
         }
 
-        let Some(ciphertext) = self.parcels.get(&coordinator.me()) else { return Ok(()) };
-        let claimed = (&self.key, self.validity());
-        let Parcel { sender, validity, legs, .. } =
-            Parcel::open(ciphertext, claimed, fundings, author, coordinator, directory)?;
+        let parcel = self.open(fundings, author, coordinator, directory)?;
+        let Some(Parcel { sender, validity, legs, .. }) = parcel else { return Ok(()) };
         require(sender == self.party && validity == self.validity())?;
         require(legs.len() == self.leaves_of(coordinator.me()).count())?;
         Leg::check_size(legs.iter().map(|leg| &leg.value)).map_err(|_| Malformed)?;
@@ -189,6 +187,19 @@ impl Contribution {
             let confirmers = directory.confirmers(&leg.value).map_err(|_| Malformed)?;
             require(leg.blind(confirmers) == *leaf)
         })
+    }
+
+    /// Its parcel for the `reader`, if it has one.
+    fn open(
+        &self,
+        fundings: &[Funding],
+        author: MemberId,
+        reader: &Keyring,
+        directory: &Directory,
+    ) -> Result<Option<Parcel>, Malformed> {
+        let claimed = (&self.key, self.validity());
+        let open = |it: &Bytes| Parcel::open(it, claimed, fundings, author, reader, directory);
+        self.parcels.get(&reader.me()).map(open).transpose()
     }
 
     pub fn validity(&self) -> Validity {
@@ -230,6 +241,25 @@ pub fn check_contributions(contributions: &[Contribution]) -> Result<(), Problem
         Some(_) => return Ok(()),
     };
     Err(mismatch(broken))
+}
+
+/// Whether the coordinator's node can open its view of an attempt made of these, with its `own` side's among them.
+/// Each of the others has passed its [check](Contribution::check). But its keys may have lapsed since, and together
+/// they may issue too much.
+pub fn check_view_opens(
+    contributions: &[Contribution],
+    own: Option<&Instruction>,
+    coordinator: &Keyring,
+    directory: &Directory,
+) -> Result<(), Malformed> {
+    let mut parcels = Vec::new();
+    for side in contributions.iter().filter(|it| own.is_none_or(|own| own.party != it.party)) {
+        let author = directory.host(&side.party).map_err(|_| Malformed)?;
+        parcels.extend(side.open(Funding::ALONE, author, coordinator, directory)?);
+    }
+    let sent = own.into_iter().flat_map(|own| own.legs.iter().filter(|it| it.sender == own.party));
+    let legs = parcels.iter().flat_map(|it| &it.legs).map(|it| &it.value).chain(sent);
+    Leg::check_size(Vec::from_iter(legs).into_iter()).map_err(|_| Malformed)
 }
 
 /// The code's usual advice, to take a new id, would pay twice if these instructions settled after all.

@@ -42,8 +42,8 @@ pub use envelope::Channels;
 pub use eras::{ConsortiumKeys, Era};
 pub use governor::{Governor, Standing, Unreadable};
 pub use instructed::{
-    Contribution, Release, Ties, assemble, assemble_with, check_contributions, coordination_terms,
-    mismatch,
+    Contribution, Release, Ties, assemble, assemble_with, check_contributions, check_view_opens,
+    coordination_terms, mismatch,
 };
 pub use name_query::NameQuery;
 pub use parcel::{Funding, Validity};

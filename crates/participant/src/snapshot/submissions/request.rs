@@ -34,9 +34,12 @@ impl LedgerSnapshot<'_> {
             sides.push(Contribution { parcels: parcels.ok_or_else(lost)?, ..side });
         }
         seal::check_contributions(&sides)?;
-        let draft = seal::assemble(coordination, &sides, expires_at, &self.context.directory, rng)?;
-        let (request, _) = self.vouch(self.encrypt(&draft, rng)?)?;
-        Ok(Some(request))
+        let (keyring, directory) = (&self.context.keyring, &self.context.directory);
+        seal::check_view_opens(&sides, own.map(|(side, _)| side), keyring, directory)
+            .map_err(|_| unsound())?;
+        let draft = seal::assemble(coordination, &sides, expires_at, directory, rng)?;
+        let (sealed, once) = (self.encrypt(&draft, rng)?, self.request_tag(&coordination.key));
+        Ok(Some(self.request(&sealed, draft.tree.root(), once, expires_at)?))
     }
 
     /// As the netting agent, it makes one request of these trades. Twins that have the same releases give it the same tag.
