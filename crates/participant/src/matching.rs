@@ -297,7 +297,9 @@ impl MatchState {
             && !obstacles.iter().any(|it| self.stops_attempt(it));
         let can_serve = others_can_serve && released.iter().all(|it| !is_own(it) || is_current(it));
         let others_are_ready = others_can_serve && unready.iter().all(|it| **it == self.case.0);
-        let is_ready = can_serve && unready.len() == usize::from(self.pays_directly());
+        let is_direct = self.pays_directly()
+            || may_release && unready.contains(&&self.case.0) && self.spares_its_release(context);
+        let is_ready = can_serve && unready.len() == usize::from(is_direct);
         let owes_time_limit = self.owes_time_limit(&unready, context);
         let is_last_side = can_serve && unready == [&self.case.0];
         let state = if obstacles.is_empty() {
@@ -340,7 +342,7 @@ impl MatchState {
         }
         obstacles.append(&mut restraints.obstacles);
         if obstacles.is_empty() {
-            obstacles.push(if is_ready || may_release && !self.pays_directly() {
+            obstacles.push(if is_ready || may_release && !is_direct {
                 Obstacle::NextAttempt
             } else {
                 Obstacle::Others
@@ -362,7 +364,7 @@ impl MatchState {
             lack => lack,
         };
         let mut release_at = (may_release && lack.is_none()).then(|| self.rested_at(context));
-        let assemble_at = if self.pays_directly() { release_at.take() } else { Some(Offset::ZERO) };
+        let assemble_at = if is_direct { release_at.take() } else { Some(Offset::ZERO) };
         let follow_ups = [
             assemble_at.filter(|_| is_ready).map(|at| (at, FollowUp::Assemble)),
             self.recall_at(db, context, &obstacles, now)?.map(|at| (at, FollowUp::Recall)),
@@ -388,6 +390,18 @@ impl MatchState {
             others_are_ready,
             needed_members,
         })
+    }
+
+    /// A release would only carry a coordinator's legs to itself, so they go straight into its first attempt. One with
+    /// controls or from a waitlist still makes one, since that is how a twin learns that the funds are promised.
+    pub fn spares_its_release(&self, context: &Context) -> bool {
+        let InstructionRecord { term, coordinates, control, lack, attempts, .. } = &self.life;
+        context.is_live()
+            && term.retries()
+            && coordinates.as_ref().is_some_and(|it| it.len() > 1)
+            && control.is_none()
+            && lack.is_none()
+            && attempts.is_empty()
     }
 
     /// One that is to fail at once makes its attempt whatever the sides object, so that all have an outcome.

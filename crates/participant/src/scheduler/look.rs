@@ -339,7 +339,12 @@ impl Look {
                     Some(&(silent, _)) if self.cause != Cause::Trickle => {
                         Ok(Finding::Deferred(Wait::for_trickle(silent, end)))
                     }
-                    _ => offer(submission, work, ticket, rng),
+                    _ => offer(
+                        submission,
+                        work,
+                        ticket.filter(|_| matches!(work, Work::Promised(_))),
+                        rng,
+                    ),
                 }
             }
             _ if has_other_funds => offer(snapshot.recount(match_state)?, Work::Unpaced, None, rng),

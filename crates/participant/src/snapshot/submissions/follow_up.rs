@@ -4,10 +4,11 @@
 
 use std::time::Duration;
 
-use ledger::{Coordination, Instruction, Offset};
+use ledger::{Code, Coordination, Instruction, Offset, Problem};
 use rand::CryptoRng;
 use stream::{Class, Submission, Work};
 
+use crate::CallError;
 use crate::matching::{FollowUp, MatchState, may_be_dropped};
 use crate::notice::{CoordinatorSignal, Notice};
 use crate::overload::Reports;
@@ -24,9 +25,20 @@ impl LedgerSnapshot<'_> {
     ) -> Answer<Option<(Submission, Work)>> {
         Ok(match (follow_up, &match_state.side) {
             (FollowUp::Assemble, _) => {
-                let own = match_state.least_side().filter(|_| match_state.pays_directly());
-                self.attempt(match_state, own.as_deref(), rng)?
-                    .map(|it| (it, Work::Promised(Duration::ZERO)))
+                let is_direct = match_state.pays_directly()
+                    || match_state.life.released.is_none()
+                        && match_state.spares_its_release(self.context);
+                let own = match_state.least_side().filter(|_| is_direct);
+                match self.attempt(match_state, own.as_deref(), rng) {
+                    // Only its release can show the core that the sides make no trade.
+                    Err(CallError::Problem(Problem {
+                        code: Code::InstructionMismatch | Code::TooLarge,
+                        ..
+                    })) if own.is_some() && !match_state.pays_directly() => {
+                        self.do_chore(match_state, FollowUp::Release, rng)?
+                    }
+                    attempt => attempt?.map(|it| (it, Work::Promised(Duration::ZERO))),
+                }
             }
             (FollowUp::Recall, _) => {
                 Some((self.word(match_state, CoordinatorSignal::Recall)?, Work::Unpaced))

@@ -39,8 +39,11 @@ impl LedgerSnapshot<'_> {
         rider: Option<Rider>,
         rng: &mut impl CryptoRng,
     ) -> Answer<Submission> {
-        let is_ready =
-            may_release_at_once(self.db, self.context, side, (term, controls), self.offset)?;
+        // A coordinator [spares its release](crate::matching::MatchState::spares_its_release).
+        let is_direct = controls.is_default()
+            && rider.as_ref().is_some_and(|it| !it.netting && it.sides.len() > 1);
+        let is_ready = !is_direct
+            && may_release_at_once(self.db, self.context, side, (term, controls), self.offset)?;
         let (instruction, release) = (side.clone(), is_ready.then(|| self.release()));
         let notice = match rider {
             Some(rider) => {
