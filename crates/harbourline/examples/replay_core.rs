@@ -19,7 +19,9 @@ use store::{LsmStore, MemoryDisk, Store, StoreError};
 use stream::{Batch, Position};
 use tokio::runtime::{Builder, Runtime};
 
-use self::Stage::{Book, Decide, Flush, FollowUp, LookAhead, MergeFiles, MergeLayers, Schedule};
+use self::Stage::{
+    Book, Decide, Flush, FollowUp, LookAhead, MergeFiles, MergeLayers, Post, Schedule,
+};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -47,6 +49,8 @@ struct Options {
 enum Stage {
     LookAhead,
     Decide,
+    /// All of the scheduler's work that the core's own thread does.
+    Post,
     Book,
     Schedule,
     FollowUp,
@@ -56,7 +60,7 @@ enum Stage {
 }
 
 /// The processor time of each stage, in nanoseconds.
-static SPENT: [AtomicU64; 8] = [const { AtomicU64::new(0) }; 8];
+static SPENT: [AtomicU64; 9] = [const { AtomicU64::new(0) }; 9];
 
 fn time<T>(stage: Stage, work: impl FnOnce() -> T) -> T {
     let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
@@ -132,12 +136,17 @@ fn main() -> Result<(), Box<dyn Error>> {
             bookkeeper
                 .run(|| drop(time(Book, || unbooked.finish()).expect("memory does not fail")));
         }
-        if !options.quiet {
-            for set in time(Schedule, || core.hand_out_follow_ups())? {
-                helpers.run(|| time(FollowUp, || set.run(&mut rand::rng(), |_, _| Ok(()))));
-            }
+        if !options.quiet
+            && let Some(work) = time(Post, || core.hand_out_follow_ups())
+        {
+            helpers.run(move || {
+                let (rng, send) = (&mut rand::rng(), |_, _| Ok(()));
+                while let Some(looks) = time(Schedule, || work.next_looks(rng, send)) {
+                    time(FollowUp, || looks.run(rng, send));
+                }
+            });
         }
-        time(Schedule, || core.follow_up(&mut rand::rng(), |_, _| Ok(())))?;
+        time(Post, || core.follow_up(&mut rand::rng(), |_, _| Ok(())))?;
         let (state, store) = (core.state().clone(), store.clone());
         flusher.run(move || tidy(&state, &store).expect("a disk in memory does not fail"));
     }
@@ -154,7 +163,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         stream.len(),
         &hash.finalize().to_hex()[..16]
     );
-    for stage in [LookAhead, Decide, Book, Schedule, FollowUp, MergeLayers, Flush, MergeFiles] {
+    for stage in [LookAhead, Decide, Post, Book, Schedule, FollowUp, MergeLayers, Flush, MergeFiles]
+    {
         print!(
             "{stage:?} {:.1}, ",
             SPENT[stage as usize].load(Relaxed) as f64 / 1e3 / outcomes as f64

@@ -60,14 +60,11 @@ pub use self::trade::backlog::Unbooked;
 pub use self::trade::look_ahead::LookAhead;
 use self::trade::look_ahead::Results;
 use crate::legacy::missed::{Journal, Retraction};
-use crate::scheduler::FollowUps;
+use crate::scheduler::{FollowUps, Mailbox, Present, SOON, checked};
 use crate::state::directory::StoredDirectory;
 use crate::state::schema::{HIGH_NEEDS, LAST_THEFT, OfferKey, POSITION, read_roster};
 use crate::state::unfinished::LATE_TABLES;
 use crate::{Context, Pruning, State, Statement, Topic};
-
-/// Longer than between the empty batches that a quiet member gets.
-const SOON: Duration = Duration::from_millis(250);
 
 /// After any of these, the [`Participant`] must be dropped. Its state is as of the last whole batch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -197,7 +194,7 @@ impl Participant {
                 abandoned: Arc::default(),
                 backlog: Duration::ZERO,
                 replica: 0,
-                earmarks: instructions.scheduler.waitlists.earmarks.clone(),
+                earmarks: instructions.scheduler.earmarks(),
                 may_have_high_needs,
                 has_account_states,
                 accounts_opened: 0,
@@ -277,7 +274,7 @@ impl Participant {
         self.funds.pending_requests.next_alarm().is_some_and(|(alarm, _)| alarm <= soon)
             || self.instructions.retiming_at.is_some_and(|at| at <= soon)
             || self.instructions.expiries.lower_bound().is_some_and(|(end, ..)| *end <= soon)
-            || self.instructions.scheduler.is_due(soon)
+            || !self.instructions.scheduler.gauges(self.position.offset).is_idle
             || self.offers.outbox.is_due(soon)
             || self.is_pruning()
             || self.is_reading_ahead()
@@ -285,7 +282,7 @@ impl Participant {
 
     /// How long what the node sends by itself is queueing before it is made.
     pub fn follow_up_lag(&self) -> Duration {
-        self.instructions.scheduler.lag(self.position.offset)
+        self.instructions.scheduler.gauges(self.position.offset).lag
     }
 
     pub fn in_flight(&self) -> usize {
@@ -355,6 +352,8 @@ impl Participant {
         let books_later = std::mem::take(&mut self.books_later)
             && self.context.is_live()
             && !(batch.deliveries.is_empty() || batch.is_governed() || self.is_reading_ahead());
+        let (scheduler, present) = self.scheduler();
+        scheduler.catch_up(&present)?;
         self.state.make_way(books_later)?;
         if let Some(effects) = self.seek_key_fate(batch)? {
             return Ok(effects);
@@ -451,16 +450,20 @@ impl Participant {
 
     /// Who cannot keep up, as the link now knows it. Tell it before each [`Self::follow_up`].
     pub fn on_congestion(&mut self, congestion: Congestion) {
-        self.instructions.scheduler.on_congestion(congestion, &self.context, self.position.offset);
+        let is_behind = self.instructions.scheduler.gauges(self.position.offset).is_behind;
+        self.instructions.reporter.observe(congestion, is_behind, &self.context);
     }
 
     /// Call it just before [`Self::follow_up`], to have other threads spare that most of its work.
-    pub fn hand_out_follow_ups(&mut self) -> Result<Vec<FollowUps>, Fault> {
-        let now = self.position.offset;
-        if !(self.is_current() && self.instructions.scheduler.is_due(now)) {
-            return Ok(Vec::new());
-        }
-        Ok(self.instructions.scheduler.hand_out(&self.state, &self.context, now)?)
+    pub fn hand_out_follow_ups(&mut self) -> Option<FollowUps> {
+        let (scheduler, present) = self.is_current().then(|| self.scheduler())?;
+        scheduler.hand_out(&present)
+    }
+
+    fn scheduler(&mut self) -> (&mut Mailbox, Present<'_>) {
+        let (state, context, now) = (&*self.state, &self.context, self.position.offset);
+        let congestion = &self.instructions.reporter.congestion;
+        (&mut self.instructions.scheduler, Present { state, context, congestion, now })
     }
 
     /// Whether it may send something of its own accord.
@@ -475,19 +478,14 @@ impl Participant {
     pub fn follow_up<R: CryptoRng>(
         &mut self,
         rng: &mut R,
-        mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
+        send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<(), Fault> {
         let (now, context) = (self.position.offset, &self.context);
-        // What rests on a failed look-up is dropped, and this call then fails.
-        let mut send = |it, work| context.check_directory().map_or(Ok(()), |()| send(it, work));
+        let mut send = checked(context, send);
         // An overloaded node may be seconds behind the head, and its report cannot wait for that.
         let may_report = self.has_caught_up && context.protocol().is_current();
-        if may_report && self.instructions.scheduler.reporter.is_due() {
-            self.instructions.scheduler.report_overload(
-                &*self.state.snapshot(),
-                &self.context,
-                &mut send,
-            )?;
+        if may_report && self.instructions.reporter.is_due() {
+            self.instructions.reporter.report(&*self.state.snapshot(), &self.context, &mut send)?;
         }
         let is_current = self.is_current();
         if is_current && self.instructions.reminders.is_due(now) {
@@ -496,20 +494,14 @@ impl Participant {
             reminders.into_iter().for_each(|it| _ = send(it, Work::Unpaced));
         }
         if is_current && self.offers.outbox.is_due(now) {
-            let (db, congestion) =
-                (self.state.snapshot(), &self.instructions.scheduler.reporter.congestion);
+            let (db, congestion) = (self.state.snapshot(), &self.instructions.reporter.congestion);
             self.offers.outbox.send_due(&*db, &self.context, congestion, &mut send)?;
         }
-        if is_current && self.instructions.scheduler.is_due(now) {
-            self.instructions.scheduler.follow_up(
-                &*self.state.snapshot(),
-                &self.context,
-                rng,
-                send,
-            )?;
-        }
+        let (state, congestion) = (&*self.state, &self.instructions.reporter.congestion);
+        let present = Present { state, context, congestion, now };
+        self.instructions.scheduler.follow_up(&present, is_current, rng, send)?;
         self.context.check_directory()?;
-        let backlog = self.instructions.scheduler.backlog(now);
+        let backlog = self.instructions.scheduler.gauges(now).backlog;
         if std::mem::replace(&mut self.context.backlog, backlog) != backlog {
             self.state.set_context(&self.context);
         }

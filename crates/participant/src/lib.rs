@@ -55,7 +55,7 @@ pub use offer_notice::OfferNotice;
 pub use reconcile::{
     Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,
 };
-pub use scheduler::FollowUps;
+pub use scheduler::{FollowUps, Looks};
 pub use snapshot::submissions::admission;
 pub use snapshot::{
     Cursor, Holdings, InstructionQuery, LedgerSnapshot, MandateChange, MergedStream, OfferQuery,

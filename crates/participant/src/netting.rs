@@ -80,15 +80,20 @@ pub struct Surroundings<'a> {
 
 impl Netting {
     /// Keeps a message for the next follow-up, if it is from the agent or for it.
-    pub fn on_notice(&mut self, notice: &NettingNotice, delivery: &Delivery, context: &Context) {
-        let (at, sender) = (delivery.timestamp, delivery.sender);
+    pub fn on_notice(
+        &mut self,
+        notice: NettingNotice,
+        at: Offset,
+        sender: MemberId,
+        context: &Context,
+    ) {
         let is_from_agent = matches!(notice, NettingNotice::Questions(_));
         let agent = if is_from_agent { sender } else { context.me() };
         if context.keyring.roster().netting_agent != Some(agent) {
             return;
         }
         let unread = self.unread.entry(sender).or_default();
-        unread.push_back((at, sender, notice.clone()));
+        unread.push_back((at, sender, notice));
         unread.drain(..unread.len().saturating_sub(MAX_UNREAD));
     }
 

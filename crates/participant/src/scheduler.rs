@@ -17,6 +17,8 @@
 //! Attempts that have been held back are offered from a [line], oldest first and ahead of any new one.
 //! What has time to spare is [deferred] while a node that it needs has enough to do.
 //!
+//! **Why it holds up no vote:** the core only [posts](mailbox) it news, and a busy node has helpers do all the rest.
+//!
 //! **Why twins do the work once:** the leader makes one of them the primary. A *standby* keeps the same appointments and
 //! gives the same turns, but takes each look [`STANDBY_DELAY`] late. By then the log has nearly always struck it.
 
@@ -24,13 +26,16 @@ mod deferred;
 mod delay;
 mod line;
 mod look;
+mod mailbox;
 mod netting_order;
+mod news;
 mod parking;
 mod precedence;
 mod waitlist;
 mod waitlists;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
@@ -44,15 +49,17 @@ use stream::{AdmissionError, Congestion, Submission, TIME_TO_SPARE, Work};
 
 use self::deferred::{Deferred, Wait};
 use self::line::{Line, Ticket};
-pub use self::look::FollowUps;
+pub use self::look::Looks;
 use self::look::{Blocked, Cause, Finding, Look, Queued, Report, Reports, Scene, TRY_AGAIN_AFTER};
+use self::mailbox::Moment;
+pub use self::mailbox::{FollowUps, Mailbox, Present, SOON};
+pub use self::news::News;
 use self::parking::Parking;
 use self::waitlists::Waitlists;
 use crate::matching::MatchState;
 use crate::netting::{Netting, Surroundings};
-use crate::overload::Reporter;
 use crate::state::schema::{EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, Timer};
-use crate::{CallError, Context, CoordinatorSignal, LedgerSnapshot, State};
+use crate::{CallError, Context, CoordinatorSignal, LedgerSnapshot};
 
 /// Every open instruction has one for its allegement, and a counterparty may have tens of thousands open.
 const MAX_APPOINTMENTS: Bound = Bound::window(65_536, 16);
@@ -77,9 +84,9 @@ const WARN_WITHIN: Duration = Duration::from_secs(2);
 /// This is longer than the primary's message takes to come back, even under overload. A primary that is lost is replaced sooner.
 const STANDBY_DELAY: Duration = Duration::from_millis(400);
 
-pub struct Scheduler {
-    pub waitlists: Waitlists,
-    pub netting: Netting,
+struct Scheduler {
+    waitlists: Waitlists,
+    netting: Netting,
     /// It is never iterated.
     appointments: HashMap<InstructionKey, (Offset, Kind)>,
     by_due: [BTreeSet<(Offset, InstructionKey)>; QUEUES],
@@ -98,13 +105,11 @@ pub struct Scheduler {
     refusals: [u32; QUEUES],
     /// What is left of the rescan's share of this period.
     rescan_share: u32,
-    pub reporter: Reporter,
+    congestion: Congestion,
     /// This is when the node was last a standby.
     stood_by_at: Offset,
     /// When each set of looks that is still out was handed out.
     sets_out: VecDeque<Offset>,
-    /// Other threads are taking looks and have room for more, so any that fall due can wait for the next batch.
-    has_help: bool,
     reports: Channel<Vec<Result<Report, StoreError>>>,
 }
 
@@ -154,34 +159,32 @@ impl Default for Scheduler {
             period_ends: Offset::ZERO,
             refusals: [0; QUEUES],
             rescan_share: 0,
-            reporter: Reporter::default(),
+            congestion: Congestion::default(),
             stood_by_at: Offset::ZERO,
             sets_out: VecDeque::new(),
-            has_help: false,
             reports: channel(),
         }
     }
 }
 
 impl Scheduler {
-    pub fn load(db: &dyn Read) -> Result<Self, StoreError> {
+    fn load(db: &dyn Read) -> Result<Self, StoreError> {
         Ok(Self { waitlists: Waitlists::load(db)?, ..Self::default() })
     }
 
-    /// The case has changed, and next has something to send at that offset, if at all.
-    pub fn set(&mut self, case: &InstructionKey, due: Option<Offset>) {
-        self.waitlists.unqueue(case);
-        if due.is_some_and(|due| self.appointments.get(case) == Some(&(due, Kind::News))) {
+    fn set(&mut self, case: InstructionKey, due: Option<Offset>) {
+        self.waitlists.unqueue(&case);
+        if due.is_some_and(|due| self.appointments.get(&case) == Some(&(due, Kind::News))) {
             return;
         }
-        let kind = self.strike(case).map_or(Kind::News, Kind::HeldBack);
+        let kind = self.strike(&case).map_or(Kind::News, Kind::HeldBack);
         match due {
-            Some(due) => self.put(case.clone(), due, kind),
-            None => self.line.leave(case),
+            Some(due) => self.put(case, due, kind),
+            None => self.line.leave(&case),
         }
     }
 
-    pub fn on_congestion(&mut self, congestion: Congestion, context: &Context, now: Offset) {
+    fn on_congestion(&mut self, congestion: &Congestion, now: Offset) {
         for parked in self.parking.release(|member| !congestion.is_silent(member)) {
             self.wants_rescan |= parked.has_overflowed;
             self.line.begin_period();
@@ -192,110 +195,107 @@ impl Scheduler {
                 }
             }
         }
-        self.reporter.observe(congestion, self.waitlists.is_behind(now), context);
+        self.congestion.clone_from(congestion);
         if self.is_standby() {
             self.stood_by_at = now;
         }
     }
 
     fn is_standby(&self) -> bool {
-        self.reporter.congestion.role != Role::Primary
-    }
-
-    /// Something has changed that may concern every case, including those whose looks are with other threads.
-    pub fn want_rescan(&mut self) {
-        self.wants_rescan = true;
-        self.generation += 1;
+        self.congestion.role != Role::Primary
     }
 
     /// How long the oldest attempt has been held back. A new coordination needs eight times as long.
-    pub fn backlog(&self, now: Offset) -> Duration {
+    fn backlog(&self, now: Offset) -> Duration {
         let oldest = self.held_back.first().map_or(now, |(since, _)| *since);
         let is_full = self.held_back.len() >= MAX_HELD_BACK;
         now.since(oldest).max(if is_full { TIME_TO_SPARE / 8 } else { Duration::ZERO })
     }
 
     /// How long the oldest first look has been due, or with another thread. Admission control counts this as a queue.
-    pub fn lag(&self, now: Offset) -> Duration {
+    fn lag(&self, now: Offset) -> Duration {
         let oldest = [self.by_due[NEWS].first().map(|(due, _)| due), self.sets_out.front()];
         oldest.into_iter().flatten().map(|since| now.since(self.stood_by_at.max(*since))).sum()
     }
 
-    pub fn is_due(&self, now: Offset) -> bool {
+    fn is_due(&self, now: Offset) -> bool {
         self.by_due.iter().filter_map(BTreeSet::first).any(|(due, _)| *due <= now)
             || !self.sets_out.is_empty()
             || self.waitlists.is_due(now)
             || self.netting.is_due(now)
-            || self.deferred.is_due(now, &self.reporter.congestion)
+            || self.deferred.is_due(now, &self.congestion)
             || (self.wants_rescan || self.rescan_from.is_some() || !self.line.is_empty())
                 && self.period_ends <= now
     }
 
-    pub fn report_overload(
+    /// Takes a set of the looks that are due, for another thread. Each case keeps an appointment meanwhile.
+    fn hand_out(
         &mut self,
-        db: &dyn Read,
-        context: &Context,
-        send: impl FnOnce(Submission, Work) -> Result<(), AdmissionError>,
-    ) -> Result<(), StoreError> {
-        let (reports, seen_at) = (self.reporter.reports(), self.reporter.congestion.through);
-        match LedgerSnapshot::new(db, context).and_then(|it| it.report_overload(reports, seen_at)) {
-            Ok(report) => {
-                send(report, Work::Unpaced).iter().for_each(|()| self.reporter.were_sent())
-            }
-            Err(CallError::Problem(_)) => {}
-            Err(CallError::Store(error)) => return Err(error),
+        moment: &Arc<Moment>,
+        rng: &mut impl CryptoRng,
+        send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
+    ) -> Result<Option<Looks>, StoreError> {
+        let (db, context, now) = (&*moment.db, &moment.context, moment.now);
+        if self.prepare(db, context, rng, checked(context, send))?.is_none() {
+            return Ok(None);
         }
-        Ok(())
-    }
-
-    /// Takes the looks that are due, for other threads. Each case keeps an appointment meanwhile.
-    pub fn hand_out(
-        &mut self,
-        state: &State,
-        context: &Context,
-        now: Offset,
-    ) -> Result<Vec<FollowUps>, StoreError> {
-        let mut sets = Vec::new();
-        while self.sets_out.len() < MAX_SETS_OUT {
-            let (db, mut looks) = (state.snapshot(), Vec::new());
-            self.begin_period_if_due(&*db, now)?;
-            while looks.len() < LOOKS_PER_SET
-                && let Some(look) = self.begin_look(&*db, context, now)?
-            {
-                let kind = look.held_back_since.map_or(Kind::Repeat, Kind::HeldBack);
-                self.put(look.case.clone(), look.overdue_at, kind);
-                looks.push(look);
-            }
-            if looks.is_empty() {
-                break;
-            }
+        let mut looks = Vec::new();
+        while looks.len() < LOOKS_PER_SET
+            && self.sets_out.len() < MAX_SETS_OUT
+            && let Some(look) = self.begin_look(db, context, now)?
+        {
+            let kind = look.held_back_since.map_or(Kind::Repeat, Kind::HeldBack);
+            self.put(look.case.clone(), look.overdue_at, kind);
+            looks.push(look);
+        }
+        Ok((!looks.is_empty()).then(|| {
             self.sets_out.push_back(now);
-            sets.push(FollowUps {
+            Looks {
                 looks,
-                db,
-                context: context.clone(),
-                congestion: self.reporter.congestion.clone(),
+                moment: moment.clone(),
                 refusals: self.line.refusals.clone(),
                 reports: Reports(Vec::new(), self.reports.0.clone()),
-            });
-        }
-        self.has_help = !sets.is_empty() && self.sets_out.len() < MAX_SETS_OUT;
-        Ok(sets)
+            }
+        }))
     }
 
-    pub fn follow_up(
+    /// Takes the looks that are due on this thread.
+    fn follow_up(
         &mut self,
         db: &dyn Read,
         context: &Context,
         rng: &mut impl CryptoRng,
         mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<(), StoreError> {
+        let Some(snapshot) = self.prepare(db, context, rng, &mut send)? else { return Ok(()) };
+        let mut sends = 0;
+        for _ in 0..LOOKS_PER_BATCH {
+            let Some(look) = self.begin_look(db, context, snapshot.offset())? else { break };
+            let (congestion, refusals) = (&self.congestion, &self.line.refusals);
+            let scene = Scene { db, snapshot: &snapshot, congestion, refusals };
+            let report = look.take(&scene, rng, &mut send)?;
+            sends += self.conclude(db, &snapshot, report, &mut send)?;
+            if sends >= SENDS_PER_BATCH.get() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// All that comes before new looks. It returns `None` if the node has read nothing yet.
+    fn prepare<'a>(
+        &mut self,
+        db: &'a dyn Read,
+        context: &'a Context,
+        rng: &mut impl CryptoRng,
+        mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
+    ) -> Result<Option<LedgerSnapshot<'a>>, StoreError> {
         let snapshot = match LedgerSnapshot::new(db, context) {
             Ok(snapshot) => snapshot,
-            Err(CallError::Problem(_)) => return Ok(()),
+            Err(CallError::Problem(_)) => return Ok(None),
             Err(CallError::Store(error)) => return Err(error),
         };
-        let (now, mut sends) = (snapshot.offset(), 0);
+        let now = snapshot.offset();
         while let Ok(reports) = self.reports.1.try_recv() {
             self.sets_out.pop_front();
             for report in reports {
@@ -312,36 +312,22 @@ impl Scheduler {
         }
         self.rejoin(db, context, now)?;
         if self.netting.is_due(now) {
-            let (congestion, promised) =
-                (&self.reporter.congestion, &|it: &_| self.waitlists.promised(it));
+            let (congestion, promised) = (&self.congestion, &|it: &_| self.waitlists.promised(it));
             let is_ledger_slow = self.waitlists.is_ledger_slow(now);
             let surroundings =
                 Surroundings { db, snapshot: &snapshot, congestion, promised, is_ledger_slow };
             self.netting.follow_up(&surroundings, rng, &mut send)?;
             self.wants_rescan |= self.netting.book.take_wants_rescan();
         }
-        if std::mem::take(&mut self.has_help) {
-            return Ok(());
-        }
         self.begin_period_if_due(db, now)?;
-        for _ in 0..LOOKS_PER_BATCH {
-            let Some(look) = self.begin_look(db, context, now)? else { break };
-            let (congestion, refusals) = (&self.reporter.congestion, &self.line.refusals);
-            let scene = Scene { db, snapshot: &snapshot, congestion, refusals };
-            let report = look.take(&scene, rng, &mut send)?;
-            sends += self.conclude(db, &snapshot, report, &mut send)?;
-            if sends >= SENDS_PER_BATCH.get() {
-                break;
-            }
-        }
-        Ok(())
+        Ok(Some(snapshot))
     }
 
     /// Gives back the places whose turns were forgone for a member that has now returned. Until all are back,
     /// no turn is given and nothing deferred is looked at, or the first to rejoin would take the funds.
     fn rejoin(&mut self, db: &dyn Read, context: &Context, now: Offset) -> Result<(), StoreError> {
         for _ in 0..LOOKS_PER_BATCH {
-            let Some(case) = self.deferred.next_returned(&self.reporter.congestion) else { break };
+            let Some(case) = self.deferred.next_returned(&self.congestion) else { break };
             let open = MatchState::read(db, &case)?.filter(|it| it.life.fate(now).is_none());
             if let Some(it) = open.and_then(|it| Queued::of(&it, context)) {
                 self.waitlists.join(it.resource, it.place, it.first_half);
@@ -428,7 +414,7 @@ impl Scheduler {
             }
             Finding::Deferred(wait) => self.defer(case, wait),
             Finding::Overloaded(ticket) => {
-                self.line.refusals.note(&ticket, &self.reporter.congestion.paced);
+                self.line.refusals.note(&ticket, &self.congestion.paced);
                 self.hold_back(db, snapshot, case, (ticket, since), send)?;
             }
             Finding::MustWait(ticket) => {
@@ -475,12 +461,12 @@ impl Scheduler {
         context: &Context,
         now: Offset,
     ) -> Result<Option<InstructionKey>, StoreError> {
-        if self.deferred.has_returned(&self.reporter.congestion) {
+        if self.deferred.has_returned(&self.congestion) {
             return Ok(None);
         }
         let next = self.waitlists.next_turn(db, context, &mut self.netting.book, now)?;
         let Some(case) = next else { return Ok(None) };
-        let is_silent = |member| self.reporter.congestion.is_silent(member);
+        let is_silent = |member| self.congestion.is_silent(member);
         if context.directory.host(&case.1.submitter).is_ok_and(is_silent) {
             self.waitlists.forgo_turn(&case);
         } else if let Some(life) = INSTRUCTION_RECORDS.get(db, &case)? {
@@ -522,11 +508,11 @@ impl Scheduler {
         if let Some(repeat) = self.due(REPEATS, now) {
             return Ok(Some(repeat));
         }
-        if self.deferred.has_returned(&self.reporter.congestion) {
+        if self.deferred.has_returned(&self.congestion) {
             return Ok(None);
         }
         // One that has had an appointment since it was deferred is looked at then.
-        let deferred = std::iter::from_fn(|| self.deferred.next(now, &self.reporter.congestion))
+        let deferred = std::iter::from_fn(|| self.deferred.next(now, &self.congestion))
             .find(|(case, _)| !self.appointments.contains_key(case));
         Ok(deferred.or_else(|| self.due(FOUND, now)))
     }
@@ -599,10 +585,16 @@ impl Scheduler {
     }
 }
 
+/// What rests on a failed look-up is dropped, and the core's next step then fails.
+pub fn checked(
+    context: &Context,
+    mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
+) -> impl FnMut(Submission, Work) -> Result<(), AdmissionError> {
+    move |it, work| context.check_directory().map_or(Ok(()), |()| send(it, work))
+}
+
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use ledger::TradeKey;
     use store::{LsmStore, MemoryDisk, StagedStore, Transaction};
 

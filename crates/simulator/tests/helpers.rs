@@ -10,7 +10,7 @@ use harbourline_simulator::stage::{
 };
 use ledger::InstructionState::{Expired, Settled};
 use ledger::{Amendment, Amount, Controls, Coordination, Instruction, Offset, Priority, Term};
-use participant::{FollowUps, LookAhead, Participant, PendingCommand, SubmitCommand, Unbooked};
+use participant::{LookAhead, Looks, Participant, PendingCommand, SubmitCommand, Unbooked};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -234,9 +234,15 @@ fn assert_helpers_change_nothing(stage: &Stage, one_in: usize) {
     assert!(one_in * adopted > prepared, "the core has adopted only {adopted} of {prepared}");
 }
 
+fn hand_out_looks(core: &mut Participant, stage: &mut Stage) -> Vec<Looks> {
+    let work = core.hand_out_follow_ups();
+    let send = |_, _| panic!("only looks have anything to send");
+    std::iter::from_fn(|| work.as_ref()?.next_looks(&mut stage.rng, send)).collect()
+}
+
 /// A coordinator starts with [`READY`] attempts to make. In each of 30 periods, `choose` takes the
 /// sets of follow-ups that helpers run. It returns how many attempts they have sent, and how many the core has.
-fn attempts_sent(choose: impl Fn(u32, &mut Vec<FollowUps>) -> Vec<FollowUps>) -> [usize; 2] {
+fn attempts_sent(choose: impl Fn(u32, &mut Vec<Looks>) -> Vec<Looks>) -> [usize; 2] {
     let mut stage = Stage::default();
     stage.fund("a", "1000 EUR");
     let names = Vec::from_iter((0..READY).map(|number| format!("c/t{number}")));
@@ -253,7 +259,7 @@ fn attempts_sent(choose: impl Fn(u32, &mut Vec<FollowUps>) -> Vec<FollowUps>) ->
         let through = Position { offset, ..Position::default() };
         core.on_batch(&Batch { deliveries: Vec::new(), through }, &|_, _| Ok(Vec::new())).unwrap();
         if period == 0 {
-            waiting = core.hand_out_follow_ups().unwrap();
+            waiting = hand_out_looks(&mut core, &mut stage);
         }
         let mut note = |sender: usize, once| {
             sent[sender].extend(once);
@@ -309,7 +315,7 @@ fn a_look_that_a_helper_took_before_a_suspension_ended_is_taken_again() {
             releases += submission.parts.iter().filter(|(to, _)| *to == member("c")).count();
             Ok(())
         };
-        let sets = core.hand_out_follow_ups().unwrap();
+        let sets = hand_out_looks(&mut core, &mut stage);
         core.follow_up(&mut stage.rng, &mut send).unwrap();
         sets.into_iter().for_each(|set| set.run(&mut stage.rng, &mut send));
     }

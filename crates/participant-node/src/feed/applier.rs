@@ -3,12 +3,10 @@
 
 use std::sync::Arc;
 use std::time::Duration;
-use std::vec::IntoIter;
 
 use backup::Need;
 use futures::FutureExt;
 use ledger::Offset;
-use parking_lot::Mutex;
 use participant::{
     CommitOffsets, Fault, FollowUps, LookAhead, OwnVotes, Participant, Retraction, Theft, Unbooked,
     VotesUnread,
@@ -194,18 +192,13 @@ fn wake_openers(work: LookAhead, count: usize, helpers: &Handle, openers: &Arc<S
     }
 }
 
-fn wake_senders(
-    sets: Arc<Mutex<IntoIter<FollowUps>>>,
-    count: usize,
-    helpers: &Handle,
-    serving: Arc<Serving>,
-) {
+/// Each helper that finds enough to do wakes another.
+fn wake_senders(work: FollowUps, count: usize, helpers: &Handle, serving: Arc<Serving>) {
     if count > 0 {
         let others = helpers.clone();
         helpers.spawn_blocking(move || {
-            wake_senders(sets.clone(), count - 1, &others, serving.clone());
-            let sets = std::iter::from_fn(|| sets.lock().next());
-            sets.for_each(|it| it.run(&mut rand::rng(), offer_to(&serving)))
+            let for_help = || wake_senders(work.clone(), count - 1, &others, serving.clone());
+            work.run(&mut rand::rng(), offer_to(&serving), for_help)
         });
     }
 }
@@ -269,10 +262,10 @@ fn apply(
         let _ = serving.link.send(vote);
     }
     core.on_congestion(serving.link.congestion());
-    let follow_ups = if threads.is_some() { core.hand_out_follow_ups()? } else { Vec::new() };
-    if let Some(Threads { helpers, .. }) = threads {
-        let count = follow_ups.len().min(MAX_SENDERS);
-        wake_senders(Arc::new(follow_ups.into_iter().into()), count, helpers, serving.clone());
+    if let Some(Threads { helpers, .. }) = threads
+        && let Some(work) = core.hand_out_follow_ups()
+    {
+        wake_senders(work, MAX_SENDERS, helpers, serving.clone());
     }
     core.follow_up(&mut rand::rng(), offer_to(serving))?;
     for (sender, statement) in effects.statements {

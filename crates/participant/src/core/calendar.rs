@@ -18,6 +18,7 @@ use store::StoreError;
 
 use crate::core::Step;
 use crate::legacy::dates::Moves;
+use crate::scheduler::News;
 use crate::state::legacy::dates::freeze;
 use crate::state::schema::{
     BUSINESS_DATES_SINCE, ERAS, EXPIRIES, LIVE_DATES_SINCE, OPEN_OFFERS, REPLAYS, RETIMING,
@@ -57,7 +58,7 @@ impl Step<'_> {
             if let Some(difference) = old.first_difference(new, listed_at) {
                 self.begin_retiming(difference, now)?;
             }
-            self.instructions.scheduler.waitlists.on_new_calendar();
+            self.tell_scheduler(News::NewCalendar);
             old = new.clone();
         }
         Ok(moves.filter(|_| !is_live))

@@ -15,7 +15,8 @@ use crate::core::trade::bookkeeper::Bookkeeper;
 use crate::core::trade::books::Books;
 use crate::core::trade::pending_requests::PendingRequests;
 use crate::core::trade::reserve::queue_up;
-use crate::scheduler::Scheduler;
+use crate::overload::Reporter;
+use crate::scheduler::Mailbox;
 use crate::state::cache::Cached;
 use crate::state::schema::{MANDATES, MandateKey, PENDING_REQUESTS, RETIMING, oldest_possible};
 
@@ -33,7 +34,8 @@ pub struct Instructions {
     pub expiries: Expiries,
     /// When the next rows catch up with a new [calendar](crate::core::calendar).
     pub retiming_at: Option<Offset>,
-    pub scheduler: Scheduler,
+    pub scheduler: Mailbox,
+    pub reporter: Reporter,
     pub reminders: Reminders,
 }
 
@@ -64,15 +66,27 @@ impl Default for Funds {
 
 impl Instructions {
     pub fn load(db: &dyn Read, position: Offset) -> Result<Self, StoreError> {
-        let (expiries, scheduler) = (expiries::load(db, position)?, Scheduler::load(db)?);
+        let (expiries, scheduler) = (expiries::load(db, position)?, Mailbox::load(db)?);
         let retiming_at = RETIMING.get(db, &())?.map(|it| it.next_at);
-        Ok(Self { expiries, retiming_at, scheduler, reminders: Reminders::default() })
+        Ok(Self {
+            expiries,
+            retiming_at,
+            scheduler,
+            reporter: Reporter::default(),
+            reminders: Reminders::default(),
+        })
     }
 }
 
 impl Default for Instructions {
     fn default() -> Self {
         let (scheduler, reminders) = Default::default();
-        Self { expiries: Expiries::new(None), retiming_at: None, scheduler, reminders }
+        Self {
+            expiries: Expiries::new(None),
+            retiming_at: None,
+            scheduler,
+            reporter: Reporter::default(),
+            reminders,
+        }
     }
 }

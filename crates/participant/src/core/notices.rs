@@ -12,6 +12,7 @@ use stream::Delivery;
 use super::{Step, Topic};
 use crate::core::recovery::retransmit::Question;
 use crate::core::trade::look_ahead::Opened;
+use crate::scheduler::News;
 use crate::state::announcements;
 use crate::state::schema::{BARRIERS, InstructionKey};
 use crate::{Context, CoordinatorSignal, Notice, SideState, overload};
@@ -270,7 +271,7 @@ impl Step<'_> {
                     self.show_freeze(now)?;
                 }
                 Notice::Netting(notice) => {
-                    self.instructions.scheduler.netting.on_notice(notice, delivery, self.context)
+                    self.tell_scheduler(News::Netting(notice.clone(), now, delivery.sender))
                 }
                 Notice::Accounts(notice) if notices.len() == 1 => {
                     self.on_account_notice(notice, delivery)?

@@ -13,6 +13,7 @@ use store::StoreError;
 use stream::Delivery;
 
 use super::{Fault, Step};
+use crate::scheduler::News;
 use crate::state::change_log;
 use crate::state::directory::StoredDirectory;
 use crate::state::legacy::v4;
@@ -54,7 +55,7 @@ impl Step<'_> {
             }
             // A release must be made again if its parcels are under keys that are now retired, and
             // one that a suspension held back may now be due.
-            self.instructions.scheduler.want_rescan();
+            self.tell_scheduler(News::ForAll);
         }
         let given = DirectoryKey::open(&delivery.part, &self.context.keyring).ok();
         if let Some(change) = directory {

@@ -219,7 +219,7 @@ impl<'a> Step<'a> {
             return Ok(false);
         }
         self.write_tallies(&done.postponed.tallies, counted)?;
-        self.make_up_for(&done.postponed)?;
+        self.make_up_for(&done.postponed);
         self.effects.outcomes.extend_from_slice(&done.outcomes);
         Ok(true)
     }

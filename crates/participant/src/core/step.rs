@@ -32,6 +32,7 @@ use crate::core::recovery::retransmit::Question;
 use crate::core::speculation::{Speculation, Watched};
 use crate::core::trade::backlog::Backlog;
 use crate::core::trade::look_ahead::{Opened, Results};
+use crate::scheduler::News;
 use crate::state::schema::{InstructionKey, LAST_DELIVERY, LocalVerdict, POSITION, Resource};
 use crate::{Context, overload};
 
@@ -144,9 +145,7 @@ impl Step<'_> {
                     self.on_resumption(delivery.timestamp)?;
                 }
             }
-            Ok(Message::Absentees) => {
-                self.instructions.scheduler.netting.on_absentees(delivery, self.context)
-            }
+            Ok(Message::Absentees) => self.tell_scheduler(News::Absentees(delivery.clone())),
             Ok(Message::Vote | Message::KeyClaim | Message::VerdictsSent { .. }) | Err(_) => {}
         }
         Ok(())

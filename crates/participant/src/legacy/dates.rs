@@ -14,6 +14,7 @@ use store::StoreError;
 use crate::core::Step;
 use crate::core::offer::life_cycle::case_of;
 use crate::matching::{MatchState, offer_link};
+use crate::scheduler::News;
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::openings;
 use crate::state::schema::{
@@ -64,7 +65,7 @@ impl Step<'_> {
             } else {
                 openings::note(&mut self.db, old, new)?;
             }
-            self.instructions.scheduler.waitlists.on_new_calendar();
+            self.tell_scheduler(News::NewCalendar);
             *old = new.clone();
         }
         Ok(moves)

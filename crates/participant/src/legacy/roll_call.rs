@@ -12,6 +12,7 @@ use store::{Read, StoreError};
 use super::missed::Journal;
 use crate::core::Step;
 use crate::matching::offer_link;
+use crate::scheduler::News;
 use crate::state::schema::{
     InstructionKey, LOGGED_CENSUSES, OFFER_COUNTS, OFFERS, ROLL_CALL, UNLOGGED_CENSUS,
     UNSTATED_OFFERS, UPGRADED_AT,
@@ -44,7 +45,7 @@ impl Step<'_> {
             ROLL_CALL.put(&mut self.db, &(), &answered);
         } else {
             ROLL_CALL.delete(&mut self.db, &());
-            self.instructions.scheduler.want_rescan();
+            self.tell_scheduler(News::ForAll);
         }
         Ok(())
     }

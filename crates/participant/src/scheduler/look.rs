@@ -4,6 +4,7 @@
 //! scheduler, so that a busy node can take many on other threads, and hear later what they found.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
@@ -15,7 +16,9 @@ use stream::{AdmissionError, Congestion, MemberId, Submission, Work};
 use crate::matching::{Assessment, FollowUp, MatchState};
 use crate::scheduler::deferred::Wait;
 use crate::scheduler::line::{Refusals, Ticket};
+use crate::scheduler::mailbox::Moment;
 use crate::scheduler::precedence::MAX_PRECEDENCE;
+use crate::scheduler::{LOOKS_PER_SET, checked};
 use crate::state::schema::{InstructionKey, Resource, WaitKey};
 use crate::{CallError, Context, LedgerSnapshot};
 
@@ -109,12 +112,10 @@ pub struct Scene<'a> {
     pub refusals: &'a Refusals,
 }
 
-/// Follow-ups that any thread may carry out. If none does, they fall due again a second later.
-pub struct FollowUps {
+/// A set of looks that any thread may take. If none does, they fall due again a second later.
+pub struct Looks {
     pub(super) looks: Vec<Look>,
-    pub(super) db: Box<dyn Read + Send>,
-    pub(super) context: Context,
-    pub(super) congestion: Congestion,
+    pub(super) moment: Arc<Moment>,
     pub(super) refusals: Refusals,
     pub(super) reports: Reports,
 }
@@ -131,18 +132,22 @@ impl Drop for Reports {
     }
 }
 
-impl FollowUps {
+impl Looks {
+    pub(super) fn is_full(&self) -> bool {
+        self.looks.len() == LOOKS_PER_SET
+    }
+
     pub fn run(
         self,
         rng: &mut impl CryptoRng,
-        mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
+        send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) {
-        let Self { looks, db, context, congestion, mut refusals, mut reports } = self;
-        let Ok(snapshot) = &LedgerSnapshot::new(&*db, &context) else { return };
-        // What rests on a failed look-up is dropped, and the core's next step then fails.
-        let mut send = |it, work| context.check_directory().map_or(Ok(()), |()| send(it, work));
+        let Self { looks, moment, mut refusals, mut reports } = self;
+        let Moment { db, context, congestion, .. } = &*moment;
+        let Ok(snapshot) = &LedgerSnapshot::new(&**db, context) else { return };
+        let mut send = checked(context, send);
         for look in looks {
-            let scene = Scene { db: &*db, snapshot, congestion: &congestion, refusals: &refusals };
+            let scene = Scene { db: &**db, snapshot, congestion, refusals: &refusals };
             let report = look.take(&scene, rng, &mut send);
             if let Ok(Report { finding: Finding::Overloaded(ticket), .. }) = &report {
                 refusals.note(ticket, &congestion.paced);

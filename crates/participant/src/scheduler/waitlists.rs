@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use base::Bound;
 use hashbrown::HashMap;
-use ledger::{Account, Hours, Leg, Offset, Priority};
+use ledger::{Hours, Offset, Priority};
 use store::{Read, StoreError};
 
 use crate::Context;
@@ -318,22 +318,12 @@ impl Waitlists {
         self.turns.contains_key(case)
     }
 
-    /// A commit has brought the account these legs.
-    pub fn on_credit<'a>(&mut self, account: &Account, legs: impl Iterator<Item = &'a Leg>) {
-        if self.lists.is_empty() {
-            return;
-        }
-        for leg in legs {
-            let (resource, amount) = match leg.lot_received() {
-                None => (Resource::Funds(account.clone()), leg.amount.into()),
-                Some(name) => (Resource::Lot(account.clone(), name, leg.amount), 1),
-            };
-            if let Some(list) = self.lists.get_mut(&resource) {
-                list.gross_supply.on_credit(amount);
-                list.unoffered += amount;
-                list.publish(&resource, &self.earmarks);
-                self.stir(&resource);
-            }
+    pub fn on_credit(&mut self, resource: &Resource, amount: u128) {
+        if let Some(list) = self.lists.get_mut(resource) {
+            list.gross_supply.on_credit(amount);
+            list.unoffered += amount;
+            list.publish(resource, &self.earmarks);
+            self.stir(resource);
         }
     }
 

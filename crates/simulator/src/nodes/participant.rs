@@ -50,8 +50,8 @@ enum Phase {
 }
 
 struct Reading {
-    /// The core has handed these out, and no helper has run them yet.
-    follow_ups: Vec<participant::FollowUps>,
+    /// What a slow helper has yet to begin, and the looks that it has yet to take.
+    follow_ups: (Option<participant::FollowUps>, Vec<participant::Looks>),
     core: Participant,
     link: Link,
     store: Arc<LsmStore>,
@@ -378,7 +378,7 @@ impl ParticipantNode {
         self.restored_at = self.restored_at.min(env.now());
         self.phase = Phase::Reading(
             Reading {
-                follow_ups: Vec::new(),
+                follow_ups: Default::default(),
                 core,
                 link,
                 store,
@@ -747,15 +747,22 @@ impl ParticipantNode {
             link.send(env, submission)
                 .map_err(|busy| stream::AdmissionError::Overloaded(busy.retry_after))
         };
-        let handed_out = if is_busy { core.hand_out_follow_ups() } else { Ok(Vec::new()) };
-        let followed = handed_out.and_then(|sets| {
-            // Now and then a helper is slow, and runs only after the core has applied its next batch.
-            let is_slow = (batch.through.offset.0 / 2).is_multiple_of(3);
-            let done = follow_ups.len() + if is_slow { 0 } else { sets.len() };
-            follow_ups.extend(sets);
-            follow_ups.drain(..done).for_each(|it| it.run(&mut self.salts, &mut send));
-            core.follow_up(&mut self.salts, send)
-        });
+        // Now and then a helper is slow, and begins or takes its looks only after the core's next batch.
+        let (mut work, rng) =
+            (is_busy.then(|| core.hand_out_follow_ups()).flatten(), &mut self.salts);
+        let (mut late_work, late_looks) = std::mem::take(follow_ups);
+        late_looks.into_iter().for_each(|it| it.run(rng, &mut send));
+        match batch.through.offset.0 / 2 % 6 {
+            0 => follow_ups.0 = work.take(),
+            1 => std::mem::swap(&mut work, &mut late_work),
+            3 => {
+                let sets = std::iter::from_fn(|| work.as_ref()?.next_looks(rng, &mut send));
+                follow_ups.1 = sets.collect();
+            }
+            _ => {}
+        }
+        late_work.into_iter().chain(work).for_each(|it| it.run(rng, &mut send, || {}));
+        let followed = core.follow_up(rng, send);
         link.set_quiet(env, !core.waits_for_time());
         followed.or_else(|fault| self.recover_from(env, fault, store.is_whole()))
     }

@@ -23,12 +23,12 @@ use seal::{Authority, Release, SidesDigest};
 use store::StoreError;
 use stream::Delivery;
 
-use crate::core::consequence::Consequence;
 use crate::core::{Step, Topic};
 use crate::matching::{Assessment, MatchState, lacks, may_be_dropped};
 use crate::netting::Book;
 use crate::notice::{CoordinatorSignal, Rider};
 use crate::overload;
+use crate::scheduler::News;
 use crate::state::cut_deadlines;
 use crate::state::schema::{
     DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, LocalTrade,
@@ -275,7 +275,7 @@ impl Step<'_> {
             && release.is_some()
         {
             let rank = control.as_ref().map(|it| it.rank);
-            self.in_order(Consequence::Released {
+            self.tell_scheduler(News::Released {
                 case: case.clone(),
                 lack: lack.clone().into(),
                 rank,
@@ -411,7 +411,7 @@ impl Step<'_> {
                 }
                 life.attempts.push(Attempt { requested_at: now, outcome: None });
                 life.released = None;
-                self.in_order(Consequence::Attempted(case.clone()));
+                self.tell_scheduler(News::Attempted(case.clone()));
                 self.enter(&case, life, InstructionState::InFlight, now)?;
             }
         }
@@ -495,7 +495,7 @@ impl Step<'_> {
             *attempt = Attempt { requested_at, outcome: Some((outcome, now)) };
             life.is_held_back &= matches!(outcome, Outcome::Aborted(Code::TimedOut));
             let netting_since = life.allows_netting().then_some(life.filed_at);
-            self.in_order(Consequence::Decided {
+            self.tell_scheduler(News::Decided {
                 case: case.clone(),
                 netting_since,
                 requested_at,
@@ -683,11 +683,12 @@ impl Step<'_> {
         if state.is_final() {
             life.needed_members.clear();
         }
-        self.in_order(Consequence::Due(case.clone(), next.map(|(due, _)| due.max(now))));
+        self.tell_scheduler(News::Due(case.clone(), next.map(|(due, _)| due.max(now))));
         self.move_in_waitlists(case, &mut life, lack, standing, halfway, now)?;
         INSTRUCTION_RECORDS.put(&mut self.db, case, &life);
         if Book::concerns(&life) {
-            self.show_to_netting(case, &life, others_are_ready, now)?;
+            let (case, life) = (case.clone(), life.into());
+            self.tell_scheduler(News::MayNet { case, life, others_are_ready, now });
         }
         if key.id.as_str().starts_with(OfferLink::ID_PREFIX) {
             self.changed_instructions.insert(case.clone());

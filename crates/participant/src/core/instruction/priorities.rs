@@ -10,8 +10,8 @@ use ledger::{InstructionState, Obstacle, Offset, Party, Priority};
 use store::StoreError;
 
 use crate::core::Step;
-use crate::core::consequence::Consequence;
 use crate::matching::{Assessment, MatchState, needs_under, offer_link};
+use crate::scheduler::News;
 use crate::state::high_needs;
 use crate::state::schema::{
     EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Lane, LocalTrade,
@@ -149,7 +149,7 @@ impl Step<'_> {
             for (resource, need) in needs {
                 let need = sign * need.cast_signed();
                 high_needs::NORMAL.add(&mut self.db, resource, *window, need, now)?;
-                self.instructions.scheduler.waitlists.stir(resource);
+                self.tell_scheduler(News::Stirred(resource.clone()));
             }
         }
         match after {
@@ -170,7 +170,7 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         if let Some((resource, place)) = life.place(key) {
-            self.in_order(Consequence::LeaveWaitlist(resource.clone(), place.clone()));
+            self.tell_scheduler(News::Left(resource.clone(), place.clone()));
             match place.lane() == Lane::default() {
                 true => WAITLISTS.delete(&mut self.db, &(resource, (place.need, place.key))),
                 false => RANKED_WAITLISTS.delete(&mut self.db, &(resource, place)),
@@ -184,14 +184,14 @@ impl Step<'_> {
                 self.context.may_have_high_needs |= !it.collects.is_empty();
                 it.collects
                     .iter()
-                    .for_each(|(it, _)| self.instructions.scheduler.waitlists.stir(it));
+                    .for_each(|(it, _)| self.tell_scheduler(News::Stirred(it.clone())));
             }
             control.first_filed_at = Some(standing.since).filter(|it| *it != life.filed_at);
             (control.rank, control.high_needs) = (standing.rank, standing.collects);
         }
         if let Some((resource, place)) = life.place(key) {
             let first_half = life.since()..halfway;
-            self.in_order(Consequence::JoinWaitlist(resource.clone(), place.clone(), first_half));
+            self.tell_scheduler(News::Joined(resource.clone(), place.clone(), first_half));
             match place.lane() == Lane::default() {
                 true => WAITLISTS.insert(&mut self.db, &(resource, (place.need, place.key)), &()),
                 false => RANKED_WAITLISTS.insert(&mut self.db, &(resource, place), &()),

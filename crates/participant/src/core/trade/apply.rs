@@ -15,6 +15,7 @@ use crate::core::trade::books::Payment;
 use crate::core::trade::look_ahead::Opened;
 use crate::core::trade::needs::{Posted, labels, movements, postings};
 use crate::core::{Fault, Step, Topic};
+use crate::scheduler::News;
 use crate::state::pool::Taken;
 use crate::state::schema::{
     HOLDINGS, INSTRUCTION_RECORDS, LAST_BATCH, LOT_LABELS, LOTS, LegsDigest, LocalTrade,
@@ -176,10 +177,10 @@ impl Step<'_> {
             }
             self.changed.extend(book.funds.has_waiters().then(|| Resource::Funds(account.clone())));
             self.changed.extend(book.room.has_waiters().then(|| Resource::Room(account.clone())));
-            if *credited > 0 || *has_lots {
+            if (*credited > 0 || *has_lots) && self.context.hosts(&account.owner) {
                 let legs = trades.iter().flat_map(LocalTrade::legs);
                 let legs = legs.filter(|it| it.account(Posting::Credit).as_ref() == Some(account));
-                self.instructions.scheduler.waitlists.on_credit(account, legs);
+                legs.for_each(|leg| self.instructions.scheduler.tell(News::credit(account, leg)));
             }
         }
         if !lots.is_empty() {
