@@ -291,6 +291,10 @@ impl Book {
         self.serials.contains_key(case)
     }
 
+    pub fn has_account_of(&self, resource: &Resource) -> bool {
+        resource.account().is_some_and(|it| self.accounts.contains_key(it))
+    }
+
     /// A payment is *preferred* if it is [useful](Self::is_useful), and otherwise once its last chance is near.
     pub fn placing(
         &self,

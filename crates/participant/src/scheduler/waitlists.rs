@@ -10,7 +10,7 @@
 //!
 //! **Invariant:** this decides only *when* something is sent, as the rest of the scheduler does.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -72,6 +72,10 @@ struct List {
 }
 
 impl List {
+    fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.netting.is_empty()
+    }
+
     fn publish(&mut self, resource: &Resource, earmarks: &Earmarks) {
         let amount =
             self.promised + self.unoffered + self.precedence.as_ref().map_or(0, |it| it.need);
@@ -154,7 +158,8 @@ impl List {
             }
         };
         let unpromised = funds.supply.saturating_mul(self.overbooking).checked_sub(self.promised);
-        let available = unpromised.map(|it| Funds { supply: it.min(funds.supply), ..funds });
+        let for_netting = unpromised.filter(|_| !self.netting.is_empty());
+        let available = for_netting.map(|it| Funds { supply: it.min(funds.supply), ..funds });
         let to = |priority| available.map(|it| it.available_to(priority)).transpose();
         let available = to(Priority::Normal)?.zip(to(Priority::Low)?);
         let next_promotion = self.netting.promote(now).unwrap_or(Offset::MAX);
@@ -207,7 +212,8 @@ struct Turn {
 }
 
 pub struct Waitlists {
-    lists: BTreeMap<Resource, List>,
+    /// Whatever goes through this or [`Self::turns`] sorts what it finds.
+    lists: HashMap<Resource, Box<List>>,
     pub earmarks: Arc<Earmarks>,
     /// These places have no rows. Each lasts until its case changes or has its next look. It is never iterated.
     queued: HashMap<InstructionKey, Queued>,
@@ -217,7 +223,7 @@ pub struct Waitlists {
     calendar_changes_at: Option<Offset>,
     /// They take turns in rotation.
     stirred: VecDeque<Resource>,
-    turns: BTreeMap<InstructionKey, Turn>,
+    turns: HashMap<InstructionKey, Turn>,
     /// How many of those are not overdue.
     turns_out: u32,
     window: f64,
@@ -232,13 +238,13 @@ pub struct Waitlists {
 impl Waitlists {
     pub(super) fn new() -> Self {
         Self {
-            lists: BTreeMap::new(),
+            lists: HashMap::new(),
             earmarks: Arc::default(),
             queued: HashMap::new(),
             dates: BTreeSet::new(),
             calendar_changes_at: Some(Offset::ZERO),
             stirred: VecDeque::new(),
-            turns: BTreeMap::new(),
+            turns: HashMap::new(),
             turns_out: 0,
             window: WINDOW.1,
             least_window: 0.0,
@@ -269,15 +275,14 @@ impl Waitlists {
     }
 
     fn list(&mut self, resource: &Resource) -> &mut List {
-        self.lists
-            .entry(resource.clone())
-            .or_insert_with(|| List { overbooking: 1, ..List::default() })
+        let new = || (resource.clone(), List { overbooking: 1, ..List::default() }.into());
+        self.lists.raw_entry_mut().from_key(resource).or_insert_with(new).1
     }
 
     /// Those from which funds may be saved are placed again, since their cut-off may have moved.
     pub fn on_new_calendar(&mut self) {
         self.calendar_changes_at = Some(Offset::ZERO);
-        for List { netting, waiting, .. } in self.lists.values_mut() {
+        for List { netting, waiting, .. } in self.lists.values_mut().map(Box::as_mut) {
             netting.take_deferred().for_each(|place| waiting.insert(place));
         }
     }
@@ -480,6 +485,13 @@ impl Waitlists {
         {
             let list = self.lists.get_mut(&resource).expect("a list stays while it is stirred");
             list.is_stirred = false;
+            // Each delivery of a counterparty stirs its list three times after it has left.
+            if list.is_empty() && list.precedence.is_none() && !book.has_account_of(&resource) {
+                (list.unoffered, list.saved_for) = (0, None);
+                list.publish(&resource, &self.earmarks);
+                self.rest(resource, None);
+                continue;
+            }
             let supply = resource.stored_supply(db)?;
             let funds = Funds { supply, collected: Collected::of(db, context, &resource, now)? };
             let gross_supply = list.gross_supply.given(supply, list.precedence.as_ref(), now);
@@ -524,13 +536,7 @@ impl Waitlists {
                 Some(Next::Waiting(date)) => {
                     let change = list.precedence.as_ref().map(Precedence::next_change);
                     let date = date.into_iter().chain(change).min();
-                    if let Some(earlier) = std::mem::replace(&mut list.next_date, date) {
-                        self.dates.remove(&(earlier, resource.clone()));
-                    }
-                    if list.waiting.is_empty() && list.netting.is_empty() && list.turns_out == 0 {
-                        self.lists.remove(&resource);
-                    }
-                    self.dates.extend(date.map(|date| (date, resource)));
+                    self.rest(resource, date);
                     continue;
                 }
             };
@@ -548,10 +554,22 @@ impl Waitlists {
         Ok(None)
     }
 
+    /// None of the list is ready, unless it is stirred again or this `date` comes.
+    fn rest(&mut self, resource: Resource, date: Option<Offset>) {
+        let list = self.lists.get_mut(&resource).expect("it has just been looked at");
+        if let Some(earlier) = std::mem::replace(&mut list.next_date, date) {
+            self.dates.remove(&(earlier, resource.clone()));
+        }
+        if list.is_empty() && list.turns_out == 0 {
+            self.lists.remove(&resource);
+        }
+        self.dates.extend(date.map(|date| (date, resource)));
+    }
+
     fn wake(&mut self, context: &Context, now: Offset) {
         if self.calendar_changes_at.is_some_and(|at| at <= now) {
             self.calendar_changes_at = context.calendar().next_change(now);
-            Vec::from_iter(self.lists.keys().cloned()).iter().for_each(|it| self.stir(it));
+            BTreeSet::from_iter(self.lists.keys().cloned()).iter().for_each(|it| self.stir(it));
         }
         while self.dates.first().is_some_and(|(date, _)| *date <= now) {
             let (_, resource) = self.dates.pop_first().expect("it has just been seen");
@@ -567,21 +585,23 @@ impl Waitlists {
         self.least_window *= 1.0 - elapsed.div_duration_f64(PATIENCE).min(1.0);
         self.review_at = now.plus(PATIENCE / 5);
         let (mut overdue, mut lapsed) = (Vec::new(), Vec::new());
-        self.turns.retain(|_, turn| {
+        self.turns.retain(|case, turn| {
             let age = now.since(turn.began_at);
             if age >= PATIENCE && !std::mem::replace(&mut turn.is_overdue, true) {
-                overdue.push(Turn { promise: None, ..*turn });
+                overdue.push((case.clone(), Turn { promise: None, ..*turn }));
             }
             let kept_for = if turn.has_attempt { FORGET_AFTER } else { PATIENCE };
-            lapsed.extend(turn.promise.take_if(|_| age >= kept_for));
+            lapsed.extend(turn.promise.take_if(|_| age >= kept_for).map(|it| (case.clone(), it)));
             age < FORGET_AFTER
         });
-        for turn in overdue {
+        overdue.sort_by(|one, other| one.0.cmp(&other.0));
+        lapsed.sort();
+        for (_, turn) in overdue {
             let step = if turn.awaits_other_turns { STEP_IF_AHEAD } else { STEP_IF_OVERDUE };
             self.resize(step, turn.gives_way, now);
             self.turns_out -= 1;
         }
-        lapsed.into_iter().for_each(|it| self.take_back(Some(it), |it| it.saturating_mul(2)));
+        lapsed.into_iter().for_each(|(_, it)| self.take_back(Some(it), |it| it.saturating_mul(2)));
     }
 
     fn take_back(&mut self, promise: Option<Shortfall>, overbooking: impl FnOnce(u128) -> u128) {
