@@ -74,8 +74,8 @@ With young trades, the counterparty's replay (39,150 outcomes) has these costs:
 
 Votes are still sealed on the decider. That is 1.4 to 3.5% of it, too little to pay for another hand-over.
 
-**A trial for the scheduler.** [This patch](the-bookkeeper-turns.patch), on `c955bc9b`, finds lists and turns by hash, and decodes no record for a turn while nobody is silent.
-The scheduler fell from 13.2 and 15.4 µs to 7.4 and 8.2. The two builds also had different versions of young trades, so the gain may not all be the patch's. It passes the crate's unit tests. The simulator has not run it, so it is not in the code.
+**A trial for the scheduler.** A patch on `c955bc9b` finds lists and turns by hash, and decodes no record for a turn while nobody is silent.
+The scheduler fell from 13.2 and 15.4 µs to 7.4 and 8.2. The two builds also had different versions of young trades, so the gain may not all be the patch's. It passes the crate's unit tests. Most of it has since become part of [a larger change](the-scheduler-as-a-stage.md).
 
 **Live, count two threads as the serial stage.** A batch of under 96 deliveries is decided on the thread `core`, which also has the link. At 9,000 trades a second on a quiet machine, at `d1f5083f`, the counterparty's `decider` took 33 µs a trade and `core` 51.
 On a starved machine, where batches are large, `core` took 8.5 µs for each trade offered. So most of the 51 is probably deciding, and the decider's 33 alone understates the stage.
