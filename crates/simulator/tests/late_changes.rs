@@ -284,6 +284,8 @@ fn a_cancellation_that_comes_before_its_instruction_closes_the_id() {
         assert_eq!(shown, Some(Code::UnknownInstruction));
 
         stage.instruct_within(span, "b", payment()).unwrap();
+        // Its answer waits until the log has its sides, so that they are told.
+        assert_eq!(stage.coordinate_within(span, name, &["a", "b"]), Ok(TradeState::Pending));
         let coordinated = stage.coordinate_within(span, name, &["a", "b"]).err().map(|it| it.code);
         assert_eq!(coordinated, (name == "a/t").then_some(Code::Cancelled));
         let instructed = stage.instruct_within(span, "a", payment());
@@ -382,6 +384,7 @@ fn a_coordinator_whose_own_instruction_was_refused_still_closes_the_id() {
         for side in ["a", "b"] {
             stage.instruct_within(span, side, trade("c/t", "a pays b 1 EUR")).unwrap();
         }
+        assert_eq!(stage.coordinate_within(span, "c/t", &["a", "b"]), Ok(TradeState::Pending));
         let coordinated = stage.coordinate_within(span, "c/t", &["a", "b"]);
         assert_eq!(coordinated.err().map(|it| it.code), Some(Code::Cancelled));
     }
