@@ -436,14 +436,15 @@ impl Step<'_> {
             && trade.authority == Authority::Instructions
             && trade.waits() == life.term.retries();
         if is_attempt {
-            life.side = self.expect_part(case, trade.legs())?.or(life.side.take());
+            let (part, is_needless) = self.expect_part(case, trade.legs(), now)?;
+            life.side = part.or(life.side.take());
             claims.is_barred |= side != life.side;
             claims.is_postponed |= self.is_restrained(life, now);
             // An only attempt cannot be put off, so it ends as if this side had not instructed.
             let is_frozen = crate::freeze::has_instruction(&self.db, self.context, case, life)?;
             claims.is_postponed |= is_frozen;
             claims.is_barred |= is_frozen && !trade.waits();
-            claims.is_postponed |= self.is_needless_part(case, trade.legs(), now)?;
+            claims.is_postponed |= is_needless;
             claims.is_postponed |=
                 crate::legacy::roll_call::holds_up(&self.db, self.context, case)?;
             claims.agreed.insert(case.0.clone());

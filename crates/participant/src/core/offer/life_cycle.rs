@@ -20,7 +20,6 @@ use seal::Release;
 use store::{Read, StoreError};
 use stream::Delivery;
 
-use crate::Topic;
 use crate::core::Step;
 use crate::core::consequence::Consequence;
 use crate::offer_notice::{OfferChange, OfferNotice, asks};
@@ -34,6 +33,7 @@ use crate::state::schema::{
     OfferKey, OfferLink, OfferName, OfferRecord, PUT_OFF_CHANGES, Pairing, REFERENCES, Stance,
     Timer, UNTOLD_OFFERS,
 };
+use crate::{Rider, Topic};
 
 /// An offer to receive is alleged only if it is still unmatched after this long, unless it asks after a dropped one.
 const ALLEGE_AFTER: Duration = Duration::from_millis(500);
@@ -253,7 +253,11 @@ impl Step<'_> {
                 && self.pair_with_closest(key, record, now)?);
         };
         let life = match OFFER_LINKS.get(&self.db, &case)? {
-            Some(link) if link.serial == key.1 => INSTRUCTION_RECORDS.get(&self.db, &case)?,
+            Some(link) if link.serial == key.1 => {
+                // The offer follows it now, and needs no review unless it changes again.
+                self.changed_instructions.remove(&case);
+                INSTRUCTION_RECORDS.get(&self.db, &case)?
+            }
             _ => None,
         };
         let state = match &life {
@@ -433,6 +437,21 @@ impl Step<'_> {
         let link = OfferLink { serial: key.1, is_bound: record.is_bound(), part: None };
         OFFER_LINKS.put(&mut self.db, &case, &link);
         let term = Term::SettleBy(now.max(*settle_by));
+        let sides = || [terms.party.clone(), terms.counterparty.clone()].into();
+        if !terms.delivers()
+            && now <= *settle_by
+            && controls.until == Until::Offset
+            && self.context.is_live()
+        {
+            let rider = Rider { sides: sides(), netting: controls.netting };
+            return self.file_both_roles(
+                &instruction,
+                &rider,
+                *settle_by,
+                (*controls, release),
+                now,
+            );
+        }
         self.file_instruction(&instruction, term, *controls, release, now)?;
         if *settle_by < now {
             return self.on_time_up(&case, now);
@@ -440,8 +459,7 @@ impl Step<'_> {
         if terms.delivers() {
             return Ok(());
         }
-        let sides = [terms.party.clone(), terms.counterparty.clone()].into();
-        let coordination = Coordination { key: instruction.key, sides };
+        let coordination = Coordination { key: instruction.key, sides: sides() };
         self.file_coordination(&coordination, Term::SettleBy(*settle_by), *controls, now)
     }
 

@@ -87,20 +87,6 @@ impl Step<'_> {
         })
     }
 
-    /// Whether these legs deliver a part of an offer here whose party has since got the whole.
-    pub(crate) fn is_needless_part<'a>(
-        &self,
-        case: &InstructionKey,
-        legs: impl Iterator<Item = &'a Leg>,
-        now: Offset,
-    ) -> Result<bool, StoreError> {
-        let Some((_, record)) = self.offer_of(case)? else { return Ok(false) };
-        Ok(self.has_current_parts()
-            && record.offer.terms.delivers()
-            && quantity_in(&record, legs) < record.remainder()
-            && deliverable(&self.db, self.context, &record, now)? == record.remainder())
-    }
-
     fn has_current_parts(&self) -> bool {
         self.context.protocol().allows(Feature::CurrentParts)
     }
@@ -129,21 +115,29 @@ impl Step<'_> {
         self.update_link(&case, now, |link| link.part = legs_of_part(&record, quantity))
     }
 
-    /// An attempt at the case has these legs. If the case's offer may settle in parts, this returns what
-    /// the party's side of that attempt must be: the part of that quantity, or else the whole.
+    /// An attempt at the case has these legs. If the case's offer may settle in parts, this returns what the party's
+    /// side of that attempt must be: the part of that quantity, or else the whole. It also returns whether the legs
+    /// deliver a part although the party has since got the whole.
     pub(crate) fn expect_part<'a>(
         &mut self,
         case: &InstructionKey,
         legs: impl Iterator<Item = &'a Leg>,
-    ) -> Result<Option<Side>, StoreError> {
-        let found = self.offer_of(case)?.filter(|(_, record)| record.least_part().is_some());
-        let Some((key, mut record)) = found else { return Ok(None) };
+        now: Offset,
+    ) -> Result<(Option<Side>, bool), StoreError> {
+        let Some((key, mut record)) = self.offer_of(case)? else { return Ok((None, false)) };
         let quantity = quantity_in(&record, legs);
+        let is_needless = self.has_current_parts()
+            && record.offer.terms.delivers()
+            && quantity < record.remainder()
+            && deliverable(&self.db, self.context, &record, now)? == record.remainder();
+        if record.least_part().is_none() {
+            return Ok((None, is_needless));
+        }
         let part = legs_of_part(&record, quantity);
         record.pairing.iter_mut().for_each(|it| it.attempted = part.as_ref().and(Some(quantity)));
         OFFERS.put(&mut self.db, &key, &record);
         let legs = part.or_else(|| legs_of_part(&record, record.remainder()));
-        Ok(legs.map(|legs| Side::of(&legs, None)))
+        Ok((legs.map(|legs| Side::of(&legs, None)), is_needless))
     }
 
     /// The offer's instruction has settled, with the quantity of its last attempt.
