@@ -8,4 +8,4 @@
 
 **The fix.** The count that calls read is raised only once the batch's rows can be read.
 
-**Which test shows it.** None. The simulator does not run the node's calls, and the fix has only been read.
+**Which test shows it.** The simulator's seeds of accounts, by the check that 7403 has too. They compare the count with the batch that the rows have reached. The node's own use of the count is still only read.

@@ -162,7 +162,7 @@ impl DiskReports<'_> {
     /// Returns the offset through which the disk has the outcome of every request.
     fn send(&mut self) -> Result<Timestamp, StoreError> {
         // It is read before the flush, so that the disk is at least as late as it is.
-        let decided_through = self.serving.state.decided_through();
+        let decided_through = self.serving.state.shown().decided_through;
         self.serving.state.flush()?;
         self.serving.store.sync()?;
         self.keep_earlier_store();

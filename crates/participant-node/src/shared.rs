@@ -355,7 +355,7 @@ impl Shared {
     pub fn directory_size(&self) -> usize {
         let serving = self.serving.read();
         let state = serving.as_ref().map(|serving| &serving.state);
-        state.map_or(0, |it| it.context().directory.size() + it.accounts_opened())
+        state.map_or(0, |it| it.context().directory.size() + it.shown().accounts_opened)
     }
 
     /// For the times that a client gives.

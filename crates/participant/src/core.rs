@@ -154,7 +154,7 @@ impl Participant {
         store: Arc<dyn Store>,
     ) -> Result<Self, Fault> {
         let this = Self::load(me, keys.into(), governance, State::new(store).into())?;
-        this.state.set_context(&this.context);
+        this.state.begin(&this.context, this.position.offset);
         Ok(this)
     }
 

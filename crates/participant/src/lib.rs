@@ -65,7 +65,7 @@ pub use state::announcements::Announcement;
 pub use state::change_rule::Tie;
 pub use state::context::Context;
 pub use state::rewind::Rewind;
-pub use state::{GROWING_TABLES, State};
+pub use state::{GROWING_TABLES, Shown, State};
 pub use sweep::{Pruning, Sweep, pruned_keys};
 pub use topic::Topic;
 

@@ -32,7 +32,7 @@ pub(crate) mod unfinished;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use base::Bound;
 use ledger::Offset;
@@ -72,9 +72,19 @@ pub struct State {
     context: RwLock<Option<Arc<Context>>>,
     /// Oldest first. It is locked while a snapshot is taken, so no later batch is staged meanwhile.
     unfinished: Mutex<VecDeque<Arc<Unfinished>>>,
-    decided_through: Arc<AtomicU64>,
-    accounts_opened: Arc<AtomicUsize>,
+    shown: Arc<Mutex<Shown>>,
     changed_at: AtomicU64,
+}
+
+/// What every [view](State::view) from now on has at the least. The core's own figures can be batches ahead of these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Shown {
+    pub through: Offset,
+    /// Every request up to here has its outcome in the next flush. A backup of that may let the log be
+    /// pruned this far and no further, since a later request may yet need its votes read back.
+    pub decided_through: Offset,
+    /// Since the store was opened.
+    pub accounts_opened: usize,
 }
 
 impl State {
@@ -83,8 +93,7 @@ impl State {
             store: StagedStore::new(disk).into(),
             context: RwLock::default(),
             unfinished: Mutex::default(),
-            decided_through: Arc::default(),
-            accounts_opened: Arc::default(),
+            shown: Arc::default(),
             changed_at: 0.into(),
         }
     }
@@ -125,13 +134,11 @@ impl State {
         self.changed_at.store(through.0, Ordering::Relaxed);
         self.set_context(context);
         let (early, store) = (Arc::new(early), self.store.clone());
-        let decided = self.decided_through.clone();
-        let (shown, opened) = (self.accounts_opened.clone(), context.accounts_opened);
+        let (shown, accounts_opened) = (self.shown.clone(), context.accounts_opened);
         let batch = Arc::new(Unfinished::new(early.clone(), move || {
             let late = Arc::new(late()?);
             store.stage_shared([early, late.clone()]);
-            shown.store(opened, Ordering::Release);
-            decided.store(decided_through.0, Ordering::Release);
+            *shown.lock() = Shown { through, decided_through, accounts_opened };
             Ok(late)
         }));
         self.unfinished.lock().push_back(batch.clone());
@@ -152,19 +159,18 @@ impl State {
         self.store.stage(changes);
         *published = Some(context.clone().into());
         drop(published);
-        self.accounts_opened.store(context.accounts_opened, Ordering::Release);
-        self.decided_through.store(decided_through.0, Ordering::Release);
+        let accounts_opened = context.accounts_opened;
+        *self.shown.lock() = Shown { through, decided_through, accounts_opened };
     }
 
-    /// How many openings a view shows at the least. The context's own count can be a batch ahead of that.
-    pub fn accounts_opened(&self) -> usize {
-        self.accounts_opened.load(Ordering::Acquire)
+    /// For a store that has just been opened at this offset.
+    pub(crate) fn begin(&self, context: &Context, through: Offset) {
+        self.set_context(context);
+        self.shown.lock().through = through;
     }
 
-    /// Every request up to here has its outcome in the next flush. A backup of that may let the log be
-    /// pruned this far and no further, since a later request may yet need its votes read back.
-    pub fn decided_through(&self) -> Offset {
-        Offset(self.decided_through.load(Ordering::Acquire))
+    pub fn shown(&self) -> Shown {
+        *self.shown.lock()
     }
 
     /// The end of the last batch that changed more than the position, since the store was opened.

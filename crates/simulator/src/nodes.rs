@@ -2,6 +2,7 @@
 //! events in place of sockets and threads, and shows the witness what the core says.
 
 mod barriers;
+mod bookkeeper;
 pub mod calls;
 mod governance;
 mod hostile;

@@ -55,6 +55,8 @@ pub enum Step {
     Backups,
     /// It is time for a participant to try its store again.
     Reopen,
+    /// A participant's bookkeeper gets round to the batches that it was left.
+    Book,
     /// It is time to renew or release a hold.
     Hold,
     /// The object store is ready for the next request of this trade command.

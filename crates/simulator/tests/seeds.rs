@@ -38,6 +38,7 @@ fn every_guarantee_holds_with_any_features_under_any_faults_and_with_tiny_bounds
             (Group::Calls, "upgrades"),
             (Group::Calls, "late copies of changes"),
             (Group::Calls, "barriers that served several calls"),
+            (Group::Calls, "batches that were booked later"),
             (Group::Calls, "lost answers to changes"),
             (Group::Calls, "releases given up for a hold"),
             (Group::Instructions, "settled on a day that was brought forward"),

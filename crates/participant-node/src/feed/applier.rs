@@ -171,9 +171,7 @@ impl Applier {
         };
         let (position, head) = (core.position().offset, serving.link.log_time());
         shared.set_clock(position, head);
-        // The bookkeeper may be behind, and a call that waits for an offset must then find it.
-        let shown = if core.has_caught_up() { shared.signals.raised_through() } else { position };
-        shared.report(position.min(shown), waiting_for);
+        shared.report(serving.state.shown().through, waiting_for);
         shared.set_need(Need::of_reader(&serving.store, core.has_caught_up(), position, head));
         Ok(self.vitals.take_if_due(core, &serving.link, shared)?)
     }

@@ -22,6 +22,7 @@ use stream::{Batch, Event, MemberId, Position, Start, StreamError, Submission, T
 use workload::check::Node;
 
 use super::barriers::SharedBarriers;
+use super::bookkeeper::Unannounced;
 use super::link::Link;
 use super::store::StoreDisk;
 use super::{Loss, Process};
@@ -52,6 +53,7 @@ enum Phase {
 struct Reading {
     /// What a slow helper has yet to begin, and the looks that it has yet to take.
     follow_ups: (Option<participant::FollowUps>, Vec<participant::Looks>),
+    unannounced: Unannounced,
     core: Participant,
     link: Link,
     store: Arc<LsmStore>,
@@ -379,6 +381,7 @@ impl ParticipantNode {
         self.phase = Phase::Reading(
             Reading {
                 follow_ups: Default::default(),
+                unannounced: Unannounced::new(&core),
                 core,
                 link,
                 store,
@@ -467,7 +470,7 @@ impl ParticipantNode {
             }
             Phase::Reading(reading) => {
                 let mut keeper = reading.keeper.take().expect("backups are taken one at a time");
-                let decided_through = reading.core.state().decided_through();
+                let decided_through = reading.core.state().shown().decided_through;
                 // A backup or a restore that takes many turns must not hold the reports up.
                 if !keeper.is_midway() || env.schedule.now >= reading.report_at {
                     reading.report_at = env.schedule.now + env.scenario.backup_interval;
@@ -682,7 +685,7 @@ impl ParticipantNode {
     fn apply(&mut self, env: &mut Environment, batch: &Batch) -> Checked {
         let Phase::Reading(reading) = &mut self.phase else { return Ok(()) };
         let store = reading.store.clone();
-        let Reading { core, link, reconciler, follow_ups, .. } = &mut **reading;
+        let Reading { core, link, reconciler, follow_ups, unannounced, .. } = &mut **reading;
         env.objects.set_time_for(self.process, env.now());
         let keys = &env.seed_files[&member_of(self.node.participant)];
         let has_keys = if batch.is_governed() { core.on_keys(keys.clone()) } else { Ok(()) };
@@ -695,8 +698,8 @@ impl ParticipantNode {
         if (batch.through.offset.0 / 6 + u64::from(self.node.replica)).is_multiple_of(2) {
             core.book_later();
         }
-        let (was_held, before) = (core.missing_legs().is_some(), core.position().offset);
-        let applied = has_keys.and_then(|()| core.on_batch(batch, &own_votes)?.finish_books());
+        let (was_held, had_caught_up) = (core.missing_legs().is_some(), core.has_caught_up());
+        let applied = has_keys.and_then(|()| core.on_batch(batch, &own_votes));
         drop(own_votes);
         let effects = match applied {
             Ok(effects) => effects,
@@ -735,10 +738,9 @@ impl ParticipantNode {
             "a commit was applied without all of its legs: {unseen:?}"
         );
         env.tally.add(Group::Attacks, "commits that a thief approved", effects.thefts.len() as u64);
-        if store.is_whole() && !(batch.deliveries.is_empty() && effects.touched.is_empty()) {
-            super::merged_streams::check(core, before, &effects.touched)?;
-        }
-        self.touched.extend(std::collections::BTreeSet::from_iter(effects.touched));
+        // A node finishes the batch with which it catches up before it serves.
+        let is_left = effects.unbooked.is_some() && had_caught_up;
+        unannounced.push(core, batch, effects.touched, effects.unbooked)?;
         let now = env.schedule.uptime(self.process);
         core.on_congestion(link.congestion());
         let mut send = |submission, work| {
@@ -764,7 +766,25 @@ impl ParticipantNode {
         late_work.into_iter().chain(work).for_each(|it| it.run(rng, &mut send, || {}));
         let followed = core.follow_up(rng, send);
         link.set_quiet(env, !core.waits_for_time());
-        followed.or_else(|fault| self.recover_from(env, fault, store.is_whole()))
+        if let Err(fault) = followed {
+            return self.recover_from(env, fault, store.is_whole());
+        } else if !is_left {
+            return self.announce(env);
+        }
+        env.tally.count(Group::Calls, "batches that were booked later");
+        env.schedule.step_after(millis(batch.through.offset.0 % 11), self.process, Step::Book);
+        Ok(())
+    }
+
+    fn announce(&mut self, env: &mut Environment) -> Checked {
+        let Phase::Reading(reading) = &mut self.phase else { return Ok(()) };
+        let is_whole = reading.store.is_whole();
+        env.objects.set_time_for(self.process, env.now());
+        match reading.unannounced.finish(&reading.core, is_whole)? {
+            Ok(touched) => self.touched.extend(touched),
+            Err(error) => self.recover_from(env, error.into(), is_whole)?,
+        }
+        Ok(())
     }
 }
 
@@ -790,6 +810,7 @@ impl Process for ParticipantNode {
         match (step, &mut self.phase) {
             (Step::Backups, _) => self.visit_backups(env)?,
             (Step::Reopen, _) => self.open(env)?,
+            (Step::Book, _) => self.announce(env)?,
             (Step::Hold, _) => self.renew_hold(env),
             (Step::Objects(trade_command), _) => {
                 if let Some(done) = self.trade_commands.advance(env, trade_command) {
