@@ -6,6 +6,7 @@
 
 mod disk;
 mod draft;
+mod filter;
 pub mod lsm;
 mod memory;
 mod overlay;
@@ -23,7 +24,7 @@ pub use disk::{Disk, Folder, MemoryDisk, is_unreadable};
 pub use draft::Draft;
 pub use lsm::{LsmStore, Patrol};
 pub use memory::MemoryStore;
-pub use overlay::{Overlay, Tags};
+pub use overlay::{Overlay, Sorted, Tags};
 pub use prefetch::prefetch;
 pub use staged::StagedStore;
 pub use transaction::Transaction;

@@ -6,25 +6,18 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::hash::BuildHasher;
 use std::iter;
-use std::ops::{Range, RangeInclusive};
-use std::sync::{Arc, LazyLock};
+use std::ops::{Deref, Range, RangeInclusive};
+use std::sync::Arc;
 
 use hashbrown::hash_table::Entry;
-use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
+use hashbrown::{HashMap, HashTable};
 use parking_lot::Mutex;
 
 use crate::draft::Writer;
+use crate::filter::hash;
 use crate::prefetch::{fetching_ahead, prefetch};
 use crate::{Rows, StoreError};
-
-/// Seeded at random, because members choose some of the keys. No result depends on the seed.
-static HASHER: LazyLock<DefaultHashBuilder> = LazyLock::new(DefaultHashBuilder::default);
-
-pub(crate) fn hash(key: &[u8]) -> u64 {
-    HASHER.hash_one(key)
-}
 
 /// The first bytes of some keys. Most lookups are of tables that few writes touch, and this spares them.
 #[derive(Clone, Copy, Default)]
@@ -65,6 +58,27 @@ fn prefix(key: &[u8]) -> [u128; 2] {
     let (mut bytes, length) = ([[0; 16]; 2], key.len().min(32));
     bytes.as_flattened_mut()[..length].copy_from_slice(&key[..length]);
     bytes.map(u128::from_be_bytes)
+}
+
+/// The net effect of some overlays, in the order of the keys.
+pub struct Sorted<'a> {
+    pub(crate) changes: Vec<crate::Change<'a>>,
+    are_new: Vec<bool>,
+}
+
+impl Sorted<'_> {
+    /// Whether the store beneath is known to have no row for the change with this index.
+    pub fn is_new(&self, index: usize) -> bool {
+        self.are_new[index]
+    }
+}
+
+impl<'a> Deref for Sorted<'a> {
+    type Target = [crate::Change<'a>];
+
+    fn deref(&self) -> &Self::Target {
+        &self.changes
+    }
 }
 
 #[derive(Default)]
@@ -176,6 +190,10 @@ impl Overlay {
         self.changes.len()
     }
 
+    pub(crate) fn hashes(&self) -> impl Iterator<Item = u64> + Clone {
+        self.changes.iter().map(|it| it.hash)
+    }
+
     /// Whether the last write of every key with that hash is this writer's.
     pub(crate) fn was_written_by(&self, hash: u64, writer: Writer) -> bool {
         let mut writers = self.changes.iter_hash(hash).filter(|it| it.hash == hash);
@@ -252,8 +270,8 @@ impl Overlay {
         }
     }
 
-    /// What must be written to the store beneath some overlays, in the order of the keys.
-    pub(crate) fn sorted(layers: &[Arc<Self>]) -> Vec<crate::Change<'_>> {
+    /// What must be written to the store beneath some overlays.
+    pub(crate) fn sorted(layers: &[Arc<Self>]) -> Sorted<'_> {
         let (net, key) = (Self::net(layers), |it: &Change| it.key(it.bytes_among(layers)));
         let all = fetching_ahead(net.iter(), |it| prefetch(key(it)));
         let mut changes = Vec::from_iter(all.map(|it| (prefix(key(it)), it)));
@@ -261,7 +279,9 @@ impl Overlay {
             one.0.cmp(&other.0).then_with(|| key(one.1).cmp(key(other.1)))
         });
         let sorted = fetching_ahead(changes.iter(), |it| prefetch(it.1));
-        sorted.map(|(_, it)| (key(it), it.value(it.bytes_among(layers)))).collect()
+        let (changes, are_new) =
+            sorted.map(|(_, it)| ((key(it), it.value(it.bytes_among(layers))), it.is_new)).unzip();
+        Sorted { changes, are_new }
     }
 
     /// The value that it gives a key, if it changes it.

@@ -6,21 +6,27 @@
 //!
 //! A quiet node's transactions are absorbed into one overlay. A busy node's readers always share that, so
 //! each of its transactions stays a *layer* of its own, until another thread [merges](StagedStore::merge_layers) it.
+//! Many layers share one [filter](Filter), which gets each key before any snapshot does.
 
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::{Change, Changes, Overlay, Read, Rows, ScanLimits, Store, StoreError};
+use crate::filter::{Filter, hash};
+use crate::{Changes, Overlay, Read, Rows, ScanLimits, Sorted, Store, StoreError};
 
 /// A transaction of this many changes is not absorbed, as its maker has no time for that.
 const LARGE_CHANGES: usize = 256;
 /// About this many layers of one size are merged into one.
 const FAN_IN: usize = 6;
+/// Fewer layers are asked as quickly as a filter.
+const FILTERED_FROM: usize = 4;
 
 pub struct StagedStore {
     disk: Arc<dyn Store>,
     current: Mutex<Snapshot>,
+    /// How many keys the latest filter has. It is locked while a transaction is staged, and while a flush chooses its layers.
+    filtered: Mutex<usize>,
     /// It is locked for the whole of a flush.
     flushing: Mutex<()>,
     /// It is locked for the whole of a merge of layers, and while a flush chooses its own.
@@ -29,17 +35,30 @@ pub struct StagedStore {
 
 #[derive(Clone)]
 struct Snapshot {
-    /// The oldest comes first. The list is shared, so that readers on many threads do not contend for each layer's count.
-    overlays: Arc<Vec<Arc<Overlay>>>,
+    /// They are shared as one, so that readers on many threads do not contend for each layer's count.
+    layers: Arc<Layers>,
     flushed: Arc<Flushed>,
-    /// A flush has taken so many of the oldest overlays, which are therefore not merged.
-    in_flush: usize,
 }
 
-impl Snapshot {
+#[derive(Clone, Default)]
+struct Layers {
+    /// A flush has taken these, which are therefore not merged.
+    in_flush: Generation,
+    later: Generation,
+}
+
+#[derive(Clone, Default)]
+struct Generation {
+    /// The oldest comes first.
+    overlays: Vec<Arc<Overlay>>,
+    /// It has all of their keys, and those of any that have joined them since.
+    filter: Option<Arc<Filter>>,
+}
+
+impl Generation {
     fn layers_due(&self) -> usize {
         let (mut newer_changes, mut alike) = (0, 0);
-        for (number, layer) in (1..).zip(self.overlays[self.in_flush..].iter().rev()) {
+        for (number, layer) in (1..).zip(self.overlays.iter().rev()) {
             // A change is copied only into a layer that had three times as many, and so only a few times.
             if 2 * layer.count() <= newer_changes {
                 alike = number;
@@ -47,6 +66,19 @@ impl Snapshot {
             newer_changes += layer.count();
         }
         if alike >= FAN_IN { alike } else { 0 }
+    }
+
+    fn find(&self, key: &[u8], hash: u64) -> Option<Option<&[u8]>> {
+        if self.filter.as_ref().is_some_and(|it| !it.may_have(hash)) {
+            return None;
+        }
+        self.overlays.iter().rev().find_map(|it| it.find(key, hash))
+    }
+}
+
+impl Layers {
+    fn oldest_first(&self) -> impl Iterator<Item = &Arc<Overlay>> {
+        self.in_flush.overlays.iter().chain(&self.later.overlays)
     }
 }
 
@@ -70,14 +102,9 @@ impl Flushed {
 impl StagedStore {
     /// Others may go on writing to `disk`, but only under keys that are neither staged nor read here.
     pub fn new(disk: Arc<dyn Store>) -> Self {
-        let current =
-            Snapshot { overlays: Arc::default(), flushed: Flushed::of(&disk), in_flush: 0 };
-        Self {
-            disk,
-            current: current.into(),
-            flushing: Mutex::default(),
-            merging: Mutex::default(),
-        }
+        let current = Snapshot { layers: Arc::default(), flushed: Flushed::of(&disk) }.into();
+        let (filtered, flushing, merging) = Default::default();
+        Self { disk, current, filtered, flushing, merging }
     }
 
     /// A point read is cheap. A scan also costs a look at all that is staged.
@@ -87,86 +114,114 @@ impl StagedStore {
 
     /// Without what is staged, and so cheap to scan.
     pub fn flushed(&self) -> Box<dyn Read + Send> {
-        Box::new(Snapshot {
-            overlays: Arc::default(),
-            flushed: lock(&self.current).flushed.clone(),
-            in_flush: 0,
-        })
+        Box::new(Snapshot { layers: Arc::default(), flushed: lock(&self.current).flushed.clone() })
     }
 
     pub fn stage(&self, changes: Overlay) {
+        let mut filtered = lock(&self.filtered);
+        let filter = self.filter_with(&[&changes], &mut filtered);
         let mut current = lock(&self.current);
-        let overlays = Arc::make_mut(&mut current.overlays);
+        let later = &mut Arc::make_mut(&mut current.layers).later;
         let mut newest = changes;
         while newest.count() < LARGE_CHANGES
-            && let Some(unshared) = overlays.pop_if(|it| Arc::get_mut(it).is_some())
+            && let Some(unshared) = later.overlays.pop_if(|it| Arc::get_mut(it).is_some())
         {
             let mut older = Arc::into_inner(unshared).expect("nobody else has it");
             older.absorb(&newest);
             newest = older;
         }
-        overlays.push(Arc::new(newest));
+        later.overlays.push(Arc::new(newest));
+        later.filter = filter;
     }
 
     /// Stages the parts of one transaction, oldest first, which others may go on reading.
-    pub fn stage_shared(&self, parts: impl IntoIterator<Item = Arc<Overlay>>) {
-        Arc::make_mut(&mut lock(&self.current).overlays).extend(parts);
+    pub fn stage_shared<const N: usize>(&self, parts: [Arc<Overlay>; N]) {
+        let mut filtered = lock(&self.filtered);
+        let filter = self.filter_with(&parts.each_ref().map(Arc::as_ref), &mut filtered);
+        let mut current = lock(&self.current);
+        let later = &mut Arc::make_mut(&mut current.layers).later;
+        later.overlays.extend(parts);
+        later.filter = filter;
+    }
+
+    /// The filter for the later layers once these have joined them. Readers wait for none of this work.
+    fn filter_with(&self, new: &[&Overlay], filtered: &mut usize) -> Option<Arc<Filter>> {
+        let layers = lock(&self.current).layers.clone();
+        let Generation { overlays, filter } = &layers.later;
+        let filter = match filter {
+            None if overlays.len() + new.len() < FILTERED_FROM => return None,
+            Some(filter) if *filtered < filter.room() => filter.clone(),
+            _ => {
+                // This generation will probably come to as many keys as the last.
+                let all = overlays.iter().map(Arc::as_ref).chain(new.iter().copied());
+                let keys = all.map(Overlay::count).sum::<usize>().max(*filtered);
+                let filter = Filter::with_room_for(2 * keys);
+                *filtered = overlays.iter().map(|it| filter.add(it.hashes())).sum();
+                filter.into()
+            }
+        };
+        *filtered += new.iter().map(|it| filter.add(it.hashes())).sum::<usize>();
+        Some(filter)
     }
 
     /// How many of the newest layers are due to be merged.
     pub fn layers_due(&self) -> usize {
-        lock(&self.current).layers_due()
+        lock(&self.current).layers.later.layers_due()
     }
 
     /// Keeps lookups short. Staging, reading and flushing go on meanwhile.
     pub fn merge_layers(&self) {
         let _merging = lock(&self.merging);
-        let before = lock(&self.current).clone();
-        let (kept, due) = before.overlays.split_at(before.overlays.len() - before.layers_due());
+        let before = lock(&self.current).layers.clone();
+        let overlays = &before.later.overlays;
+        let due = overlays.len() - before.later.layers_due()..overlays.len();
         if due.len() > 1 {
-            let merged = Overlay::merged(due);
+            let merged = Overlay::merged(&overlays[due.clone()]);
             let mut current = lock(&self.current);
             // A flush may have ended meanwhile, but none has begun.
-            let first = kept.len() - before.in_flush + current.in_flush;
-            Arc::make_mut(&mut current.overlays).splice(first..first + due.len(), [merged.into()]);
+            Arc::make_mut(&mut current.layers).later.overlays.splice(due, [merged.into()]);
         }
     }
 
     /// About the memory that a flush would free.
     pub fn weight(&self) -> usize {
-        lock(&self.current).overlays.iter().map(|overlay| overlay.weight()).sum()
+        lock(&self.current).layers.oldest_first().map(|overlay| overlay.weight()).sum()
     }
 
     /// Writes all that is staged, if anything is, together with whatever `amend` adds when it has seen
     /// that, under keys that are never staged. Staging and reading go on meanwhile.
-    pub fn flush(&self, amend: impl FnOnce(&[Change], &mut Changes)) -> Result<(), StoreError> {
+    pub fn flush(&self, amend: impl FnOnce(&Sorted, &mut Changes)) -> Result<(), StoreError> {
         let _flushing = lock(&self.flushing);
-        let due = {
-            let (_merging, mut current) = (lock(&self.merging), lock(&self.current));
-            current.in_flush = current.overlays.len();
-            current.overlays.clone()
-        };
+        let due = self.begin_flush();
         if due.is_empty() {
             return Ok(());
         }
-        let (mut changes, mut added) = (Overlay::sorted(&due), Changes::new());
-        amend(&changes, &mut added);
-        let first_added = added.keys().next();
+        let (sorted, mut added) = (Overlay::sorted(&due), Changes::new());
+        amend(&sorted, &mut added);
+        let (mut changes, first_added) = (sorted.changes, added.keys().next());
         let in_place =
             changes.partition_point(|it| first_added.is_none_or(|first| it.0 < first.as_slice()));
         changes.extend(added.iter().map(|(key, value)| (&key[..], value.as_deref())));
         changes[in_place..].sort_by_key(|(key, _)| *key);
-        self.disk.write_sorted(&changes).inspect_err(|_| {
-            let _merging = lock(&self.merging);
-            lock(&self.current).in_flush = 0;
-        })?;
+        self.disk.write_sorted(&changes)?;
         let mut flushed = Flushed::of(&self.disk);
         let mut current = lock(&self.current);
-        Arc::make_mut(&mut current.overlays).drain(..due.len());
-        current.in_flush = 0;
-        // So that the old one is released outside the lock.
+        // These and the old view of the disk are released outside the lock.
+        let _written = std::mem::take(&mut Arc::make_mut(&mut current.layers).in_flush);
         std::mem::swap(&mut current.flushed, &mut flushed);
+        drop(current);
         Ok(())
+    }
+
+    /// Returns all layers, with any that a failed flush has left.
+    fn begin_flush(&self) -> Vec<Arc<Overlay>> {
+        let _unchanging = (lock(&self.merging), lock(&self.filtered));
+        let mut current = lock(&self.current);
+        let Layers { in_flush, later } = Arc::make_mut(&mut current.layers);
+        let Generation { overlays, filter } = std::mem::take(later);
+        in_flush.filter = filter.filter(|_| in_flush.overlays.is_empty());
+        in_flush.overlays.extend(overlays);
+        in_flush.overlays.clone()
     }
 }
 
@@ -176,16 +231,16 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Read for Snapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
-        Overlay::get(
-            self.overlays.iter().rev().map(Arc::as_ref),
-            |key| self.flushed.borrow_dependent().get(key),
-            key,
-        )
+        let (Layers { in_flush, later }, hash) = (&*self.layers, hash(key));
+        match later.find(key, hash).or_else(|| in_flush.find(key, hash)) {
+            Some(value) => Ok(value.map(Cow::Borrowed)),
+            None => self.flushed.borrow_dependent().get(key),
+        }
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
         let stored = self.flushed.borrow_dependent().scan(keys.clone());
-        self.overlays.iter().fold(stored, |rows, overlay| overlay.scan_staged(rows, &keys))
+        self.layers.oldest_first().fold(stored, |rows, overlay| overlay.scan_staged(rows, &keys))
     }
 
     fn scan_limit(
@@ -212,7 +267,7 @@ mod tests {
             db.delete(format!("open {}", number.wrapping_sub(10)).as_bytes());
             store.stage(db.into_changes());
             store.merge_layers();
-            assert!(lock(&store.current).overlays.len() < 20);
+            assert!(lock(&store.current).layers.oldest_first().count() < 20);
         }
         assert!(store.weight() < 3000 * 150, "{}", store.weight());
     }
@@ -236,7 +291,7 @@ mod tests {
         let flushed = store.flush(|_, _| {
             stage(&store, 10..30);
             store.merge_layers();
-            assert_eq!(lock(&store.current).overlays.len(), 11);
+            assert_eq!(lock(&store.current).layers.oldest_first().count(), 11);
         });
         flushed.unwrap();
         let count = |db: &dyn Read| db.scan(vec![0]..vec![1]).count();

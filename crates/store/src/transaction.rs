@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::draft::{Comparison, Reads, Writer};
-use crate::overlay::hash;
+use crate::filter::hash;
 use crate::{Draft, Measure, Overlay, Read, Rows, ScanLimits, StoreError, Tags, reaches};
 
 pub struct Transaction<'a> {

@@ -11,7 +11,7 @@ use std::ops::Range;
 use ledger::Offset;
 use serde::{Deserialize, Serialize};
 use store::progress::{self, OWN_ROWS};
-use store::{Change, Changes, Read, Store, StoreError};
+use store::{Changes, Read, Sorted, Store, StoreError};
 use stream::Position;
 
 use crate::state::schema::{
@@ -61,7 +61,7 @@ fn decode(bytes: &[u8]) -> Result<Page<'_>, StoreError> {
 /// The pages for a flush that takes the store from `before` to `position`.
 pub(crate) fn pages(
     before: &dyn Read,
-    changes: &[Change],
+    changes: &Sorted,
     position: Position,
 ) -> Result<Changes, StoreError> {
     let is_changed = |key: &[u8]| changes.binary_search_by_key(&key, |it| it.0).is_ok();
@@ -71,9 +71,9 @@ pub(crate) fn pages(
             && !is_changed(&[&[INSTRUCTION_RECORDS.tag()], &key[1..]].concat())
     };
     let mut earlier = Vec::new();
-    for &(key, value) in changes {
+    for (index, &(key, value)) in changes.iter().enumerate() {
         if !APPENDED.contains(&key[0]) && !MARKS.contains(&key[0]) && !is_pruning(key, value) {
-            let was = before.get(key)?;
+            let was = if changes.is_new(index) { None } else { before.get(key)? };
             earlier.extend((was.as_deref() != value).then_some((key, was)));
         }
     }

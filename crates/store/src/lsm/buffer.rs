@@ -5,7 +5,8 @@ use std::cmp::Ordering;
 use hashbrown::HashTable;
 
 use crate::Change;
-use crate::overlay::{Tags, hash};
+use crate::filter::{Filter, hash};
+use crate::overlay::Tags;
 use crate::prefetch::{fetching_ahead, prefetch};
 
 pub struct Buffer {
@@ -14,6 +15,7 @@ pub struct Buffer {
     entries: Vec<Entry>,
     by_hash: HashTable<u32>,
     tags: Tags,
+    filter: Filter,
 }
 
 #[derive(Clone, Copy)]
@@ -54,15 +56,20 @@ impl Buffer {
         let length = |bytes: &[u8]| u32::try_from(bytes.len()).expect("no write comes near 4 GiB");
         let (mut bytes, mut entries) = (Vec::with_capacity(bytes), Vec::with_capacity(count));
         let (mut by_hash, mut tags) = (HashTable::with_capacity(count), Tags::default());
+        let (filter, mut hashes) = (Filter::with_room_for(count), Vec::with_capacity(count));
         for (key, value) in changes {
             tags.add(key);
-            by_hash.insert_unique(hash(key), entries.len() as u32, |_| unreachable!("it has room"));
+            hashes.push(hash(key));
             let value_bytes = value.map_or(u32::MAX, length);
             entries.push(Entry { start: length(&bytes), key_bytes: length(key), value_bytes });
             bytes.extend_from_slice(key);
             bytes.extend_from_slice(value.unwrap_or_default());
         }
-        Self { bytes, entries, by_hash, tags }
+        filter.add(hashes.iter().copied());
+        for (hash, number) in hashes.into_iter().zip(0..) {
+            by_hash.insert_unique(hash, number, |_| unreachable!("it has room"));
+        }
+        Self { bytes, entries, by_hash, tags, filter }
     }
 
     /// About the memory that it takes.
@@ -71,8 +78,9 @@ impl Buffer {
     }
 
     /// The outer `None` means that it says nothing of `key`.
+    #[inline]
     pub fn get(&self, key: &[u8], hash: u64) -> Option<Option<&[u8]>> {
-        if !self.tags.may_have(key) {
+        if !(self.tags.may_have(key) && self.filter.may_have(hash)) {
             return None;
         }
         let mut candidates =

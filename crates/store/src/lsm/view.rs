@@ -12,7 +12,7 @@ use super::manifest::Manifest;
 use super::prefetch::Lookup;
 use super::run::Run;
 use super::table::Table;
-use crate::{Read, Row, Rows, ScanLimits, StoreError, overlay};
+use crate::{Read, Row, Rows, ScanLimits, StoreError, filter};
 
 /// While it lives, its tables stay on the disk.
 #[derive(Clone)]
@@ -70,7 +70,7 @@ impl View {
 
 impl Read for View {
     fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
-        let hash = overlay::hash(key);
+        let hash = filter::hash(key);
         if let Some(value) = self.buffers().rev().find_map(|buffer| buffer.get(key, hash)) {
             return Ok(value.map(Cow::Borrowed));
         }
