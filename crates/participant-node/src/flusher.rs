@@ -1,15 +1,18 @@
 //! Decides when staged changes go to the store, and takes them there on a thread of its own.
 //!
 //! Neither that thread nor the merger's has a timer. The core's loop is awake anyway, and wakes the
-//! flusher only when there is something to do. The flusher then wakes the merger.
+//! flusher only when there is something to do. The flusher then wakes the merger. A helper merges the staged layers,
+//! which cannot wait for the end of a flush.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledger::Offset;
 use parking_lot::Mutex;
 use participant::State;
 use store::StoreError;
-use tokio::sync::Notify;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::shared::Shared;
 
@@ -23,8 +26,6 @@ const DUE_BYTES: usize = 24 << 20;
 const MAX_BYTES: usize = 64 << 20;
 /// The same holds for the layers that are due to be merged, each of which makes lookups longer.
 const MAX_LAYERS_DUE: usize = 256;
-/// A flush of this much takes so long that layers are merged meanwhile, at this interval.
-const LONG_FLUSH: (usize, Duration) = (8 << 20, Duration::from_millis(10));
 
 pub struct Flusher {
     due: Notify,
@@ -33,12 +34,15 @@ pub struct Flusher {
     asked: Mutex<(Instant, bool)>,
     /// The disk has every change up to here. `None` until the merger has looked at a whole store.
     stored_through: Mutex<Option<Offset>>,
+    /// A helper has its one permit while it merges layers.
+    merging: Arc<Semaphore>,
 }
 
 impl Flusher {
     pub fn new() -> Self {
         let (due, has_flushed, stored_through) = Default::default();
-        Self { due, has_flushed, asked: (Instant::now(), false).into(), stored_through }
+        let (asked, merging) = ((Instant::now(), false).into(), Semaphore::new(1).into());
+        Self { due, has_flushed, asked, stored_through, merging }
     }
 
     /// Ends only with a failure of the store.
@@ -47,10 +51,9 @@ impl Flusher {
             self.due.notified().await;
             let is_asked = std::mem::take(&mut self.asked.lock().1);
             if !is_asked && state.unflushed_bytes() < DUE_BYTES {
-                state.merge_layers();
                 continue;
             }
-            if let Err(error) = flush_and_merge(state) {
+            if let Err(error) = state.flush() {
                 return error;
             }
             self.has_flushed.notify_one();
@@ -83,9 +86,24 @@ impl Flusher {
     }
 
     /// For the core's thread, after each batch.
-    pub fn keep_up(&self, state: &State, link: &link::Sender) -> Result<(), StoreError> {
-        match (state.unflushed_bytes(), state.layers_due()) {
-            (..DUE_BYTES, 0) => {}
+    pub fn keep_up(
+        &self,
+        state: &Arc<State>,
+        link: &link::Sender,
+        helpers: &Handle,
+    ) -> Result<(), StoreError> {
+        let layers_due = state.layers_due();
+        if layers_due > 0
+            && let Ok(permit) = self.merging.clone().try_acquire_owned()
+        {
+            let state = state.clone();
+            helpers.spawn_blocking(move || {
+                state.merge_layers();
+                drop(permit);
+            });
+        }
+        match (state.unflushed_bytes(), layers_due) {
+            (..DUE_BYTES, ..MAX_LAYERS_DUE) => {}
             (..MAX_BYTES, ..MAX_LAYERS_DUE) => self.due.notify_one(),
             _ => {
                 let began = Instant::now();
@@ -95,18 +113,4 @@ impl Flusher {
         }
         Ok(())
     }
-}
-
-fn flush_and_merge(state: &State) -> Result<(), StoreError> {
-    if state.unflushed_bytes() < LONG_FLUSH.0 {
-        return state.flush();
-    }
-    std::thread::scope(|threads| {
-        let flush = threads.spawn(|| state.flush());
-        while !flush.is_finished() {
-            state.merge_layers();
-            std::thread::sleep(LONG_FLUSH.1);
-        }
-        flush.join().expect("a panic ends the process")
-    })
 }

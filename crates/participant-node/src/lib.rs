@@ -6,7 +6,7 @@
 //! | the API's | takes clients' calls to the ledger snapshot, and waits for the log | `server.rs`, `service.rs`, `calls.rs`, `exchange.rs` |
 //! | `decider` | applies large batches, while the `core` thread keeps the link going | `feed/applier.rs` |
 //! | `bookkeeper` | writes those batches' contracts and updates while the next is decided, and wakes the calls | `feed/applier.rs` |
-//! | `helper`, several | on a busy node, open the envelopes of a batch and speculate on them ahead of the core, and assemble attempts after it | `helpers.rs` |
+//! | `helper`, several | on a busy node, open the envelopes of a batch and speculate on them ahead of the core, assemble attempts after it, and merge the store's layers | `helpers.rs` |
 //! | `api-worker` | these run exchanges and streams while the API's thread is busy | `workers.rs` |
 //! | `flusher` | sorts the latest changes into the store's write buffers | `flusher.rs` |
 //! | `told` | syncs the position up to which clients have been told of changes | `told.rs` |

@@ -124,6 +124,7 @@ impl Applier {
         let later = (threads, &self.announcements);
         let own_votes = |after, through| read_own_votes(after, through, serving, place);
         let rewinds = apply(core, batch, &own_votes, serving, &self.shared, later)?;
+        serving.flusher.keep_up(&serving.state, &serving.link, &self.threads.helpers)?;
         if is_governed {
             serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
             if key_epoch != Some(core.context().keyring.key_epoch()) {
@@ -294,7 +295,6 @@ fn apply(
     if had_caught_up {
         METRICS.count_outcomes(&effects.outcomes);
     }
-    serving.flusher.keep_up(&serving.state, &serving.link)?;
     Ok(false)
 }
 
