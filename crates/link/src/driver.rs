@@ -190,9 +190,16 @@ impl Driver {
 
     /// Ends a turn. It hears what the leader has to say, and sends all that is waiting in one write.
     pub fn flush(&mut self, context: &mut Context) {
-        self.link.driver.register(context.waker());
         let now = self.link.now();
         self.sample_if_due(now);
+        self.send_waiting(context);
+        self.set_timer(context, now);
+    }
+
+    /// The same, while the member's core is at work elsewhere. That says nothing of whether it is held up.
+    pub fn send_waiting(&mut self, context: &mut Context) {
+        self.link.driver.register(context.waker());
+        let now = self.link.now();
         // Reading a backlog may have used up the task's budget, which must not keep votes back.
         let send = poll_fn(|context| {
             self.send(context, now);
@@ -204,7 +211,6 @@ impl Driver {
             Poll::Ready(())
         });
         let _ = pin!(coop::unconstrained(send)).poll(context);
-        self.set_timer(context, now);
     }
 
     /// The driver shares a thread with the member's core, so it is late whenever that is held up.

@@ -1,23 +1,22 @@
 //! The core's event loop. In one turn it gives the core what has arrived of the stream, and writes the votes.
 //!
-//! A large batch is applied on another thread, the *decider*, while the loop sends what the batch before has left and
-//! reads the next. It sends only once for each batch, so a core that is held up still makes its node fall silent.
+//! For a large batch it [lends](loan) the core to another thread, and goes on reading and sending.
 
 mod applier;
+mod loan;
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
 use ledger::Offset;
 use link::Driver;
 use stream::{Batch, Event, Start, StreamError};
 use tokio::runtime::Handle;
-use tokio::task::JoinHandle;
 
 pub use self::applier::{Applier, Threads};
+use self::loan::{Inbox, Loan};
 use crate::metrics::METRICS;
 use crate::placement::{Loop, Place};
 use crate::reader::Stop;
@@ -35,8 +34,10 @@ pub struct Feed {
     /// It has either the applier or the loan.
     applier: Option<Box<Applier>>,
     loan: Option<Loan>,
-    /// What has been read and not yet applied. The event follows the batch.
-    arrived: (Option<Batch>, Option<Event>),
+    /// What has been read and not yet applied.
+    inbox: Arc<Inbox>,
+    /// It follows the inbox's batch.
+    event: Option<Event>,
     /// How far the core had read when the loop last had it.
     position: Offset,
     driver: Driver,
@@ -49,9 +50,6 @@ pub struct Feed {
     saturation: Saturation,
     heartbeat_at: Instant,
 }
-
-/// The batch comes back too, to be freed by the thread that has made it.
-type Loan = JoinHandle<(Box<Applier>, Batch, Result<bool, Stop>)>;
 
 impl Loop for Feed {
     type Output = Stop;
@@ -87,7 +85,8 @@ impl Feed {
             position: applier.core.position().offset,
             applier: Some(applier.into()),
             loan: None,
-            arrived: (None, None),
+            inbox: Arc::default(),
+            event: None,
             driver,
             is_ahead,
             decider,
@@ -109,7 +108,10 @@ impl Feed {
         }
         let _applied = self.take_back(context)?;
         self.read(context);
-        let Some(applier) = self.applier.take() else { return Ok(()) };
+        let Some(applier) = self.applier.take() else {
+            self.loan.iter_mut().for_each(|it| it.send(&mut self.driver, context, now));
+            return Ok(());
+        };
         self.apply(applier, context)?;
         self.driver.set_quiet(
             self.applier.as_ref().is_some_and(|it| !it.core.waits_for_time())
@@ -127,10 +129,10 @@ impl Feed {
 
     /// If the decider is done, this returns its batch.
     fn take_back(&mut self, context: &mut Context) -> Result<Option<Batch>, Stop> {
-        let Some(Poll::Ready(done)) = self.loan.as_mut().map(|it| it.poll_unpin(context)) else {
+        let Some(Poll::Ready(done)) = self.loan.as_mut().map(|it| it.poll(context)) else {
             return Ok(None);
         };
-        let (mut applier, batch, rewinds) = done.expect("a panic ends the process");
+        let ((mut applier, rewinds), batch) = done;
         self.note_applied(&applier, rewinds?, context);
         applier.report()?;
         (self.applier, self.loan) = (Some(applier), None);
@@ -138,9 +140,10 @@ impl Feed {
     }
 
     fn read(&mut self, context: &mut Context) {
-        let (batch, event) = &mut self.arrived;
-        if event.is_none() && batch.as_ref().is_none_or(|it| it.size() < MAX_MERGED_DELIVERIES) {
-            *event = self.driver.poll_into(context, batch, MAX_MERGED_DELIVERIES);
+        let (room, mut batch) = (MAX_MERGED_DELIVERIES.saturating_sub(self.inbox.size()), None);
+        if self.event.is_none() && room > 0 {
+            self.event = self.driver.poll_into(context, &mut batch, room);
+            batch.into_iter().for_each(|it| self.inbox.add(it));
         } else if self.applier.is_some() {
             ask_for_a_turn(context);
         }
@@ -151,24 +154,19 @@ impl Feed {
         if self.is_ahead {
             self.check_told(&applier, context)?;
         }
-        if let Some(batch) = self.arrived.0.take() {
-            // Only the loop may make the node serve, since it may be stopping.
+        if let Some(batch) = self.inbox.take() {
             if self.place == Place::OwnThread
                 && batch.deliveries.len() >= WORTH_A_THREAD
                 && applier.core.has_caught_up()
             {
-                let applying = self.decider.spawn_blocking(move || {
-                    let rewinds = applier.on_batch(&batch, Place::OwnThread);
-                    (applier, batch, rewinds)
-                });
-                self.loan = Some(applying);
+                self.loan = Some(Loan::begin(applier, batch, self.inbox.clone(), &self.decider));
                 ask_for_a_turn(context);
                 return Ok(());
             }
             let rewinds = applier.on_batch(&batch, self.place)?;
             self.note_applied(&applier, rewinds, context);
         }
-        if let Some(event) = self.arrived.1.take() {
+        if let Some(event) = self.event.take() {
             applier.on_event(event)?;
         }
         self.applier = Some(applier);
@@ -177,7 +175,8 @@ impl Feed {
 
     /// A sequencer names its head only to a reader whose position the log has. The core then reads from its own.
     fn check_told(&mut self, applier: &Applier, context: &mut Context) -> Result<(), Stop> {
-        match std::mem::take(&mut self.arrived).1 {
+        self.inbox.take();
+        match self.event.take() {
             Some(Event::Head(_)) => {
                 self.is_ahead = false;
                 self.driver.set_epochs(&applier.core.epochs()?);
@@ -187,7 +186,7 @@ impl Feed {
                 self.shared.told.forget()?;
                 return Err(Stop::Wait("its store to open".into()));
             }
-            event => self.arrived.1 = event.filter(|it| matches!(it, Event::Broken(_))),
+            event => self.event = event.filter(|it| matches!(it, Event::Broken(_))),
         }
         Ok(())
     }
@@ -195,7 +194,8 @@ impl Feed {
     fn note_applied(&mut self, applier: &Applier, rewinds: bool, context: &mut Context) {
         self.position = applier.core.position().offset;
         if rewinds {
-            self.arrived = (None, None);
+            self.inbox.take();
+            self.event = None;
             self.driver.subscribe(Start::After(applier.core.position()));
             ask_for_a_turn(context);
         }

@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | `core` | has the link and the core: reads, votes and applies. While the node is quiet, the API's thread does that too, and this one sleeps | `reader.rs`, `feed.rs`, `placement.rs` |
 //! | the API's | takes clients' calls to the ledger snapshot, and waits for the log | `server.rs`, `service.rs`, `calls.rs`, `exchange.rs` |
-//! | `decider` | applies large batches, while the `core` thread keeps the link going | `feed/applier.rs` |
+//! | `decider` | applies large batches, while the `core` thread keeps the link going | `feed/loan.rs` |
 //! | `bookkeeper` | writes those batches' contracts and updates while the next is decided, and wakes the calls | `feed/applier.rs` |
 //! | `helper`, several | on a busy node, open the envelopes of a batch and speculate on them ahead of the core, assemble attempts after it, and merge the store's layers | `helpers.rs` |
 //! | `api-worker` | these run exchanges and streams while the API's thread is busy | `workers.rs` |
