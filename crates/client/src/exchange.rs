@@ -163,8 +163,9 @@ impl Exchange {
     /// `authorized` has the headers for the stream. Calls need not wait for the node to accept it.
     pub fn open(channel: Channel, authorized: Request<()>) -> Self {
         let ((bursts, queue), state) = (mpsc::unbounded_channel(), Arc::<Mutex<State>>::default());
-        let sends = Lingering::new(queue, state.lock().answer_time.clone())
-            .flat_map(|(sends, _room): Burst| stream::iter(sends));
+        let sends =
+            Lingering::new(queue, state.lock().answer_time.clone(), |it: &Burst| it.0.len())
+                .flat_map(|(sends, _room): Burst| stream::iter(sends));
         let mut listener = Listener { state: state.clone(), end: ended() };
         tokio::spawn(async move {
             listener.end = listen(channel, authorized.map(|()| sends), &listener.state).await;
