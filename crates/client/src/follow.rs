@@ -3,6 +3,8 @@
 //! No update is lost or repeated: a batch says that everything up to its offset has been sent, an
 //! offset means the same on every replica, and we resume only from a batch that we have handed on.
 
+mod hedged;
+
 use std::time::Duration;
 
 use api::{try_convert_all, v1};
@@ -58,6 +60,13 @@ pub struct Subscription {
     pub offers: bool,
     /// Every change of their accounts' states, and the freezes that they make as issuers.
     pub accounts: bool,
+}
+
+impl Subscription {
+    fn request(self) -> v1::FollowAllUpdatesRequest {
+        let Self { allegements, instructions, offers, accounts } = self;
+        v1::FollowAllUpdatesRequest { after: 0, allegements, instructions, offers, accounts }
+    }
 }
 
 impl Client {
@@ -149,15 +158,7 @@ impl Client {
         after: Offset,
         wanted: Subscription,
     ) -> BoxStream<'static, Result<AllUpdatesBatch, Problem>> {
-        let Subscription { allegements, instructions, offers, accounts } = wanted;
-        let request = v1::FollowAllUpdatesRequest {
-            after: after.0,
-            allegements,
-            instructions,
-            offers,
-            accounts,
-        };
-        self.keep_following(request, after)
+        self.keep_following(wanted.request(), after)
     }
 
     fn keep_following<R: Follow>(

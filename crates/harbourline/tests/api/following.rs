@@ -163,3 +163,22 @@ async fn one_stream_shows_what_the_stream_of_each_party_that_the_token_reads_wou
         assert!(follow(&custodian, after).await.0 == expected);
     }
 }
+
+#[tokio::test]
+async fn a_hedged_stream_shows_each_update_once_while_either_replica_is_frozen_or_lost() {
+    let test = market_with_a_twin().await;
+    let (reader, start) = (test.client("bank-a").await, Offset::ZERO);
+    let mut live = reader.follow_all_hedged(start, Default::default());
+    let (mut seen, mut after) = (Vec::new(), start);
+    for (round, away) in ["bank-a", "bank-a-1", "bank-a", "bank-a-1"].into_iter().enumerate() {
+        let other = Client::connect(&only_replica(&test, 1 - round % 2)).await.unwrap();
+        let is_killed = round >= 2;
+        if is_killed { test.nodes.kill(away) } else { test.nodes.pause(away) }.unwrap();
+        let end = committed(settle(&other, purchase(&format!("t{round}"), 1)).await).offset;
+        let (mut updates, _) = read_all_to(&mut live, after, end).await;
+        seen.extend(updates.remove("bank-a").unwrap());
+        after = end;
+        if is_killed { test.bring_up(away).await } else { test.nodes.resume(away).unwrap() }
+    }
+    assert_eq!(seen, history(&test, "bank-a", after).await);
+}

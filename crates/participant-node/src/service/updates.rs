@@ -29,6 +29,8 @@ const PARTY_BYTES: usize = 128;
 pub type UpdateStream<M> = BoxStream<'static, Result<M, Status>>;
 
 type Pages = Vec<(Party, UpdatePage)>;
+/// A stream's offset, and where the log went on after it was last resumed.
+type Reached = (Offset, Offset);
 
 pub async fn follow_updates(
     shared: &Arc<Shared>,
@@ -45,7 +47,7 @@ pub async fn follow_updates(
         accounts: body.accounts,
     };
     let follower = Follower::new(shared, caller, Parties::from_iter([party]), after, wanted)?;
-    Ok(follower.into_stream(|mut pages, offset| match pages.pop() {
+    Ok(follower.into_stream(|mut pages, (offset, _)| match pages.pop() {
         Some((_, page)) => batch(page),
         None => v1::UpdateBatch { offset: offset.0, ..Default::default() },
     }))
@@ -64,13 +66,16 @@ pub async fn follow_all_updates(
         accounts: body.accounts,
     };
     let parties = caller.claims.read.clone();
-    Ok(Follower::new(shared, caller, parties, after, wanted)?.into_stream(|pages, offset| {
-        let of_party = |(party, page): (Party, _)| v1::PartyBatch {
-            party: party.into(),
-            batch: Some(batch(page)),
-        };
-        v1::AllUpdatesBatch { offset: offset.0, parties: pages.into_iter().map(of_party).collect() }
-    }))
+    Ok(Follower::new(shared, caller, parties, after, wanted)?.into_stream(
+        |pages, (offset, resumed_at)| {
+            let of_party = |(party, page): (Party, _)| v1::PartyBatch {
+                party: party.into(),
+                batch: Some(batch(page)),
+            };
+            let parties = pages.into_iter().map(of_party).collect();
+            v1::AllUpdatesBatch { offset: offset.0, resumed_at: resumed_at.0, parties }
+        },
+    ))
 }
 
 fn batch(page: UpdatePage) -> v1::UpdateBatch {
@@ -128,18 +133,23 @@ impl Follower {
         })
     }
 
-    fn into_stream<M: Message + 'static>(self, frame: fn(Pages, Offset) -> M) -> UpdateStream<M> {
+    fn into_stream<M: Message + 'static>(self, frame: fn(Pages, Reached) -> M) -> UpdateStream<M> {
         let shared = self.shared.clone();
         let batches = try_unfold(Box::new(self), move |mut follower| {
             shared.workers.run(async move {
                 let pages = follower.next().await;
                 let pages = follower.shared.tell(pages).await.map_err(to_status)?;
-                let batch = frame(pages, follower.merged.offset());
+                let batch = frame(pages, follower.reached());
                 follower.caller.admit_read(batch.encoded_len()).await.map_err(to_status)?;
                 Ok(Some((batch, follower)))
             })
         });
         batches.boxed()
+    }
+
+    fn reached(&self) -> Reached {
+        let abandoned = self.abandoned.iter().flat_map(|all| all.iter());
+        (self.merged.offset(), abandoned.map(|it| it.before).max().unwrap_or_default())
     }
 
     async fn next(&mut self) -> Result<Pages, Problem> {

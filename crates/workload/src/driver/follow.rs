@@ -90,7 +90,7 @@ async fn follow(shared: Arc<Shared>, place: usize, stop: CancellationToken) {
     let (context, Followed { parties, reached }) = (&shared.context, &shared.streams[place]);
     let (world, line) = (&context.trace.world, &context.host(parties[0]).any);
     let mut recorder = MergedRecorder::new(parties);
-    let mut stream = line.client.follow_all(Offset::ZERO, Default::default());
+    let mut stream = line.client.follow_all_hedged(Offset::ZERO, Default::default());
     let receive = async {
         while let Some(received) = stream.next().await {
             let received_us = context.time_us(Instant::now());
