@@ -174,6 +174,7 @@ pub mod configuration {
 /// What a bank puts into the inbox of its ISO 20022 gateway.
 pub mod iso_messages {
     pub fn run(input: &[u8]) -> bool {
+        _ = iso20022::read::many::split(&String::from_utf8_lossy(input));
         iso20022::read::read(input).is_ok()
     }
 

@@ -5,7 +5,7 @@
 
 mod fields;
 mod instruction;
-pub(crate) mod many;
+pub mod many;
 #[cfg(test)]
 mod tests;
 mod tree;

@@ -23,6 +23,8 @@ use crate::upload::Upload;
 
 /// Beyond so many unsent answers to unreadable lines, no more lines are read.
 const MAX_UNSENT: usize = 64;
+/// Such a line counts against no quota, and its answer may be a hundred times as long.
+const MAX_LINES: usize = 50_000;
 
 /// The request's end of the node's stream.
 pub struct Lines {
@@ -81,6 +83,9 @@ impl Lines {
             true => String::from(input::decode(&body).map_err(json::unreadable)?).into(),
             false => body,
         };
+        if text.split_inclusive(|it| *it == b'\n').nth(MAX_LINES).is_some() {
+            return Err(Problem::new(Code::TooLarge, "An exchange has at most 50,000 lines"));
+        }
         _ = self.text.send((text, upload));
         let refusals = stream::poll_fn(move |context| self.refusals.poll_recv(context));
         let refusals = refusals.map(|it| Ok(it.encode_to_vec().into()));

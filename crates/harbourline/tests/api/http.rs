@@ -279,9 +279,11 @@ async fn each_line_of_an_exchange_gets_its_answer_and_a_bad_one_costs_no_other()
             "1 STATUS_COMMITTED, 2 INVALID_REQUEST, 4 INVALID_REQUEST, 5 PERMISSION_DENIED, 6 INVALID_REQUEST, 7 STATUS_COMMITTED"
         );
     }
-    std::fs::write(&file, "\n".repeat(api::MAX_REQUEST_BYTES + 1)).unwrap();
     let large = ["--data-binary", &upload];
-    assert_eq!(curl.call("/v1/exchange", &large).await.error(), (413, "TOO_LARGE"));
+    for text in ["{\n".repeat(50_001), " ".repeat(api::MAX_REQUEST_BYTES + 1)] {
+        std::fs::write(&file, text).unwrap();
+        assert_eq!(curl.call("/v1/exchange", &large).await.error(), (413, "TOO_LARGE"));
+    }
     let stranger = curl.with_token("");
     assert_eq!(stranger.call("/v1/exchange", &large).await.error(), (401, "UNAUTHENTICATED"));
 }

@@ -25,6 +25,8 @@ pub struct Piece {
 
 /// The error is a sentence for the sender.
 pub fn split(text: &str) -> Result<Vec<Piece>, String> {
+    // The reader would pass over a second byte order mark, and leave it out of its positions.
+    let text = text.trim_start_matches('\u{feff}');
     let mut reader = Reader::from_str(text);
     // A message's own tags are checked when it is read.
     (reader.config_mut().check_end_names, reader.config_mut().allow_unmatched_ends) = (false, true);
@@ -170,6 +172,12 @@ mod tests {
         assert!(read_text(SELL).is_ok());
         assert_eq!(second.line, 3 + message().lines().count());
         assert!(read_text(&second.xml).unwrap_err().why.starts_with("Line 10: "));
+    }
+
+    #[test]
+    fn a_second_byte_order_mark_shifts_no_cut() {
+        let pieces = split("\u{feff}<All>éé<Document>éé</Document></All>").unwrap();
+        assert_eq!(pieces[0].xml, "<Message><Document>éé</Document></Message>");
     }
 
     #[test]
