@@ -20,9 +20,9 @@ use crate::{Seat, TICK};
 pub const PROBE_EVERY: Duration = Duration::from_millis(20);
 /// Each measurement is the worst of one round.
 const ROUND: Duration = Duration::from_millis(100);
-/// A replica limps once so many of the last eight rounds were slow. A single stall is not enough,
-/// however long, as it makes one round.
-const SLOW_ROUNDS: u32 = 6;
+/// A replica limps once the first so many of its last so many rounds were slow. That outlasts most bursts in which
+/// a host takes its processors. A single stall is not enough, however long, as it makes one round.
+const SLOW_ROUNDS: (u32, u32) = (10, 12);
 /// So do two stalls of the first length that are at most the second apart, while the others run smoothly. Each is as bad
 /// for trades as a failover.
 const LONG_STALLS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(3));
@@ -30,6 +30,8 @@ const RECENT_ROUNDS: usize = 16;
 /// A round is slow if it was worse than twice the others', and by this much more. The margin widens
 /// once the log is busy, because queues form at the leader long before it is overloaded.
 const MARGIN: Duration = Duration::from_millis(10);
+/// Followers are held against others that have the same load, so theirs widens only so far.
+const FOLLOWERS_WIDEST_MARGIN: Duration = Duration::from_millis(30);
 /// Overloads come in waves. One that has lasted longer than a limp takes to find goes on excusing the
 /// leader for as long again as it had lasted beyond that, up to the second of these.
 const OVERLOAD_LINGERS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(11));
@@ -113,6 +115,8 @@ struct Peer {
     /// Its latest probe, and when that arrived.
     heard: Option<(Probe, Duration)>,
     usual_round_trip: Option<Duration>,
+    /// How late the promptest round trip of this round was, if there has been any.
+    least_late: Option<Duration>,
     regularity: Regularity,
 }
 
@@ -239,6 +243,7 @@ impl FailSlowDetector {
             peer.usual_round_trip = Some(usual);
             let late = &mut self.this_round.late[usize::from(from)];
             *late = (round_trip - usual).max(*late);
+            peer.least_late = Some(peer.least_late.unwrap_or(*late).min(round_trip - usual));
         }
         if let Some((_, at)) = peer.heard.replace((probe, now)) {
             peer.regularity.note_gap(now - at);
@@ -326,8 +331,8 @@ impl FailSlowDetector {
             slowness.is_some_and(|it| {
                 it.cause == Cause::Processor && it.own >= LONG_STALLS.0.max(10 * it.others)
             }) && self.long_stall_at.replace(now).is_some_and(|at| now <= at + LONG_STALLS.1);
-        let is_lasting =
-            (self.slow_rounds as u8).count_ones() >= SLOW_ROUNDS || is_filling || has_stalled_again;
+        let slow_lately = (self.slow_rounds << (u32::BITS - SLOW_ROUNDS.1)).count_ones();
+        let is_lasting = slow_lately >= SLOW_ROUNDS.0 || is_filling || has_stalled_again;
         let is_excused = |limp: &Limp| {
             now < self.probation_until && (limp.cause != Cause::Disk || limp.own < HUNG_SYNC)
         };
@@ -341,15 +346,33 @@ impl FailSlowDetector {
 
     /// A link that has filled is not given [`SLOW_ROUNDS`], since its queue grows with every one. It is
     /// enough that the queue has grown in each of three, by the margin in all, and is well past that.
+    ///
+    /// A link that stalls is later and later too. But nothing passes it then, and afterwards its queue is gone at once.
+    /// So, as in CoDel, it counts only if even the promptest probes of each round have met the queue.
     fn is_link_filling(&mut self, slowness: Option<Limp>) -> bool {
+        let least = self.peers.iter_mut().map(|peer| peer.least_late.take());
+        let least = Vec::from_iter(least.flatten());
+        let has_stood = |queue: Duration| {
+            let prompt = least.iter().filter(|it| **it < queue / 2).count();
+            self.seat.is_majority(1 + least.len()) && !self.seat.is_majority(1 + prompt)
+        };
+        if !self.slow_link[2].is_some_and(has_stood) {
+            self.slow_link = [None; 3];
+        }
         self.slow_link.rotate_left(1);
         self.slow_link[2] = slowness.filter(|it| it.cause == Cause::Link).map(|it| it.own);
         let [Some(first), Some(second), Some(last)] = self.slow_link else { return false };
-        first < second && second < last && last >= (first + self.margin()).max(3 * self.margin())
+        let margin = self.margin(true);
+        first < second && second < last && last >= (first + margin).max(3 * margin)
     }
 
-    fn margin(&self) -> Duration {
-        MARGIN.mul_f64(self.load.margin_factor)
+    /// To move the lead or the members costs a few round trips to a majority, so it is not done for less than one.
+    fn margin(&self, leads: bool) -> Duration {
+        let mut round_trips = Vec::from_iter(self.seat.others().map(|it| self.round_trip(it)));
+        round_trips.sort_unstable();
+        let margin =
+            MARGIN.mul_f64(self.load.margin_factor) + round_trips[self.peers.len() / 2 - 1];
+        if leads { margin } else { margin.min(FOLLOWERS_WIDEST_MARGIN) }
     }
 
     /// In what this replica was slow in the last round. A stalled processor also makes syncs and round
@@ -375,7 +398,7 @@ impl FailSlowDetector {
             lately.rotate_right(1);
             lately[0] = figures.map_or(Duration::ZERO, |(_, others)| others.min(STALE_AFTER));
         }
-        let margin = self.margin();
+        let margin = self.margin(leader == Some(self.seat.replica));
         comparisons.into_iter().zip(self.others_lately).find_map(
             |((cause, figures), mut lately)| {
                 let (own, others) = figures?;

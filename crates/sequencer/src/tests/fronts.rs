@@ -10,13 +10,13 @@ use super::submission;
 use super::world::World;
 use crate::Retention;
 
-const REPLICAS: usize = 6;
-const ONE_WAY_MS: u64 = 10;
+pub const REPLICAS: usize = 6;
+pub const ONE_WAY_MS: u64 = 10;
 /// For silence to be noticed, and for word of it to reach another site.
 const NOTICED_WITHIN: Duration = Duration::from_millis(500);
 
 /// Three sites, in which member `n + 2` is at home at replica `n`. Returns the leader too.
-fn three_sites() -> (World, usize) {
+pub fn three_sites() -> (World, usize) {
     let mut world = World::new(REPLICAS, Retention::default(), 0);
     (world.between_sites_ms, world.keeps_order) = (ONE_WAY_MS, true);
     (0..REPLICAS).for_each(|home| world.join_at_home(home as u16 + 2, home));
