@@ -204,6 +204,10 @@ impl Subscription {
                 self.invitation = Some(self.route.replica());
                 None
             }
+            (Reply::Redirect(replica), _) => {
+                self.route.redirect(now, replica);
+                None
+            }
             (Reply::Prefer(replica), _) => {
                 self.route.suggest(now, replica);
                 None

@@ -179,7 +179,9 @@ impl Consensus {
             Call::Vote { pre_vote: false, granted: true, lease: grant } if leading.is_none() => {
                 lease.granted.extend(now, grant);
             }
-            Call::TakeOver { released } => lease.invitation = (term.saturating_add(1), released),
+            Call::TakeOver { released, .. } => {
+                lease.invitation = (term.saturating_add(1), released);
+            }
             _ => {}
         }
     }

@@ -253,10 +253,11 @@ pub(crate) enum Call {
         index: u64,
         context: Bytes,
     },
-    /// From the leader, to a follower that has its whole log: campaign now.
+    /// From the leader, to its successor: campaign once you have synced this `last` entry.
     TakeOver {
         /// The leader will use no lease that ends here or before.
         released: Timestamp,
+        last: LogId,
     },
 }
 

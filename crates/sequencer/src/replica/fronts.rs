@@ -12,6 +12,7 @@
 
 mod backlog;
 pub(super) mod front;
+mod spares;
 mod trunk;
 pub(super) mod tunnels;
 mod window;
@@ -34,7 +35,11 @@ impl Replica {
         if trunk.front == self.consensus.seat().replica {
             return self.front.hear(time, trunk, event, &mut self.connections);
         }
-        let term = self.term_for(trunk.front);
+        let is_peer = self.consensus.seat().others().any(|it| it == trunk.front);
+        if !is_peer || self.consensus.retired() == Some(trunk.front) {
+            return self.tunnels.close(trunk, &mut self.connections);
+        }
+        let term = self.consensus.leading();
         for (far, item) in self.tunnels.hear(time, term, trunk, event, &mut self.connections) {
             if let Item::Open(introduction) = item {
                 let connection = self.tunnels.open(trunk, far);
@@ -50,12 +55,6 @@ impl Replica {
                 }
             }
         }
-    }
-
-    /// The term in which it leads, if it may have a trunk from that replica.
-    fn term_for(&self, front: u8) -> Option<u64> {
-        let is_peer = self.consensus.seat().others().any(|it| it == front);
-        self.consensus.leading().filter(|_| is_peer && self.consensus.retired() != Some(front))
     }
 
     /// Returns the request if it is this replica's own to answer.

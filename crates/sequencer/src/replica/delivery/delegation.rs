@@ -11,6 +11,9 @@ use std::time::Duration;
 use crate::replica::{Now, Replica};
 
 const DECIDE_EVERY: Duration = Duration::from_millis(250);
+/// Each reader that moves costs four handshakes. So a new leader first works off its backlog, and then sends so many away at a time.
+const SETTLES_IN: Duration = Duration::from_secs(2);
+const SENT_AWAY_AT_ONCE: usize = 24;
 /// A follower uploads for this long after it was last asked to.
 pub const UPLOADS_FOR: Duration = Duration::from_secs(1);
 /// A single follower that took on everything would be as busy as the leader had been.
@@ -29,6 +32,7 @@ pub struct Delegation {
     pub uploads_until: Duration,
     keeps_uploads_until: Duration,
     decide_at: Duration,
+    followed_at: Option<Duration>,
 }
 
 impl Delegation {
@@ -45,17 +49,22 @@ impl Replica {
             return;
         }
         delegation.decide_at = time + DECIDE_EVERY;
+        if self.consensus.fresh_leader().is_some() {
+            delegation.followed_at = Some(time);
+        }
         let mut helpers = self.consensus.fit_followers(time);
         if !self.batching.is_heavy() || helpers.len() < LEAST_HELPERS {
             helpers.clear();
         }
-        // Of two neighbours the later relays nothing. Readers stay in the leader's site if it has another replica.
+        // Of two neighbours the later relays nothing. Readers stay in the leader's site.
         let is_far = |it: &u8| helpers.iter().any(|near| self.consensus.is_far_nearer(*near, *it));
-        let (far, near): (Vec<_>, Vec<_>) = helpers.iter().copied().partition(is_far);
-        let (uploader, helpers) = (far.last().or(near.last()).copied(), near);
-        if delegation.helpers.is_empty() {
-            self.readers.suggest(&helpers, &mut self.connections);
+        let is_far = |it: &u8| self.consensus.is_far(*it) || is_far(it);
+        let (far, mut helpers): (Vec<_>, Vec<_>) = helpers.iter().copied().partition(is_far);
+        let uploader = far.last().or(helpers.last()).copied();
+        if delegation.followed_at.is_some_and(|at| time < at + SETTLES_IN) {
+            helpers.clear();
         }
+        self.readers.suggest(&helpers, SENT_AWAY_AT_ONCE, &mut self.connections);
         if delegation.has_uploader && self.archiving.longest_wait(&self.history) > UPLOAD_OVERDUE {
             delegation.keeps_uploads_until = time + KEEPS_UPLOADS_FOR;
         }

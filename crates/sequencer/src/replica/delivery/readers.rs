@@ -66,6 +66,8 @@ struct Reader {
     head: Timestamp,
     /// It has been made to wait for its member's quota, and is sent one batch after that, whatever others take.
     has_waited: bool,
+    /// It has been told to prefer another replica, since there last was none.
+    is_sent_away: bool,
 }
 
 #[derive(Default)]
@@ -127,16 +129,25 @@ impl Readers {
         self.readers.remove(&connection);
     }
 
-    /// They go on at another replica.
-    pub fn dismiss(&mut self, connections: &mut Connections) {
+    /// They go on at another replica. Only those that it has been serving are sent to its `neighbour`, or one that
+    /// cannot reach that replica could go back and forth for ever.
+    pub fn dismiss(&mut self, neighbour: Option<u8>, connections: &mut Connections) {
+        if let Some(neighbour) = neighbour {
+            self.readers.keys().for_each(|it| connections.send(*it, Reply::Redirect(neighbour)));
+        }
         self.arrivals.keys().chain(self.readers.keys()).for_each(|it| connections.close(*it));
         self.arrivals.clear();
         self.readers.clear();
     }
 
-    /// Shares them out among `helpers`, if there are any.
-    pub fn suggest(&self, helpers: &[u8], connections: &mut Connections) {
-        for (connection, helper) in self.readers.keys().zip(helpers.iter().cycle()) {
+    /// Shares so many more of them out among `helpers`, if there are any.
+    pub fn suggest(&mut self, helpers: &[u8], count: usize, connections: &mut Connections) {
+        if helpers.is_empty() {
+            self.readers.values_mut().for_each(|reader| reader.is_sent_away = false);
+        }
+        let staying = self.readers.iter_mut().filter(|(_, reader)| !reader.is_sent_away);
+        for ((connection, reader), helper) in staying.zip(helpers.iter().cycle()).take(count) {
+            reader.is_sent_away = true;
             connections.send(*connection, Reply::Prefer(*helper));
         }
     }
@@ -222,6 +233,7 @@ impl Readers {
                 rests_until: Duration::ZERO,
                 head,
                 has_waited: false,
+                is_sent_away: !helpers.is_empty(),
             };
             self.readers.insert(connection, reader);
             self.due.insert(connection);

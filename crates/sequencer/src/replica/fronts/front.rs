@@ -7,6 +7,7 @@ use stream::wire::{Refusal, Reply, Request};
 use stream::{MemberId, Policy, Timestamp};
 
 use super::backlog::{Backlog, Parcel};
+use super::spares::Spares;
 use super::trunk::{
     BUNDLE_WEIGHT, Bundle, DEAD_AFTER, HEARTBEAT, Item, Trunk, TrunkAction, TrunkEvent,
 };
@@ -79,6 +80,9 @@ impl Line {
 #[derive(Default)]
 pub struct Front {
     line: Option<Line>,
+    spares: Spares,
+    /// For the next line.
+    window: Window,
     callers: BTreeMap<ConnectionId, (MemberId, Stage)>,
     /// Some caller may be waiting.
     has_waiting: bool,
@@ -206,6 +210,9 @@ impl Front {
         event: TrunkEvent,
         connections: &mut Connections,
     ) {
+        if let TrunkEvent::Closed = event {
+            self.spares.forget(trunk, &mut connections.outputs);
+        }
         let Some(line) = self.line.as_mut().filter(|it| it.trunk == trunk) else { return };
         line.heard_at = now;
         match event {
@@ -227,7 +234,8 @@ impl Front {
     }
 
     fn hang_up(&mut self, now: Duration, connections: &mut Connections) {
-        let Some(Line { trunk, .. }) = self.line.take() else { return };
+        let Some(Line { trunk, window, .. }) = self.line.take() else { return };
+        self.window = window.emptied();
         connections.outputs.push(Output::Trunk(trunk, TrunkAction::Close));
         self.dial_at = now + REDIAL_AFTER;
         self.callers.retain(|_, (_, stage)| *stage != Stage::Reporting);
@@ -265,6 +273,8 @@ impl Front {
         if let Some(leader) = consensus.fresh_leader().filter(|_| is_fit) {
             self.follow(now, leader, consensus, connections);
         }
+        let in_use = self.line.as_ref().map(|line| line.trunk.leader);
+        self.spares.tend(now, in_use, consensus, &mut connections.outputs);
         let is_holding = is_fit && self.was_answered_within(now, HOLDS_FOR);
         if is_holding {
             for (connection, member, outbox) in pending.take_participants(connections) {
@@ -294,15 +304,12 @@ impl Front {
         connections: &mut Connections,
     ) {
         if self.line.is_none() && now >= self.dial_at {
-            let trunk =
-                Trunk { front: consensus.seat().replica, leader, number: consensus.fresh() };
-            connections.outputs.push(Output::Trunk(trunk, TrunkAction::Dial));
             self.line = Some(Line {
-                trunk,
+                trunk: self.spares.take(leader, consensus, &mut connections.outputs),
                 term: consensus.term(),
                 heard_at: now,
                 sent_at: now,
-                window: Window::default(),
+                window: std::mem::take(&mut self.window),
                 bundles: Vec::new(),
                 backlog: Backlog::default(),
             });

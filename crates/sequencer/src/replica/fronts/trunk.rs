@@ -20,6 +20,7 @@ pub(super) const BUNDLE_WEIGHT: u64 = 64 << 10;
 pub struct Trunk {
     /// The leader's shell takes this from the caller's certificate.
     pub front: u8,
+    /// Or the replica that it is a [spare](super::spares) for.
     pub leader: u8,
     /// The front draws it, and its shell says it first.
     pub number: u64,
@@ -33,7 +34,7 @@ pub enum TrunkAction {
 }
 
 pub enum TrunkEvent {
-    /// Only the leader is told.
+    /// Only the end that was dialled is told.
     Opened,
     Bundle(Bundle),
     /// Bytes go on arriving, whether or not they complete a bundle. Ten times a second is enough.

@@ -21,8 +21,10 @@ pub fn is_tunnel(connection: ConnectionId) -> bool {
     (FIRST_TUNNEL..2 * FIRST_TUNNEL).contains(&connection.0)
 }
 
+#[derive(Default)]
 struct End {
-    term: u64,
+    /// That in which it has been used. Until then it is a [spare](super::spares).
+    term: Option<u64>,
     heard_at: Duration,
     sent_at: Duration,
     /// By the front's name for each.
@@ -31,6 +33,12 @@ struct End {
     acknowledged: u64,
     /// For the next bundle.
     items: Vec<(ConnectionId, Item)>,
+}
+
+impl End {
+    fn is_outdated(&self, leading: Option<u64>) -> bool {
+        self.term.is_some() && self.term != leading
+    }
 }
 
 #[derive(Default)]
@@ -43,7 +51,7 @@ pub struct Tunnels {
 }
 
 impl Tunnels {
-    /// Returns what the members have sent. `term` is that in which this replica leads, if it may have the trunk.
+    /// Returns what the members have sent. `term` is that in which this replica leads.
     pub(super) fn hear(
         &mut self,
         now: Duration,
@@ -52,26 +60,18 @@ impl Tunnels {
         event: TrunkEvent,
         connections: &mut Connections,
     ) -> Vec<(ConnectionId, Item)> {
-        match (event, term, self.ends.get_mut(&trunk).filter(|it| Some(it.term) == term)) {
-            (TrunkEvent::Opened, Some(term), _) => {
+        match (event, self.ends.get_mut(&trunk).filter(|it| !it.is_outdated(term))) {
+            (TrunkEvent::Opened, _) => {
                 self.close_where(|it, _| it.front == trunk.front, connections);
-                let (tunnels, items) = Default::default();
-                let end = End {
-                    term,
-                    heard_at: now,
-                    sent_at: Duration::ZERO,
-                    tunnels,
-                    taken: 0,
-                    acknowledged: 0,
-                    items,
-                };
-                self.ends.insert(trunk, end);
+                self.ends.insert(trunk, End { heard_at: now, ..End::default() });
             }
-            (TrunkEvent::Bundle(Bundle { through, items }), _, Some(end)) => {
-                (end.heard_at, end.taken) = (now, end.taken.max(through));
+            (TrunkEvent::Bundle(Bundle { through, items }), Some(end))
+                if term.is_some() || items.is_empty() =>
+            {
+                (end.term, end.heard_at, end.taken) = (term, now, end.taken.max(through));
                 return items;
             }
-            (TrunkEvent::Receiving, _, Some(end)) => end.heard_at = now,
+            (TrunkEvent::Receiving, Some(end)) => end.heard_at = now,
             _ => self.close(trunk, connections),
         }
         Vec::new()
@@ -97,7 +97,7 @@ impl Tunnels {
         connections: &mut Connections,
     ) {
         let is_stale = |trunk: &Trunk, end: &End| {
-            Some(end.term) != term
+            end.is_outdated(term)
                 || Some(trunk.front) == retired
                 || now >= end.heard_at + DEAD_AFTER
         };
@@ -106,7 +106,7 @@ impl Tunnels {
 
     /// Their members are sent no last word, since each front keeps its own for the next leader.
     pub fn close_all(&mut self, connections: &mut Connections) {
-        self.close_where(|_, _| true, connections);
+        self.close_where(|_, end| end.term.is_some(), connections);
     }
 
     fn close_where(
@@ -120,7 +120,7 @@ impl Tunnels {
             .for_each(|it| self.close(it, connections));
     }
 
-    fn close(&mut self, trunk: Trunk, connections: &mut Connections) {
+    pub(super) fn close(&mut self, trunk: Trunk, connections: &mut Connections) {
         for tunnel in self.ends.remove(&trunk).into_iter().flat_map(|end| end.tunnels.into_values())
         {
             self.far_ends.remove(&tunnel);
@@ -149,7 +149,7 @@ impl Tunnels {
                 end.items.push((far, item));
             }
         }
-        for (trunk, end) in &mut self.ends {
+        for (trunk, end) in self.ends.iter_mut().filter(|(_, end)| end.term.is_some()) {
             let is_due =
                 now >= end.sent_at + HEARTBEAT || end.taken >= end.acknowledged + BUNDLE_WEIGHT;
             if now < end.heard_at + UNHEARD_AFTER && (!end.items.is_empty() || is_moving && is_due)

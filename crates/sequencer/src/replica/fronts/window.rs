@@ -32,6 +32,11 @@ impl Window {
         }
     }
 
+    /// For the next trunk, which has a backlog to carry, and so begins with a window as wide as this one.
+    pub fn emptied(self) -> Self {
+        Self { sent: self.taken.1, acknowledgements: VecDeque::new(), ..self }
+    }
+
     pub fn has_room(&self) -> bool {
         self.sent - self.taken.1 < LEAST + (self.taken.1 - self.taken.0)
     }
