@@ -43,14 +43,12 @@ impl Consensus {
             let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(peer)) else { continue };
             let (acknowledged, straggler) =
                 (progress.matched, &mut self.stragglers[usize::from(peer)]);
+            let is_near = acknowledged + NEARLY_CAUGHT_UP >= committed;
             let judged = |appends| Some(Straggler { appends, at: now, acknowledged, committed });
             *straggler = match *straggler {
-                _ if !is_committing
-                    || (progress.next_idx > last
-                        && acknowledged + NEARLY_CAUGHT_UP >= committed) =>
-                {
-                    None
-                }
+                _ if !is_committing || (is_near && progress.next_idx > last) => None,
+                // It was only late with its first answer to this leader.
+                Some(it) if is_near && it.acknowledged == 0 => None,
                 None if acknowledged + 2 * NEARLY_CAUGHT_UP < committed => judged(FEWEST_APPENDS),
                 Some(it) if now >= it.at + JUDGE_EVERY => {
                     judged(it.next_window(acknowledged, committed))
