@@ -5,7 +5,7 @@
 //! is never served past one that is missing, since each excerpt says which envelope came before it.
 //! What is kept is bounded by refusing further envelopes, and never by dropping any.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 
 use bytes::Bytes;
@@ -95,11 +95,24 @@ impl Excerpt {
 /// How far each member has said that its own disk reaches.
 pub type Synced = BTreeMap<MemberId, Timestamp>;
 
+struct Held {
+    excerpt: Excerpt,
+    /// How many still need it.
+    recipients: usize,
+    /// Until shares of this weight have been released, over half of it is needed. An excerpt may have hundreds of recipients,
+    /// so it must not be decoded for each.
+    slack: usize,
+}
+
+/// The share of a recipient for whose release an excerpt must be decoded.
+const WHOLE: usize = usize::MAX;
+
 #[derive(Default)]
 pub struct HintedHandoff {
-    /// By offset, each with the number of its recipients that still need it.
-    excerpts: BTreeMap<Timestamp, (Excerpt, usize)>,
-    needed: BTreeSet<(MemberId, Timestamp)>,
+    /// By offset.
+    excerpts: BTreeMap<Timestamp, Held>,
+    /// Each with that member's share, which is at least the weight that the excerpt would lose without it.
+    needed: BTreeMap<(MemberId, Timestamp), usize>,
     weight: usize,
     weight_by_sender: BTreeMap<MemberId, usize>,
     /// By recipient and sender, until that recipient needs them no more.
@@ -115,14 +128,20 @@ impl HintedHandoff {
             return;
         }
         self.count(&contents);
-        for recipient in contents.previous.keys() {
-            for (sender, weight) in contents.urgent_for(*recipient) {
-                *self.urgent_weight.entry((*recipient, sender)).or_default() += weight;
+        let mut shares = BTreeMap::from_iter(contents.previous.keys().map(|it| (*it, 0)));
+        for Envelopes { sender, is_urgent, common, parts, .. } in &contents.submissions {
+            for (recipient, part) in parts {
+                let Some(share) = shares.get_mut(recipient) else { continue };
+                let weight = stream::weight(common.len() + part.len(), 1);
+                *share = if *is_urgent { WHOLE } else { weight.saturating_add(*share) };
+                if *is_urgent {
+                    *self.urgent_weight.entry((*recipient, *sender)).or_default() += weight;
+                }
             }
         }
-        self.needed.extend(contents.previous.keys().map(|member| (*member, offset)));
-        let recipients = contents.previous.len();
-        self.excerpts.insert(offset, (excerpt, recipients));
+        let (recipients, slack) = (shares.len(), contents.weight() / 2);
+        self.needed.extend(shares.into_iter().map(|(member, share)| ((member, offset), share)));
+        self.excerpts.insert(offset, Held { excerpt, recipients, slack });
     }
 
     fn count(&mut self, contents: &Contents) {
@@ -155,7 +174,7 @@ impl HintedHandoff {
     pub fn has_at_least(&self, bytes: usize, members: impl Iterator<Item = MemberId>) -> bool {
         let needed =
             members.flat_map(|it| self.needed.range((it, Timestamp::ZERO)..=(it, Timestamp::MAX)));
-        let sizes = needed.map(|(_, offset)| self.excerpts[offset].0.data.len());
+        let sizes = needed.map(|((_, offset), _)| self.excerpts[offset].excerpt.data.len());
         self.weight >= bytes && sizes.sum::<usize>() >= bytes
     }
 
@@ -193,7 +212,8 @@ impl HintedHandoff {
         if last <= self.synced.get(&member).copied() || overlaps {
             return false;
         }
-        let (old, recipients) = self.excerpts.remove(&offset).unzip();
+        let (old, recipients) =
+            self.excerpts.remove(&offset).map(|it| (it.excerpt, it.recipients)).unzip();
         let mut contents = old.as_ref().map(Excerpt::contents).unwrap_or_default();
         contents.previous.insert(member, previous);
         for Delivery { timestamp, sender, common, part, .. } in &batch.deliveries {
@@ -210,8 +230,9 @@ impl HintedHandoff {
             contents.submissions.push(envelopes);
         }
         let excerpt = Excerpt::new(batch.through, &contents);
-        self.excerpts.insert(offset, (excerpt, recipients.unwrap_or(0) + 1));
-        self.needed.insert((member, offset))
+        let recipients = recipients.unwrap_or(0) + 1;
+        self.excerpts.insert(offset, Held { excerpt, recipients, slack: 0 });
+        self.needed.insert((member, offset), WHOLE).is_none()
     }
 
     pub fn synced(&self) -> &Synced {
@@ -224,25 +245,32 @@ impl HintedHandoff {
         let synced = self.synced.entry(member).or_default();
         *synced = through.max(*synced);
         let released = (member, Timestamp::ZERO)..=(member, *synced);
-        for (_, offset) in Vec::from_iter(self.needed.extract_if(released, |_| true)) {
-            let (excerpt, recipients) = self.excerpts.remove(&offset).expect("it is needed");
+        for ((_, offset), share) in Vec::from_iter(self.needed.extract_if(released, |_, _| true)) {
+            let held = self.excerpts.get_mut(&offset).expect("it is needed");
+            held.recipients -= 1;
+            if held.recipients > 0 && share < held.slack {
+                held.slack -= share;
+                continue;
+            }
+            let (excerpt, recipients) = (held.excerpt.clone(), held.recipients);
             let contents = excerpt.contents();
             for (sender, weight) in contents.urgent_for(member) {
                 *self.urgent_weight.entry((member, sender)).or_default() -= weight;
             }
-            let rest = contents.narrowed_to(|it| self.needed.contains(&(it, offset)));
-            if recipients > 1 && 2 * rest.weight() > contents.weight() {
-                self.excerpts.insert(offset, (excerpt, recipients - 1));
+            let rest = contents.narrowed_to(|it| self.needed.contains_key(&(it, offset)));
+            held.slack = rest.weight().saturating_sub(contents.weight() / 2);
+            if recipients > 0 && held.slack > 0 {
                 continue;
             }
+            self.excerpts.remove(&offset);
             for envelopes in &contents.submissions {
                 self.weight -= envelopes.weight();
                 *self.weight_by_sender.entry(envelopes.sender).or_default() -= envelopes.weight();
             }
-            if recipients > 1 {
+            if recipients > 0 {
                 self.count(&rest);
-                self.excerpts
-                    .insert(offset, (Excerpt::new(excerpt.position, &rest), recipients - 1));
+                let (excerpt, slack) = (Excerpt::new(excerpt.position, &rest), rest.weight() / 2);
+                self.excerpts.insert(offset, Held { excerpt, recipients, slack });
             }
         }
     }
@@ -260,12 +288,12 @@ impl HintedHandoff {
     }
 
     pub fn through(&self, time: Timestamp) -> Vec<Excerpt> {
-        self.excerpts.range(..=time).map(|(_, (excerpt, _))| excerpt.clone()).collect()
+        self.excerpts.range(..=time).map(|(_, held)| held.excerpt.clone()).collect()
     }
 
     fn next_for(&self, member: MemberId, from: Timestamp) -> Option<&Excerpt> {
         let later = (Excluded((member, from)), Included((member, Timestamp::MAX)));
-        self.needed.range(later).next().map(|(_, offset)| &self.excerpts[offset].0)
+        self.needed.range(later).next().map(|((_, offset), _)| &self.excerpts[offset].excerpt)
     }
 
     /// The next of `reader`'s envelopes later than `from`, if those are here.

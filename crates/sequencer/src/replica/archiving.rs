@@ -38,6 +38,10 @@ const FOLLOWERS_PATIENCE: Duration = Duration::from_secs(3);
 /// the disk has to hold anyway may take up this many times as much.
 const YOUNG_SPARE_FACTOR: usize = 8;
 
+/// Members say within this time that their disks have a segment, and the leader passes that on. To let go of it sooner would
+/// copy every envelope out of it, even if their backups cover them.
+const SYNCS_ARE_HEARD_IN: Duration = Duration::from_secs(3);
+
 /// A segment is overdue once it is this many times [`Retention::archive_ms`] old, by default a quarter
 /// of an hour, and never before it is [`LEAST_OVERDUE_AGE`] old.
 const OVERDUE_FACTOR: u32 = 15;
@@ -413,10 +417,13 @@ impl Archiving {
         }
 
         let mut moved = None;
-        while self.may_forget_oldest(duties, history) {
+        // Copying takes milliseconds, so it is done for one segment in a turn.
+        let mut has_copied = false;
+        while !has_copied && self.may_forget_oldest(duties, history) {
             self.archived_weight -= history.closed[0].weight();
-            if self.retention.spare_bytes > 0 {
+            if self.retention.spare_bytes > 0 && history.spare.needs_any_of(&history.closed[0]) {
                 history.spare.keep_from(&history.closed[0]);
+                has_copied = true;
             }
             // Released members leave half of the room to the others.
             if history.spare.has_at_least(self.retention.spare_bytes / 2, history.policy.released())
@@ -467,10 +474,15 @@ impl Archiving {
             let is_young = through.plus(ONCE_WINDOW) >= history.offset();
             let has_room =
                 excess <= if is_young { room.saturating_mul(YOUNG_SPARE_FACTOR) } else { room };
+            let is_done = || {
+                through <= self.covered_through
+                    && (through.plus(SYNCS_ARE_HEARD_IN) < history.offset()
+                        || !history.spare.needs_any_of(oldest))
+            };
             excess > 0
                 && through <= self.archived_through
                 && self.problem().is_none()
-                && (through <= self.covered_through || !has_room || duties.must_free_disk)
+                && (!has_room || duties.must_free_disk || is_done())
                 && (spare_bytes == 0
                     || !history.spare.needs_any_of(oldest)
                     || history.has_whole(oldest))

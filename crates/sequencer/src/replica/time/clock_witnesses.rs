@@ -42,9 +42,14 @@ pub struct ClockWitnesses(BTreeMap<(MemberId, Fingerprint), Reading>);
 impl ClockWitnesses {
     /// The mediator is no witness, since it often has its time from the same source as the replicas.
     pub fn hear(&mut self, now: Duration, node: (MemberId, Fingerprint), wall: Timestamp) {
-        self.0.retain(|_, reading| now < reading.at + READING_LASTS);
+        let is_fresh = |reading: &Reading| now < reading.at + READING_LASTS;
         if node.0 != MemberId::MEDIATOR {
-            let since = self.0.get(&node).map_or(now, |earlier| earlier.since);
+            let since = self.0.get(&node).filter(|it| is_fresh(it)).map(|earlier| earlier.since);
+            // Only a newcomer can make it grow.
+            if since.is_none() {
+                self.0.retain(|_, reading| is_fresh(reading));
+            }
+            let since = since.unwrap_or(now);
             self.0.insert(node, Reading { wall, at: now, since });
         }
     }
