@@ -29,10 +29,6 @@ use crate::replica::{HEARTBEAT, TICK};
 /// For a reader that has said that it is quiet. It leaves a quarter of a second of the reader's
 /// patience, and as much of the leader's, since each batch also prompts the member's report.
 const QUIET_HEARTBEAT: Duration = Duration::from_millis(145);
-/// A batch of this many deliveries is worth waking its reader for, and so the next will be.
-const WORTH_A_WAKE_UP: usize = 32;
-/// A reader that is further behind is catching up, and is never made to wait.
-const NEAR_THE_HEAD: Duration = Duration::from_millis(200);
 
 struct Arrival {
     /// Of [`crate::replica::delivery::read_index::ReadIndex`].
@@ -290,14 +286,7 @@ impl Readers {
         }
     }
 
-    /// A reader that is sent little rests for `gap`, so that its next batch holds more.
-    pub fn serve(
-        &mut self,
-        now: Duration,
-        gap: Duration,
-        history: &History,
-        connections: &mut Connections,
-    ) {
+    pub fn serve(&mut self, now: Duration, history: &History, connections: &mut Connections) {
         let rested = self.resting.extract_if(..=(now, ConnectionId(u64::MAX)), |_| true);
         self.due.extend(rested.map(|(_, connection)| connection));
         let epochs = LazyCell::new(|| branches::describe(history.epochs(), &history.head));
@@ -311,8 +300,6 @@ impl Readers {
             if reader.only_from.is_none() && reader.told_epoch.replace(epoch) != Some(epoch) {
                 connections.send(connection, Reply::Epochs(EpochHistory::clone(&epochs)));
             }
-            let (is_near, mut deliveries) =
-                (history.offset().since(reader.from) < NEAR_THE_HEAD, 0);
             while connections.has_room(connection) && !reader.is_fetching {
                 let (member, policy) = (reader.only_from.unwrap_or(reader.member), &history.policy);
                 if !reader.has_waited
@@ -335,7 +322,6 @@ impl Readers {
                     reader.may_begin_later &= batch.through.offset <= reader.from;
                     let after = std::mem::replace(&mut reader.position, batch.through);
                     (reader.from, reader.sent_at) = (reader.from.max(batch.through.offset), now);
-                    deliveries += batch.deliveries.len();
                     if batch.is_governed()
                         && let Some(attestation) = history.attestation_at(batch.through.offset)
                     {
@@ -365,9 +351,6 @@ impl Readers {
                 } else {
                     break;
                 }
-            }
-            if is_near && (1..WORTH_A_WAKE_UP).contains(&deliveries) {
-                reader.rests_until = reader.rests_until.max(now + gap);
             }
         }
     }

@@ -1,6 +1,6 @@
-//! How long submissions gather before an entry is made of them, and entries before a reader gets them.
+//! How long submissions gather before an entry is made of them.
 //!
-//! Waking a reader costs it more than the trade that it is woken for. So the busier the log, the
+//! Each entry wakes its readers, which costs them more than the trade that they are woken for. So the busier the log, the
 //! longer the gaps, and the less each trade costs just when there is least to spare. A quiet log
 //! makes nothing wait.
 
@@ -11,12 +11,9 @@ const BUSY_BYTES_PER_S: f64 = 16e6;
 const MAX_STRETCH: f64 = 10.0;
 /// The gap between the entries of a heavy log. In a lighter one it shrinks with the square of the flow.
 const BEAT: Duration = Duration::from_millis(5);
-/// A reader's rest when the log is just heavy, which grows with the cube of the flow. A trade waits out two.
-/// At the longest, a reader gets every second entry.
-const BATCH_GAP: Duration = Duration::from_micros(800);
 /// The flow of an overloaded ledger swings widely.
 const NEAR_THE_HIGHEST: f64 = 0.5;
-/// About 11,000 trades a second. Below it no reader rests. The log is heavy from then until it is no longer busy.
+/// About 11,000 trades a second. The log is heavy from then until it is no longer busy.
 const HEAVY_BYTES_PER_S: f64 = 24e6;
 /// A shorter delay is one slow sync, and no sign that processors are short.
 const SHORT_DELAY: Duration = Duration::from_millis(10);
@@ -79,16 +76,6 @@ impl Batching {
     pub fn is_entry_due(&self, now: Duration) -> bool {
         now >= self.last_entry_at + self.entry_gap()
     }
-
-    /// For a reader that has little to read.
-    pub fn batch_gap(&self) -> Duration {
-        BATCH_GAP.mul_f64(stretch(self.bytes_per_s))
-    }
-}
-
-fn stretch(bytes_per_s: f64) -> f64 {
-    let load = bytes_per_s / HEAVY_BYTES_PER_S;
-    if load < 1.0 { 0.0 } else { (load * load * load).min(MAX_STRETCH) }
 }
 
 /// A moving average of the flow, after `bytes` more in `elapsed`.
@@ -111,15 +98,15 @@ mod tests {
     }
 
     #[test]
-    fn the_gap_follows_the_flow_up_to_a_bound_and_back_to_nothing() {
+    fn the_queues_that_are_expected_follow_the_flow_up_to_a_bound_and_outlast_a_dip() {
         let (mut batching, mut now) = (Batching::default(), Duration::ZERO);
-        let gaps_and_factors = [10_000, 23_000, 44_000, 1_000_000, 100].map(|bytes_per_ms| {
+        let factors = [10_000, 23_000, 44_000, 1_000_000, 100].map(|bytes_per_ms| {
             for _ in 0..3_000 {
                 now += Duration::from_millis(1);
                 batching.note_entry(now, bytes_per_ms);
             }
-            (batching.batch_gap().as_millis(), batching.queueing_factor() as u32)
+            batching.queueing_factor() as u32
         });
-        assert_eq!(gaps_and_factors, [(0, 1), (0, 2), (4, 7), (8, 10), (0, 10)]);
+        assert_eq!(factors, [1, 2, 7, 10, 10]);
     }
 }
