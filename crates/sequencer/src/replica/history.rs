@@ -56,7 +56,7 @@ pub struct History {
 impl History {
     pub fn new(base: Base) -> Self {
         let mut tags = DedupKeys::default();
-        tags.extend(base.tags);
+        tags.extend(base.tags.iter().copied());
         let mut resends = Resends::default();
         base.outboxes.into_iter().for_each(|reached| resends.insert(reached));
         let mut policy = Policy::default();
