@@ -14,6 +14,8 @@ use crate::{
 
 /// A reader that only moves to another replica has a new head sooner, and goes on being ready.
 const MOVE_WITHIN: Duration = Duration::from_millis(200);
+/// A replica whose head is further behind a reader's position is still catching up, and is not worth moving to.
+const NEARLY_LEVEL: Duration = Duration::from_millis(100);
 /// A reader that has needed the log's time is not quiet for this long, so that it seldom has to say.
 const QUIET_AFTER: Duration = Duration::from_secs(1);
 
@@ -124,9 +126,13 @@ impl Subscription {
     }
 
     /// The first reply to a scout, whose connection should then be closed. A replica gives a head
-    /// only once it has caught up with a quorum, and a busy leader first says that it is busy.
+    /// only once it has caught up with where the log was when the scout came, and a busy leader first says that it is busy.
     pub fn scouted(&mut self, now: Duration, reply: &Reply) {
-        if let (Reply::Abandoned(_) | Reply::Head(_), Some(_)) = (reply, self.head) {
+        let is_well = match reply {
+            Reply::Head(head) => self.position.offset.since(*head) <= NEARLY_LEVEL,
+            _ => matches!(reply, Reply::Abandoned(_)),
+        };
+        if is_well && self.head.is_some() {
             self.route.follow_scout(now);
         }
     }

@@ -62,7 +62,7 @@ fn a_hand_over_holds_the_members_of_other_replicas_up_for_four_round_trips() {
 fn bursts_of_lost_time_move_nothing() {
     for between_sites_ms in [0, ONE_WAY_MS] {
         let mut world = World::new(REPLICAS, Default::default(), 0);
-        (world.between_sites_ms, world.keeps_order) = (between_sites_ms, true);
+        (world.between_sites_ms, world.max_delay_ms) = (between_sites_ms, 0);
         world.all_ready();
         world.run_ms(4000);
         let leader = world.leader();
@@ -117,5 +117,21 @@ fn the_members_of_a_follower_that_stutters_under_a_heavy_log_go_on_in_their_own_
         }));
         assert_eq!((world.source_of(victim), world.leader()), (Some(victim ^ 1), leader));
         assert!(waits[40..].iter().all(|it| *it <= usual + 3 * ONE_WAY_MS), "{usual}, {waits:?}");
+    }
+}
+
+#[test]
+fn members_go_back_to_a_replica_only_once_it_has_caught_up() {
+    for away_ms in [3000, 4000] {
+        let (mut world, leader) = three_sites();
+        let victim = (leader + 3) % REPLICAS;
+        world.machines[victim].is_frozen = true;
+        carry(&mut world, away_ms, 1_000);
+        world.machines[victim].is_frozen = false;
+        // Half as much again as the log.
+        world.machines[victim].bulk_bytes_per_ms = Some(9_500);
+        let longest = carry(&mut world, 14_000, 1_000)[victim];
+        assert_eq!(world.source_of(victim), Some(victim));
+        assert!(longest < 250, "{longest} ms after {away_ms}");
     }
 }
