@@ -72,7 +72,9 @@ Its loop gained nothing, and goes from 48% to 63% with the members. 40,000 a sec
 
 Followers pay for it. On a busy machine at 4,000 a second each took 0.35 to 0.43 of a core, where it had taken 0.24 to 0.28, so the six together took more than before.
 
-## Open: an election under load, with 1,000 members
+## An election under load, with 1,000 members
+
+This has [since been explained](moving-the-lead.md#a-wrong-guess), and neither suspect below was the main cause.
 
 In the three bad runs of the last two rows the lead moved in mid-run, for a reason that was not recorded. Without fronts every trade was final by the end. With them 13% and 17% were not, 1.5 s after the last was due.
 We take that for a backlog, and have not proved it. We found no loss elsewhere:

@@ -860,7 +860,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4540: the default quota let a member fill others' disks](4540-the-default-quota-lets-a-member-fill-others-disks.md)
 - [8400: funded deliveries expired behind the window of turns](8400-funded-deliveries-expired-behind-the-window-of-turns.md)
 
-## Elections, time and links (48)
+## Elections, time and links (49)
 
 - [104: time stayed behind after an outage](104-time-stayed-behind-after-an-outage.md)
 - [113: a short stop destroyed a replica's longer history](113-a-restart-loses-the-longer-history.md)
@@ -910,6 +910,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [5084: a name's second address is never tried](5084-a-names-second-address-is-never-tried.md)
 - [7700: a leader that often freezes keeps the lead](7700-a-leader-that-often-freezes-keeps-the-lead.md)
 - [7701: a follower that catches up holds up commits](7701-a-follower-that-catches-up-holds-up-commits.md)
+- [8601: releasing kept envelopes was quadratic in the members](8601-releasing-kept-envelopes-was-quadratic.md)
 
 ## Calls, reads and the operator's tools (85)
 
