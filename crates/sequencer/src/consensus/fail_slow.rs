@@ -430,7 +430,7 @@ impl FailSlowDetector {
 
     /// The worse of what its two ends say of a link. A replica that starts while it limps knows no
     /// better, but the other end does.
-    fn lateness(&self, now: Duration, a: u8, b: u8) -> Duration {
+    pub fn lateness(&self, now: Duration, a: u8, b: u8) -> Duration {
         let reports = self.reports(now).chain([(self.seat.replica, &self.last_round)]);
         let said = reports.filter_map(|(end, report)| {
             let other_end = [(a, b), (b, a)].into_iter().find(|(it, _)| *it == end)?.1;

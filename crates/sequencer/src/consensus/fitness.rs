@@ -40,6 +40,8 @@ pub struct Fitness {
     pub was_stranded: bool,
     /// The replica in its own site that could [pass entries on](super::relay) to it.
     pub neighbour: Option<u8>,
+    /// The index after which it has every entry, and so could be a [source](super::referrals).
+    pub holds_after: u64,
 }
 
 impl Consensus {
@@ -75,6 +77,7 @@ impl Consensus {
             received,
             was_stranded: self.stranded.has_stepped_down(),
             neighbour: self.neighbour(now),
+            holds_after: self.node.store().base.index,
         }
     }
 

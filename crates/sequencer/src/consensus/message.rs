@@ -10,6 +10,7 @@ use stream::Timestamp;
 use super::entries::{from_raft, to_raft};
 use super::fail_slow::Probe;
 use super::lease::{Grant, LeaseRequest};
+use super::referrals::Referral;
 use crate::consensus::rollback::contact::{Digest, Stretch};
 use crate::consensus::rollback::doubt::Assurance;
 use crate::consensus::rollback::marks::Marks;
@@ -197,6 +198,8 @@ pub(super) enum Body {
     Consultation(Box<Consultation>),
     /// From the leader: the lapse with this nonce is over.
     Readmitted(u64),
+    /// An append for another follower, which the receiver should fill from its own log.
+    Referred(Box<Referral>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -71,6 +71,9 @@ impl Consensus {
         if self.leading().is_none() || !outputs.iter_mut().any(|it| append_in(it).is_some()) {
             return;
         }
+        if is_log_heavy {
+            outputs.iter_mut().for_each(|output| _ = self.refer(now, output));
+        }
         let named = self.detector.fitness(now.monotonic);
         let mut hops = Vec::from_iter(named.filter_map(|(peer, it)| Some((peer, it.neighbour?))));
         hops.retain(|hop| self.is_sound(now.monotonic, *hop));

@@ -19,6 +19,8 @@ pub struct Straggler {
     at: Duration,
     acknowledged: u64,
     committed: u64,
+    /// To which its appends are [referred](super::referrals).
+    pub source: Option<u8>,
 }
 
 pub type Stragglers = [Option<Straggler>; MAX_REPLICAS];
@@ -37,25 +39,34 @@ impl Straggler {
 
 impl Consensus {
     pub(super) fn size_windows(&mut self, now: Duration) {
-        let is_committing = self.leading().is_some() && !self.is_filling_a_majority();
-        let (committed, last) = (self.node.raft.raft_log.committed, self.last_index());
         for peer in self.seat.others() {
-            let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(peer)) else { continue };
-            let (acknowledged, straggler) =
-                (progress.matched, &mut self.stragglers[usize::from(peer)]);
-            let is_near = acknowledged + NEARLY_CAUGHT_UP >= committed;
-            let judged = |appends| Some(Straggler { appends, at: now, acknowledged, committed });
-            *straggler = match *straggler {
-                _ if !is_committing || (is_near && progress.next_idx > last) => None,
-                // It was only late with its first answer to this leader.
-                Some(it) if is_near && it.acknowledged == 0 => None,
-                None if acknowledged + 2 * NEARLY_CAUGHT_UP < committed => judged(FEWEST_APPENDS),
-                Some(it) if now >= it.at + JUDGE_EVERY => {
-                    judged(it.next_window(acknowledged, committed))
-                }
-                unchanged => unchanged,
-            };
-            progress.ins.set_cap(straggler.map_or(MAX_APPENDS_IN_FLIGHT, |it| it.appends));
+            let straggler = self.judge_straggler(now, peer);
+            self.stragglers[usize::from(peer)] = straggler;
+            if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(peer)) {
+                progress.ins.set_cap(straggler.map_or(MAX_APPENDS_IN_FLIGHT, |it| it.appends));
+            }
+        }
+    }
+
+    fn judge_straggler(&self, now: Duration, peer: u8) -> Option<Straggler> {
+        let is_committing = self.leading().is_some() && !self.is_filling_a_majority();
+        let progress = self.node.raft.prs().get(raft_id(peer)).filter(|_| is_committing)?;
+        let (acknowledged, committed) = (progress.matched, self.node.raft.raft_log.committed);
+        let is_near = acknowledged + NEARLY_CAUGHT_UP >= committed;
+        let is_far_behind = acknowledged + 2 * NEARLY_CAUGHT_UP < committed;
+        let judged =
+            |appends, source| Straggler { appends, at: now, acknowledged, committed, source };
+        match self.stragglers[usize::from(peer)] {
+            _ if is_near && progress.next_idx > self.last_index() => None,
+            // It was only late with its first answer to this leader.
+            Some(it) if is_near && it.acknowledged == 0 => None,
+            None => is_far_behind.then(|| judged(FEWEST_APPENDS, None)),
+            Some(it) if now >= it.at + JUDGE_EVERY => {
+                let may_refer = is_far_behind && acknowledged > it.acknowledged;
+                let source = may_refer.then(|| self.source_for(now, peer)).flatten();
+                Some(judged(it.next_window(acknowledged, committed), source))
+            }
+            unchanged => unchanged,
         }
     }
 }

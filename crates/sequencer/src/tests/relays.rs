@@ -98,3 +98,38 @@ fn a_site_that_comes_back_catches_up_without_holding_up_commits() {
     assert!(longest < Duration::from_millis(100));
     assert_eq!(world.leader(), leader);
 }
+
+/// Returns the copies that the leader has sent until the site was level, and how long that took.
+fn bring_a_site_back(meddle: fn(&mut World, usize, [usize; 2])) -> (f64, Duration) {
+    let (mut world, member, leader) = heavily_loaded();
+    world.between_sites_ms = 10;
+    let away = [0, 1].map(|it| (leader / 2 * 2 + 2) % 6 + it);
+    away.iter().for_each(|it| world.machines[*it].is_cut_off = true);
+    carry(&mut world, member, leader, 5000);
+    away.iter().for_each(|it| world.machines[*it].is_cut_off = false);
+    let (mut copies, began) = (Vec::new(), world.now);
+    while away.iter().any(|it| world.health(*it).offset + 100_000 < world.health(leader).offset) {
+        copies.push(carry(&mut world, member, leader, 100)[0]);
+        if copies.len() == 10 {
+            meddle(&mut world, leader, away);
+        }
+        assert!(world.now - began < Duration::from_secs(20));
+    }
+    assert_eq!(world.leader(), leader);
+    (copies.iter().sum::<f64>() / copies.len() as f64, world.now - began)
+}
+
+#[test]
+fn a_site_that_comes_back_gets_most_of_what_it_lacks_from_other_followers() {
+    let (copies, took) = bring_a_site_back(|_, _, _| {});
+    println!("the leader sent {copies} copies for {took:?}");
+    assert!(copies < 3.0, "{copies}");
+}
+
+#[test]
+fn it_catches_up_from_the_leader_if_nothing_reaches_it_from_the_others() {
+    bring_a_site_back(|world, leader, away| {
+        let others = (0..6).filter(|it| *it != leader && !away.contains(it));
+        world.cuts.extend(others.flat_map(|from| away.map(|to| (from, to))));
+    });
+}
