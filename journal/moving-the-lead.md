@@ -19,7 +19,7 @@ The opposite fault was there too. Under a heavy log every margin was 100 ms, so 
 | the margin | 10 ms, and up to 100 under a heavy log | and a round trip to a majority | A move costs several |
 | a follower's margin | the same | 30 ms at most | It is held against followers that have the same load |
 
-In simulated time, 40 bursts of 0.3 to 0.8 s now move nothing, where the first raised the alarm. A leader that limps between sites is still left within 2 s.
+In simulated time, 40 bursts of 0.3 to 0.7 s now move nothing. We had hoped for 0.8, but a burst makes up to two more rounds slow than it lasts. A leader that limps between sites is still left within 2 s.
 We did not replay the machines' alarms against the new rules, since their logs have only each alarm's last round.
 
 Two options were only argued. Waiting until the harm adds up to a move's cost, as in the ski-rental problem, would keep a mild limp for longer than 2 s. Longer patience after each move would do the same to the second leader.

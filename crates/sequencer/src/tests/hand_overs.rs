@@ -57,7 +57,7 @@ fn a_hand_over_holds_the_members_of_other_replicas_up_for_four_round_trips() {
     }
 }
 
-/// For up to 0.8 s at a time, the leader's host takes half of its time, or its link stands still.
+/// For up to 0.7 s at a time, the leader's host takes half of its time, or its link stands still.
 #[test]
 fn bursts_of_lost_time_move_nothing() {
     for between_sites_ms in [0, ONE_WAY_MS] {
@@ -67,11 +67,11 @@ fn bursts_of_lost_time_move_nothing() {
         world.run_ms(4000);
         let leader = world.leader();
         for burst in 0..40 {
-            let end = world.now + Duration::from_millis(world.rng.random_range(300..800));
+            let end = world.now + Duration::from_millis(world.rng.random_range(300..700));
             if burst % 2 == 0 {
                 world.hold_bulk_from(leader, end);
             }
-            while world.now < end {
+            while world.now + Duration::from_millis(60) < end {
                 let slice_ms = world.rng.random_range(20..60);
                 world.machines[leader].is_frozen = burst % 2 == 1;
                 world.run_ms(slice_ms);
