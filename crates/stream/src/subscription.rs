@@ -328,6 +328,17 @@ mod tests {
     }
 
     #[test]
+    fn a_reader_stays_away_from_a_home_that_is_still_catching_up() {
+        let position = Position { offset: Timestamp(5_000_000), ..at(5) };
+        for (head, moves) in [(4_400_000, false), (4_950_000, true)] {
+            let mut subscription = subscribed(Start::After(position), 5_000_000).at_home(Some(3));
+            subscription.scout(SCOUT_EVERY).unwrap();
+            subscription.scouted(SCOUT_EVERY, &Reply::Head(Timestamp(head)));
+            assert_eq!(subscription.route().replica() == 3, moves);
+        }
+    }
+
+    #[test]
     fn a_member_stops_for_retired_keys_only_once_it_has_no_newer_pass_to_show() {
         let mut subscription = Subscription::new(Route::new(5, 0), Start::After(at(0)));
         let events = [1, 2, 3, 3].map(|pass| {

@@ -119,19 +119,3 @@ fn the_members_of_a_follower_that_stutters_under_a_heavy_log_go_on_in_their_own_
         assert!(waits[40..].iter().all(|it| *it <= usual + 3 * ONE_WAY_MS), "{usual}, {waits:?}");
     }
 }
-
-#[test]
-fn members_go_back_to_a_replica_only_once_it_has_caught_up() {
-    for away_ms in [3000, 4000] {
-        let (mut world, leader) = three_sites();
-        let victim = (leader + 3) % REPLICAS;
-        world.machines[victim].is_frozen = true;
-        carry(&mut world, away_ms, 1_000);
-        world.machines[victim].is_frozen = false;
-        // Half as much again as the log.
-        world.machines[victim].bulk_bytes_per_ms = Some(9_500);
-        let longest = carry(&mut world, 14_000, 1_000)[victim];
-        assert_eq!(world.source_of(victim), Some(victim));
-        assert!(longest < 250, "{longest} ms after {away_ms}");
-    }
-}
