@@ -114,14 +114,14 @@ impl SecretKeys {
         let (ours, theirs) = (self.public.pairing, other.pairing);
         let material = [shared.to_bytes(), ours.min(theirs), ours.max(theirs)];
         PairKeys {
-            cipher: SymmetricKey::derive("harbourline pair key", material.as_flattened()),
+            cipher: SymmetricKey::derive("harbourline pair key", material.as_flattened()).cipher(),
             tags: TagKey::derive("harbourline pair tag key", material.as_flattened()),
         }
     }
 }
 
 pub struct PairKeys {
-    pub cipher: SymmetricKey,
+    pub cipher: crate::Cipher,
     pub tags: TagKey,
 }
 

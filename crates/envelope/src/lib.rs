@@ -20,7 +20,7 @@ pub use channel::{Channels, Encapsulation, Multicast};
 pub use keychain::Keychain;
 pub use keys::{PairKeys, PublicKeys, SecretKeys, Seed};
 pub use signing::{BadSignature, Purpose, Signature, Verifier};
-pub use symmetric::SymmetricKey;
+pub use symmetric::{Cipher, SymmetricKey};
 pub use tag::{Tag, TagKey};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

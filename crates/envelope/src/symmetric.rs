@@ -18,22 +18,13 @@ impl SymmetricKey {
         Self(blake3::derive_key(purpose, material))
     }
 
-    /// `context` is authenticated but not sent: the reader must know it.
+    /// See [`Cipher::encrypt`].
     pub fn encrypt(&self, context: &[u8], plaintext: &[u8]) -> Vec<u8> {
-        let mut buffer = Vec::with_capacity(plaintext.len() + Self::OVERHEAD_BYTES);
-        buffer.extend_from_slice(plaintext);
-        self.cipher()
-            .seal_in_place_append_tag(fixed_nonce(), Aad::from(context), &mut buffer)
-            .expect("no message comes near the cipher's limit of 64 GiB");
-        buffer
+        self.cipher().encrypt(context, plaintext)
     }
 
     pub fn decrypt(&self, context: &[u8], ciphertext: &[u8]) -> Result<Vec<u8>, CryptoError> {
-        let mut buffer = ciphertext.to_vec();
-        let opened = self.cipher().open_in_place(fixed_nonce(), Aad::from(context), &mut buffer);
-        let length = opened.map_err(|_| CryptoError::NotAuthentic)?.len();
-        buffer.truncate(length);
-        Ok(buffer)
+        self.cipher().decrypt(context, ciphertext)
     }
 
     /// A hash that nobody without the key can compute, or use to test a guess. A key is used either
@@ -42,8 +33,32 @@ impl SymmetricKey {
         blake3::keyed_hash(&self.0, bytes).into()
     }
 
-    fn cipher(&self) -> LessSafeKey {
-        LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, &self.0).expect("the key has 32 bytes"))
+    pub(crate) fn cipher(&self) -> Cipher {
+        let key = UnboundKey::new(&AES_256_GCM_SIV, &self.0).expect("the key has 32 bytes");
+        Cipher(LessSafeKey::new(key))
+    }
+}
+
+/// A [`SymmetricKey`] that has been expanded, which is a quarter of the work on a short message.
+pub struct Cipher(LessSafeKey);
+
+impl Cipher {
+    /// `context` is authenticated but not sent: the reader must know it.
+    pub fn encrypt(&self, context: &[u8], plaintext: &[u8]) -> Vec<u8> {
+        let mut buffer = Vec::with_capacity(plaintext.len() + SymmetricKey::OVERHEAD_BYTES);
+        buffer.extend_from_slice(plaintext);
+        self.0
+            .seal_in_place_append_tag(fixed_nonce(), Aad::from(context), &mut buffer)
+            .expect("no message comes near the cipher's limit of 64 GiB");
+        buffer
+    }
+
+    pub fn decrypt(&self, context: &[u8], ciphertext: &[u8]) -> Result<Vec<u8>, CryptoError> {
+        let mut buffer = ciphertext.to_vec();
+        let opened = self.0.open_in_place(fixed_nonce(), Aad::from(context), &mut buffer);
+        let length = opened.map_err(|_| CryptoError::NotAuthentic)?.len();
+        buffer.truncate(length);
+        Ok(buffer)
     }
 }
 
