@@ -88,7 +88,7 @@ pub struct NameWidths {
 
 thread_local! {
     /// While a message is being [padded](NameWidths::pad): the widths, and by how much its names have fallen short.
-    static SHORTFALL: Cell<(NameWidths, usize)> = Cell::default();
+    static SHORTFALL: Cell<Option<(NameWidths, usize)>> = const { Cell::new(None) };
 }
 
 impl NameWidths {
@@ -99,9 +99,9 @@ impl NameWidths {
     /// What `encode` returns, and then a zero for each letter that the names which it has serialised lack.
     /// The names count themselves, so none is missed, wherever in a message it is.
     pub fn pad(self, encode: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
-        let outer = SHORTFALL.replace((self, 0));
+        let outer = SHORTFALL.replace(Some((self, 0)));
         let mut bytes = encode();
-        bytes.resize(bytes.len() + SHORTFALL.replace(outer).1, 0);
+        bytes.resize(bytes.len() + SHORTFALL.replace(outer).map_or(0, |it| it.1), 0);
         bytes
     }
 }
@@ -115,6 +115,12 @@ macro_rules! name {
         impl $type {
             pub fn as_str(&self) -> &str {
                 &self.0
+            }
+
+            /// Unlike [`Self::as_str`], it need not check the letters again.
+            #[inline]
+            pub fn as_bytes(&self) -> &[u8] {
+                self.0.as_bytes()
             }
 
             #[inline]
@@ -161,9 +167,9 @@ macro_rules! name {
                     return self.detach().serialize(serializer);
                 }
                 let letters = self.0.as_bytes();
-                SHORTFALL.with(|it| {
-                    it.update(|(widths, sum)| (widths, sum + widths.$width.saturating_sub(letters.len())));
-                });
+                if let Some((widths, sum)) = SHORTFALL.get() {
+                    SHORTFALL.set(Some((widths, sum + widths.$width.saturating_sub(letters.len()))));
+                }
                 // Postcard encodes the two alike, and bytes need no second check.
                 match serializer.is_human_readable() {
                     true => serializer.serialize_str(&self.0),

@@ -118,12 +118,12 @@ fn attach<T: DeserializeOwned>(names: Vec<ListedName>, rest: &[u8]) -> Result<T,
 
 /// It guards against an accident, and not an attacker: the message is authentic, and only governors give numbers.
 fn checksum(names: &[ListedName]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new();
+    let mut letters = Vec::with_capacity(16 * names.len());
     for name in names {
-        hasher.update(name.as_str().as_bytes());
-        hasher.update(&[0]);
+        letters.extend_from_slice(name.as_bytes());
+        letters.push(0);
     }
-    hasher.finalize().to_le_bytes()
+    crc32fast::hash(&letters).to_le_bytes()
 }
 
 #[cfg(test)]

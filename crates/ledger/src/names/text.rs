@@ -14,7 +14,7 @@ const INLINE_BYTES: usize = 23;
 #[derive(Clone, PartialEq, Eq)]
 pub enum Text {
     Short(Short),
-    Long(Arc<str>),
+    Long(Arc<[u8]>),
 }
 
 #[derive(Clone, Copy, Eq)]
@@ -47,7 +47,7 @@ impl Text {
     pub fn new(letters: &[u8]) -> Self {
         let mut padded = [0; INLINE_BYTES];
         let Some(start) = padded.get_mut(..letters.len()) else {
-            return Self::Long(str::from_utf8(letters).expect("a name is ASCII").into());
+            return Self::Long(letters.into());
         };
         start.copy_from_slice(letters);
         let length = NonZero::new(letters.len() as u8).expect("no name is empty");
@@ -58,7 +58,7 @@ impl Text {
     pub fn as_bytes(&self) -> &[u8] {
         match self {
             Self::Short(short) => &short.padded[..short.length.get().into()],
-            Self::Long(long) => long.as_bytes(),
+            Self::Long(long) => long,
         }
     }
 
@@ -71,7 +71,7 @@ impl Text {
                 bytes.extend_from_slice(padded);
                 bytes.truncate(end);
             }
-            Self::Long(long) => bytes.extend_from_slice(long.as_bytes()),
+            Self::Long(long) => bytes.extend_from_slice(long),
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::state::schema::{
 use crate::state::standing::{Collected, Standing};
 
 pub fn offer_link(db: &dyn Read, case: &InstructionKey) -> Result<Option<OfferLink>, StoreError> {
-    match case.1.id.as_str().starts_with(OfferLink::ID_PREFIX) {
+    match case.1.id.as_bytes().starts_with(OfferLink::ID_PREFIX.as_bytes()) {
         true => OFFER_LINKS.get(db, case),
         false => Ok(None),
     }

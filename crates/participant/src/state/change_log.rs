@@ -25,7 +25,10 @@ impl Changeable {
     pub const INHERITED: Self = Self(DedupKey([0; 16]));
 
     pub fn instruction(party: &Party, key: &TradeKey) -> Self {
-        Self::named(format!("instruction\0{party}\0{}\0{}", key.submitter, key.id))
+        Self::named(
+            [b"instruction", party.as_bytes(), key.submitter.as_bytes(), key.id.as_bytes()]
+                .join(&0),
+        )
     }
 
     pub fn offer(party: &Party, reference: &Reference) -> Self {
@@ -50,8 +53,8 @@ impl Changeable {
         self.0
     }
 
-    fn named(names: String) -> Self {
-        let hash = blake3::hash(names.as_bytes());
+    fn named(names: impl AsRef<[u8]>) -> Self {
+        let hash = blake3::hash(names.as_ref());
         Self(DedupKey(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
     }
 

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use base::version::{Feature, Protocol};
-use commit::codec::encode;
+use commit::codec::with_encoded;
 use ledger::{
     Amount, Controls, Instruction, InstructionState, Leg, Obstacle, Offer, OfferStatus, OfferTerms,
     Offset, Party, SettleFrom, TradeId, TradeKey,
@@ -56,12 +56,19 @@ impl OfferId {
     /// The trade for a part, counted from 1. Its id is hashed with the deliverer's name, so that no
     /// deliverer can have the receiver claim an id that is in use for anything else.
     pub fn trade_key(self, terms: &OfferTerms, part: u8) -> TradeKey {
-        let hash = blake3::hash(&encode(&(terms.deliverer(), self))).to_hex();
-        let id = match part {
-            1 => format!("{}{}", OfferLink::ID_PREFIX, &hash[..OfferLink::ID_DIGITS]),
-            _ => format!("{}{}.{part}", OfferLink::ID_PREFIX, &hash[..OfferLink::ID_DIGITS]),
-        };
-        TradeKey { submitter: terms.receiver().clone(), id: id.parse().expect("it is well spelt") }
+        let hash = with_encoded(&(terms.deliverer(), self), blake3::hash);
+        // An offer works this out at each of its steps, and formatting would cost several times the hash.
+        let mut id = [0; OfferLink::ID_PREFIX.len() + OfferLink::ID_DIGITS];
+        let (prefix, digits) = id.split_at_mut(OfferLink::ID_PREFIX.len());
+        prefix.copy_from_slice(OfferLink::ID_PREFIX.as_bytes());
+        for (pair, byte) in digits.chunks_exact_mut(2).zip(hash.as_bytes()) {
+            pair.copy_from_slice(
+                &[byte >> 4, byte & 15].map(|it| b"0123456789abcdef"[usize::from(it)]),
+            );
+        }
+        let first = str::from_utf8(&id).expect("it is ASCII");
+        let id = if part == 1 { first.parse() } else { format!("{first}.{part}").parse() };
+        TradeKey { submitter: terms.receiver().clone(), id: id.expect("it is well spelt") }
     }
 }
 
