@@ -3,23 +3,23 @@
 //! A row never changes, so nothing is ever invalidated. Only rows that exist are remembered, so only
 //! governance chooses what the cache's hash is given.
 
-use std::cell::RefCell;
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
 use std::sync::{Arc, OnceLock};
 
 use base::Bound;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
 use seal::{Number, Source};
 use serde::Serialize;
 use store::{Read, StoreError};
-use thread_local::ThreadLocal;
 
 use crate::state::table::{Key, Row, Table};
 
 /// A table's cache is emptied when it has this many rows, which take about 10 MiB.
 const CACHED_ROWS: Bound = Bound::cache(1 << 17, 4);
-/// A thread's own cache is emptied at this many.
-const RECENT_ROWS: Bound = Bound::cache(3 << 10, 2);
+/// For the rows that are asked for first, which stay. They take about 400 KiB.
+const FRONT_SLOTS: Bound = Bound::cache(1 << 13, 2);
+/// A row may take any of so many slots in a row.
+const PROBES: usize = 4;
 
 /// The first error that a look-up has met. It stays until the store is opened again.
 #[derive(Clone, Default)]
@@ -48,49 +48,67 @@ impl Backing {
         Self { latest: Arc::new(latest), failure: Failure::default() }
     }
 
-    pub fn cached<K: Send, V: Send>(&self, table: Table<K, V>) -> CachedRows<K, V> {
+    pub fn cached<K, V>(&self, table: Table<K, V>) -> CachedRows<K, V> {
         CachedRows {
             table,
             backing: self.clone(),
             cache: papaya::HashMap::default(),
-            recent: ThreadLocal::new(),
+            front: OnceLock::new(),
         }
     }
 }
 
-pub struct CachedRows<K: Send, V: Send> {
+type Slot<K, V> = OnceLock<(K, V)>;
+
+pub struct CachedRows<K, V> {
     table: Table<K, V>,
     backing: Backing,
     cache: papaya::HashMap<K, V, FxBuildHasher>,
-    /// A trade asks about the same few names some hundred times, and this answers without atomic instructions.
-    recent: ThreadLocal<RefCell<FxHashMap<K, V>>>,
+    /// A trade asks about the same few names some hundred times. A slot is written once, so this answers with plain loads.
+    front: OnceLock<Box<[Slot<K, V>]>>,
 }
 
-impl<K: Key + Clone + Eq + Hash + Send, V: Row> CachedRows<K, V> {
+impl<K: Key + Clone + Eq + Hash, V: Row> CachedRows<K, V> {
+    #[inline]
     fn get(&self, key: &K) -> Option<V> {
-        let mut recent = self.recent.get_or_default().borrow_mut();
-        if let Some(row) = recent.get(key) {
-            return Some(row.clone());
+        let front = self.front.get_or_init(|| {
+            (0..FRONT_SLOTS.get().next_power_of_two()).map(|_| OnceLock::new()).collect()
+        });
+        let first = FxBuildHasher.hash_one(key) as usize;
+        for step in 0..PROBES {
+            let slot = &front[first.wrapping_add(step) & (front.len() - 1)];
+            match slot.get() {
+                Some(entry) if entry.0 == *key => return Some(entry.1.clone()),
+                Some(_) => {}
+                None => return self.fill(slot, key),
+            }
         }
-        let cached = self.cache.pin().get(key).cloned();
-        let row = cached.or_else(|| self.read(key))?;
-        if recent.len() >= RECENT_ROWS.get() {
-            recent.clear();
-        }
-        recent.insert(key.clone(), row.clone());
-        Some(row)
+        self.get_from_behind(key)
     }
 
+    /// A thread that loses the slot to another row takes a later one the next time.
     #[cold]
-    fn read(&self, key: &K) -> Option<V> {
-        let row = (self.backing.latest)().and_then(|db| self.table.get(&*db, key));
-        let row = row.map_err(|error| self.backing.failure.0.set(error)).ok()??;
+    fn fill(&self, slot: &Slot<K, V>, key: &K) -> Option<V> {
+        self.read(key).inspect(|row| _ = slot.set((key.clone(), row.clone())))
+    }
+
+    #[inline(never)]
+    fn get_from_behind(&self, key: &K) -> Option<V> {
         let cache = self.cache.pin();
+        if let Some(row) = cache.get(key) {
+            return Some(row.clone());
+        }
+        let row = self.read(key)?;
         if cache.len() >= CACHED_ROWS.get() {
             cache.clear();
         }
         cache.insert(key.clone(), row.clone());
         Some(row)
+    }
+
+    fn read(&self, key: &K) -> Option<V> {
+        let row = (self.backing.latest)().and_then(|db| self.table.get(&*db, key));
+        row.map_err(|error| self.backing.failure.0.set(error)).ok()?
     }
 }
 
@@ -101,7 +119,7 @@ impl<K: Value + Key + AsRef<str> + Hash + Ord> Name for K {}
 pub trait Value: Row + PartialEq {}
 impl<V: Row + PartialEq> Value for V {}
 
-pub struct SectionRows<K: Send, V: Send> {
+pub struct SectionRows<K, V> {
     pub by_name: CachedRows<K, (Number, V)>,
     pub by_number: CachedRows<u32, K>,
 }
