@@ -9,7 +9,9 @@ use harbourline_simulator::stage::{
     Stage, key, keys, legs, member, offer, own_votes, party, trade,
 };
 use ledger::InstructionState::{Expired, Settled};
-use ledger::{Amendment, Amount, Controls, Coordination, Instruction, Offset, Priority, Term};
+use ledger::{
+    Amendment, Amount, Code, Controls, Coordination, Instruction, Offset, Outcome, Priority, Term,
+};
 use participant::{LookAhead, Looks, Participant, PendingCommand, SubmitCommand, Unbooked};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -77,6 +79,38 @@ fn helpers_file_and_pair_offers_whichever_side_comes_first() {
             stage.pass_to(stage.now().plus(2 * PERIOD));
         }
         assert!(stage.balance("b", "EUR", "mint") > 900, "seed {seed}");
+        assert_helpers_change_nothing(&stage, 2);
+    }
+}
+
+/// Every payment is released, waits for its payee's date, and then contends with the others for too little cash.
+#[test]
+fn helpers_count_contenders_and_have_them_give_way_as_the_core_does() {
+    for seed in 0..4 {
+        let (mut stage, mut rng) = (Stage::default(), ChaCha8Rng::seed_from_u64(seed));
+        stage.fund("a", "400 EUR");
+        let start = stage.now();
+        for number in 0..40 {
+            let (name, payee) = (format!("c/t{number}"), ["b", "c"][number % 2]);
+            let text = format!("a pays {payee} {} EUR", rng.random_range(5..40));
+            let priority = [Priority::Normal, Priority::Unspecified, Priority::Low][number % 3];
+            let settle_from = Some(start.plus(20 * PERIOD * rng.random_range(1..4)));
+            let own = Controls { priority, ..Controls::default() };
+            for (side, controls) in
+                [("a", own), (payee, Controls { settle_from, ..Controls::default() })]
+            {
+                let (party, key, legs) = (party(side), key(&name), legs(&text));
+                let side = Instruction { party, key, legs, sides: None };
+                stage.instruct_with(side, Term::SettleBy(start.plus(HOUR)), controls).unwrap();
+            }
+            stage.coordinate_within(Some(HOUR), &name, &["a", payee]).unwrap();
+        }
+        (0..100).for_each(|_| stage.pass_to(stage.now().plus(PERIOD)));
+        let attempts = |it| stage.instruction("a", &format!("c/t{it}")).unwrap().attempts;
+        let outcomes =
+            Vec::from_iter((0..40).flat_map(attempts).filter_map(|it| Some(it.outcome?.0)));
+        let both = [Outcome::Committed, Outcome::Aborted(Code::Postponed)];
+        assert!(both.iter().all(|it| outcomes.contains(it)), "seed {seed}");
         assert_helpers_change_nothing(&stage, 2);
     }
 }

@@ -8,7 +8,7 @@ use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::overlay::Change;
+use crate::overlay::{Change, hash};
 use crate::{Measure, prefetch};
 
 /// Whose write of a key is seen. Any other value is the number of a draft.
@@ -34,6 +34,13 @@ impl Draft {
     /// This draft, and then those that it lies over.
     pub fn lineage(&self) -> impl Iterator<Item = &Self> {
         iter::successors(Some(self), |it| it.earlier.as_deref())
+    }
+
+    /// Whether its work may have depended on that key's row as it was before the draft.
+    pub fn may_have_read(&self, key: &[u8]) -> bool {
+        let (hash, Reads { rows, comparisons, are_unchecked, .. }) = (hash(key), &self.reads);
+        *are_unchecked
+            || rows.iter().chain(comparisons.iter().map(|it| &it.seen)).any(|it| it.0 == hash)
     }
 
     /// Fetches what adopting it will read.

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use store::StoreError;
 
 use crate::core::Step;
+use crate::core::instruction::contest::Contest;
 use crate::core::offer::tallies::Tallies;
 use crate::core::trade::bookkeeper::Entry;
 use crate::scheduler::News;
@@ -26,6 +27,7 @@ pub struct Postponed {
     /// These go straight to the bookkeeper.
     pub(super) changes: Vec<(Party, InstructionChange)>,
     pub(super) tallies: Tallies,
+    pub(super) contest: Contest,
     news: Mutex<Vec<News>>,
 }
 

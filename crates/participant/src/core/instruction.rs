@@ -4,6 +4,7 @@ pub(crate) mod allegements;
 pub mod batches;
 mod closures;
 pub(crate) mod contenders;
+pub(crate) mod contest;
 pub(crate) mod contributions;
 pub(crate) mod controls;
 pub(crate) mod dates;

@@ -84,6 +84,13 @@ impl Speculation {
         prefetch(&self.postponed.consequences[..]);
         prefetch(&self.outcomes[..]);
     }
+
+    /// Fetches what freeing it will read.
+    pub fn prefetch_for_drop(&self) {
+        self.prefetch();
+        prefetch(&self.postponed.changes[..]);
+        prefetch(&self.touched[..]);
+    }
 }
 
 /// Lends out a step on which to [speculate](Step::speculate).
@@ -156,6 +163,9 @@ impl<'a> Step<'a> {
             return None;
         }
         let (conclusion, postponed) = conclusion.ok().zip(self.postponed.take())?;
+        if postponed.contest.has_misled(&draft) {
+            return None;
+        }
         Some(Speculation {
             index,
             draft: draft.into(),
@@ -215,9 +225,14 @@ impl<'a> Step<'a> {
     fn take_over(&mut self, done: &Speculation) -> Result<bool, StoreError> {
         let is_alike = self.ahead.is_some_and(|it| self.context.decides_as(&it.context));
         let Some(counted) = done.postponed.tallies.count(&self.db)? else { return Ok(false) };
-        if !(self.last_theft.is_none() && is_alike && self.db.adopt(&done.draft)) {
+        if !(self.last_theft.is_none()
+            && is_alike
+            && self.is_in_turn(&done.postponed.contest)?
+            && self.db.adopt(&done.draft))
+        {
             return Ok(false);
         }
+        self.count_shares(&done.postponed.contest)?;
         self.write_tallies(&done.postponed.tallies, counted)?;
         self.make_up_for(&done.postponed);
         self.effects.outcomes.extend_from_slice(&done.outcomes);

@@ -16,7 +16,7 @@ impl Step<'_> {
         demand: u128,
         now: Offset,
     ) -> Result<bool, StoreError> {
-        let (resource, own) = (bid.resource, bid.place.priority);
+        let (resource, own) = (&bid.resource, bid.place.priority);
         let collected = Collected::of(&self.db, self.context, resource, now)?;
         let taken = collected.kept_from(&[&Standing::at(&bid.place)])?
             + self.funds.books.queue(resource).granted();

@@ -11,7 +11,7 @@ use ledger::{
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use store::{Change, Measure, Read, StoreError, Transaction};
+use store::{Change, Draft, Measure, Read, StoreError, Transaction};
 use stream::{DedupKey, MemberId};
 
 use crate::state::schema::{Bottleneck, Resource};
@@ -61,6 +61,11 @@ impl<K: Key, V: Row> Table<K, V> {
         least: u128,
     ) -> Result<bool, StoreError> {
         self.with_key(key, |key| db.has_at_least(key, measure, least))
+    }
+
+    /// See [`Draft::may_have_read`].
+    pub fn may_be_read_by(&self, draft: &Draft, key: &K) -> bool {
+        self.with_key(key, |key| draft.may_have_read(key))
     }
 
     pub fn put(&self, transaction: &mut Transaction, key: &K, value: &V) {

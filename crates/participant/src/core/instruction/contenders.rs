@@ -19,8 +19,8 @@ use ledger::{Hours, Offset, Priority};
 use store::StoreError;
 
 use crate::core::Step;
+use crate::core::instruction::contest::{Share, Sum};
 use crate::matching::{Assessment, MatchState, PATIENCE, needs_under};
-use crate::state::high_needs;
 use crate::state::schema::{
     CHANCES, CONTENDERS, CONTENTIONS, Contention, DEMANDS, InstructionKey, InstructionRecord, Lane,
     LocalTrade, Resource, WaitKey,
@@ -37,11 +37,13 @@ const MAX_POSTPONEMENTS: usize = 4;
 const MAX_AHEAD: usize = 1024;
 
 /// What an attempt asks of one resource.
-pub(crate) struct Bid<'a> {
-    pub resource: &'a Resource,
+pub(crate) struct Bid {
+    pub resource: Resource,
     pub place: WaitKey,
     /// For a part of an offer, this is less than its place says.
     need: u128,
+    /// What its own place adds to the demand.
+    counted: u128,
     /// It gives way even to contenders whose chance is over.
     yields_to_all: bool,
     /// It gives way within its own rank.
@@ -95,16 +97,12 @@ impl Step<'_> {
     }
 
     fn add_demand(&mut self, resource: &Resource, need: i128) -> Result<(), StoreError> {
-        match high_needs::changed(DEMANDS.get(&self.db, resource)?.unwrap_or_default(), need)? {
-            0 => DEMANDS.delete(&mut self.db, resource),
-            demand => DEMANDS.put(&mut self.db, resource, &demand),
-        }
-        Ok(())
+        self.add_share(Share { resource: resource.clone(), need, sum: Sum::Demand })
     }
 
     /// Whether an attempt that is sequenced `now` must let earlier contenders try first.
     pub(super) fn is_out_of_turn(
-        &self,
+        &mut self,
         case: &InstructionKey,
         life: &InstructionRecord,
         trade: &LocalTrade,
@@ -119,13 +117,10 @@ impl Step<'_> {
             return Ok(false);
         }
         for (resource, need) in needs_under(controls, &case.0, trade.legs()) {
-            let Some(demand) = DEMANDS.get(&self.db, &resource)? else { continue };
-            let own = CONTENTIONS.get(&self.db, case)?.unwrap_or_default();
-            if self.would_overtake(
-                &Bid::new(case, life, own, (&resource, need), now),
-                demand,
-                now,
-            )? {
+            let own = life.alleged_at.map(|_| CONTENTIONS.get(&self.db, case)).transpose()?;
+            let bid =
+                Bid::new(case, life, own.flatten().unwrap_or_default(), (resource, need), now);
+            if (bid.yields_to_peers || !self.context.is_live()) && self.make_bid(bid, now)? {
                 let has_time =
                     |it: MatchState| now.plus(4 * PATIENCE) < it.last_chance(self.context, now);
                 return Ok(MatchState::read(&self.db, case)?.is_some_and(has_time));
@@ -135,13 +130,11 @@ impl Step<'_> {
     }
 
     /// Whether the funds cover the bid, but not after the contenders ahead of it that they cover too.
-    fn would_overtake(&self, bid: &Bid, demand: u128, now: Offset) -> Result<bool, StoreError> {
-        let resource = bid.resource;
+    pub(super) fn would_overtake(&self, bid: &Bid, now: Offset) -> Result<bool, StoreError> {
+        let resource = &bid.resource;
+        let Some(demand) = DEMANDS.get(&self.db, resource)? else { return Ok(false) };
         if !self.context.is_live() {
             return self.overtook_any_priority(bid, demand, now);
-        }
-        if !bid.yields_to_peers {
-            return Ok(false);
         }
         let supply = resource.stored_supply(&self.db)?;
         let taken = self.spoken_for(resource, &[&Standing::at(&bid.place)], supply, now)?;
@@ -150,7 +143,8 @@ impl Step<'_> {
             _ => &[bid.place.priority],
         };
         let peers = peers.iter().map(|it| (*it, false));
-        self.leaves_short(bid, (supply.saturating_sub(taken), demand), peers, now)
+        let of_others = demand.saturating_sub(bid.counted);
+        self.leaves_short(bid, (supply.saturating_sub(taken), of_others), peers, now)
     }
 
     /// Whether it would leave short one of those that are due and ahead of it, or those are too many to tell. Each
@@ -207,14 +201,14 @@ impl Step<'_> {
     }
 }
 
-impl<'a> Bid<'a> {
+impl Bid {
     /// Within a priority, netting has an order of its own. So have new instructions without a priority or a date,
     /// which settle as they come.
     fn new(
         (_, key): &InstructionKey,
         life: &InstructionRecord,
         own: Contention,
-        (resource, need): (&'a Resource, u128),
+        (resource, need): (Resource, u128),
         now: Offset,
     ) -> Self {
         // A coordinator that has its turn makes the attempt with no release.
@@ -222,7 +216,8 @@ impl<'a> Bid<'a> {
         let is_old = !is_from_waitlist && own.turn_at.max(life.filed_at).plus(IN_TURN_FOR) < now;
         let has_given_way = (life.postponements())
             .any(|it| (PATIENCE..BETWEEN_CONTESTS).contains(&now.since(it.requested_at)));
-        let place = own.places.into_iter().find(|(it, _)| it == resource).map(|(_, place)| place);
+        let place = own.places.into_iter().find(|(it, _)| *it == resource).map(|(_, place)| place);
+        let counted = place.as_ref().map_or(0, |it| it.need);
         let has_waited = is_old && place.is_some();
         let place = place.unwrap_or_else(|| Standing::in_request(life).place(need, key));
         let is_ranked = place.lane() != Lane::default() || has_waited;
@@ -230,6 +225,7 @@ impl<'a> Bid<'a> {
             resource,
             place,
             need,
+            counted,
             yields_to_all: is_old && !has_given_way,
             yields_to_peers: is_ranked && !life.controls().netting,
         }

@@ -10,6 +10,7 @@ use ledger::{InstructionState, Obstacle, Offset, Party, Priority};
 use store::StoreError;
 
 use crate::core::Step;
+use crate::core::instruction::contest::{Share, Sum};
 use crate::matching::{Assessment, MatchState, needs_under, offer_link};
 use crate::scheduler::News;
 use crate::state::high_needs;
@@ -148,7 +149,8 @@ impl Step<'_> {
             let Some((window, needs)) = claim else { continue };
             for (resource, need) in needs {
                 let need = sign * need.cast_signed();
-                high_needs::NORMAL.add(&mut self.db, resource, *window, need, now)?;
+                let sum = Sum::Claims(*window, now);
+                self.add_share(Share { resource: resource.clone(), need, sum })?;
                 self.tell_scheduler(News::Stirred(resource.clone()));
             }
         }
