@@ -55,3 +55,10 @@ pub enum Message {
     /// that the log up to the other decides.
     VerdictsSent { from: stream::Timestamp, through: stream::Timestamp },
 }
+
+impl Message {
+    /// The timestamp of the request that these bytes decide, if they are a verdict at all. It reads only their start.
+    pub fn request_if_verdict(common: &[u8]) -> Option<stream::Timestamp> {
+        codec::decode::<(u8, _)>(common).ok().map(|(_kind, requested_at)| requested_at)
+    }
+}

@@ -337,7 +337,8 @@ impl Participant {
     /// Call it just before [`Self::on_batch`], to have other threads spare that some of its work.
     pub fn look_ahead(&mut self, batch: &Batch) -> LookAhead {
         let (db, context) = (self.state.snapshot(), self.context.clone());
-        let (work, results) = LookAhead::new(batch, db, context, self.spent.take());
+        let pending = &self.funds.pending_requests;
+        let (work, results) = LookAhead::new(batch, db, (context, pending), self.spent.take());
         self.ahead = Some(results);
         work
     }

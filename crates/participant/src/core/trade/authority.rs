@@ -61,7 +61,8 @@ fn check_instructions(
     db: &dyn Read,
 ) -> Result<(), CheckError> {
     let sides = FlatSet::from_iter(trade.legs().flat_map(|leg| [&leg.sender, &leg.receiver]));
-    for party in sides.iter().copied().chain([&trade.key.submitter]) {
+    let submitter = Some(&trade.key.submitter).filter(|it| !sides.contains(it));
+    for party in sides.iter().copied().chain(submitter) {
         if WITHDRAWALS.get(db, &(party.clone(), trade.key.clone()))?.is_some() {
             return Err(Reason::InstructionMismatch.into());
         }

@@ -14,10 +14,10 @@ use std::sync::{Arc, OnceLock};
 use commit::codec::decode;
 use commit::{Decision, Message, Tagged};
 use hashbrown::DefaultHashBuilder;
-use ledger::{Offset, Outcome, Party};
+use ledger::{Outcome, Party};
 use parking_lot::Mutex;
 use store::{Read, StoreError, prefetch};
-use stream::{Batch, Delivery};
+use stream::{Batch, Delivery, MemberId};
 
 use crate::Context;
 use crate::core::Step;
@@ -26,7 +26,8 @@ use crate::core::offer::numbering::{self, Numbering};
 use crate::core::speculation::{Conclusion, Speculation, with_scratch_step};
 use crate::core::trade::confirm::OpenedRequest;
 use crate::core::trade::needs::{Posted, postings};
-use crate::state::schema::{LocalTrade, PENDING_REQUESTS, PendingRequest};
+use crate::core::trade::pending_requests::PendingRequests;
+use crate::state::schema::PendingRequest;
 
 /// A thread claims this many deliveries at a time.
 const CHUNK: usize = 4;
@@ -57,6 +58,8 @@ pub struct Results {
     deliveries: Vec<Delivery>,
     /// The first delivery that nobody has claimed.
     next: AtomicUsize,
+    /// For each delivery that looks like a verdict, the request of an earlier batch that it is on.
+    decided: Vec<Option<Arc<PendingRequest>>>,
     /// There is one of each of these two for each delivery.
     slots: Vec<OnceLock<Prepared>>,
     /// A hash of the delivery's trade, once that is known. It only guides which draft is laid over which.
@@ -72,24 +75,25 @@ struct Prepared {
 }
 
 /// A delivery that a helper has opened.
-struct Task {
+struct Task<'a> {
     index: usize,
     opened: Opened,
-    /// The trade that a verdict commits, and the offset of its request.
-    committed: Option<(LocalTrade, Offset)>,
+    /// The request that a verdict commits.
+    committed: Option<&'a PendingRequest>,
 }
 
-impl Task {
-    fn open(index: usize, ahead: &Results, db: &dyn Read) -> Option<Self> {
+impl<'a> Task<'a> {
+    fn open(index: usize, ahead: &'a Results) -> Option<Self> {
         let (delivery, context, mut committed) = (&ahead.deliveries[index], &ahead.context, None);
         let opened = match decode(&delivery.common).ok()? {
             Message::Request => Opened::Request(OpenedRequest::new(delivery, context).ok()?.into()),
             Message::Verdict(verdict) => {
-                let pending = ahead.pending(verdict.requested_at, db)?;
+                let pending = ahead.decided[index].as_deref();
+                let pending = pending.filter(|it| it.requested_at == verdict.requested_at)?;
                 let (tagged, decision) = pending.read_verdict(&verdict, delivery, context)?;
-                let trade = pending.trade.filter(|_| decision == Decision::Commit);
-                let posted = trade.as_ref().map(|it| postings(slice::from_ref(it), context));
-                committed = trade.map(|it| (it, verdict.requested_at));
+                committed = Some(pending).filter(|_| decision == Decision::Commit);
+                let trade = committed.and_then(|it| it.trade.as_ref());
+                let posted = trade.map(|it| postings(slice::from_ref(it), context));
                 Opened::Verdict(tagged, decision, posted)
             }
             Message::Notice if !delivery.is_copied() => {
@@ -109,7 +113,7 @@ impl Task {
                 OpenedRequest::Trade(it) => &it.trade,
                 OpenedRequest::Batch(_) => return None,
             },
-            Opened::Verdict(..) => &self.committed.as_ref()?.0,
+            Opened::Verdict(..) => self.committed?.trade.as_ref()?,
             Opened::Notices(notices) => return notices.hash_of_trade(hasher),
         };
         Some(hasher.hash_one(&trade.key))
@@ -126,7 +130,8 @@ impl Task {
             let draws = step.clear(&trade.trade, delivery.timestamp);
             let is_cleared = draws.is_ok_and(|it| it.is_empty());
             return Ok(Conclusion::Judged { judgement, is_cleared });
-        } else if let Some((trade, requested_at)) = &self.committed {
+        } else if let Some(PendingRequest { trade: Some(trade), requested_at, .. }) = self.committed
+        {
             let parties = trade.hosted_parties(step.context);
             step.close_id(trade, &parties, Outcome::Committed, *requested_at, delivery.timestamp)?;
         }
@@ -138,14 +143,19 @@ impl LookAhead {
     pub(crate) fn new(
         batch: &Batch,
         db: Box<dyn Read + Send + Sync>,
-        context: Context,
+        (context, pending): (Context, &PendingRequests),
         spent: Option<Arc<Results>>,
     ) -> (Self, Arc<Results>) {
+        let decided = |it: &Delivery| {
+            let common = Some(&it.common).filter(|_| it.sender == MemberId::MEDIATOR)?;
+            pending.share(Message::request_if_verdict(common)?)
+        };
         let results = Arc::new(Results {
             context,
             db: Mutex::new(Some(db.into())),
             deliveries: batch.deliveries.clone(),
             next: 0.into(),
+            decided: batch.deliveries.iter().map(decided).collect(),
             slots: batch.deliveries.iter().map(|_| OnceLock::new()).collect(),
             trades: batch.deliveries.iter().map(|_| 0.into()).collect(),
             hasher: DefaultHashBuilder::default(),
@@ -156,6 +166,18 @@ impl LookAhead {
 
     pub fn run(self) {
         self.results.prepare_while(|| true);
+    }
+}
+
+/// Other threads have used all of it since it was made, so it is fetched ahead here too.
+impl Drop for Results {
+    fn drop(&mut self) {
+        for index in 0..self.slots.len() {
+            self.prefetch_slot(index + 3 * FETCH_AHEAD);
+            let later = self.slots.get(index + FETCH_AHEAD).and_then(OnceLock::get);
+            later.iter().flat_map(|it| &it.speculation).for_each(Speculation::prefetch_for_drop);
+            self.slots[index].take();
+        }
     }
 }
 
@@ -229,8 +251,7 @@ impl Results {
                 && let first = self.next.fetch_add(CHUNK, Relaxed)
                 && first < count
             {
-                tasks
-                    .extend((first..count.min(first + CHUNK)).filter_map(|it| self.open(it, &*db)));
+                tasks.extend((first..count.min(first + CHUNK)).filter_map(|it| self.open(it)));
                 // One whose trade another thread is at work on gets a second chance with the next chunk.
                 for task in std::mem::take(&mut tasks) {
                     let may_wait = task.index >= first;
@@ -241,17 +262,8 @@ impl Results {
         });
     }
 
-    /// A request of an earlier batch. All that a helper uses of its row stays as it was first written.
-    fn pending(&self, requested_at: Offset, db: &dyn Read) -> Option<PendingRequest> {
-        if self.deliveries[0].timestamp <= requested_at {
-            return None;
-        }
-        let early = PENDING_REQUESTS.get_early(db, &requested_at).ok()?;
-        early.or_else(|| PENDING_REQUESTS.get(db, &requested_at).ok()?)
-    }
-
-    fn open(&self, index: usize, db: &dyn Read) -> Option<Task> {
-        let task = Task::open(index, self, db);
+    fn open(&self, index: usize) -> Option<Task<'_>> {
+        let task = Task::open(index, self);
         match task.as_ref().and_then(|it| it.hash_of_trade(&self.hasher)) {
             Some(trade) => self.trades[index].store(trade as u32, Relaxed),
             None => {
@@ -273,13 +285,13 @@ impl Results {
     }
 
     /// It gives the task back if that `may_wait`, and an earlier delivery that it depends on is not ready.
-    fn prepare(
+    fn prepare<'a>(
         &self,
-        mut task: Task,
+        mut task: Task<'a>,
         step: &mut Step,
         db: &dyn Read,
         may_wait: bool,
-    ) -> Option<Task> {
+    ) -> Option<Task<'a>> {
         let (index, trade) = (task.index, self.trades[task.index].load(Relaxed));
         let before = self.trades[..index].iter().rposition(|it| it.load(Relaxed) == trade);
         let footing = match before.map(|it| self.slots[it].get()) {
@@ -310,8 +322,10 @@ impl Results {
             step.speculate_on_review(&self.context, review, &mut done);
             Some(done)
         });
-        self.slots[index]
-            .get_or_init(|| Prepared { opened: Some(task.opened).into(), speculation });
+        // Notices are freed while this thread has them in its cache. Should the draft not hold, the core opens them again.
+        let is_spent = speculation.is_some() && matches!(task.opened, Opened::Notices(_));
+        let opened = Some(task.opened).filter(|_| !is_spent).into();
+        self.slots[index].get_or_init(|| Prepared { opened, speculation });
         None
     }
 }

@@ -8,6 +8,7 @@
 
 use ledger::{Account, Instrument, Leg, LotLabel, Party, Posting};
 use seal::Authority;
+use smallvec::SmallVec;
 
 use crate::Context;
 use crate::state::schema::{LocalTrade, Needs, Resource};
@@ -16,8 +17,8 @@ use crate::state::small_map::SmallMap;
 /// One account's share of a request. Legs come with their places in the request.
 #[derive(Default)]
 pub struct Movement<'a> {
-    pub sends: Vec<(u8, &'a Leg)>,
-    pub receives: Vec<(u8, &'a Leg)>,
+    pub sends: SmallVec<[(u8, &'a Leg); 1]>,
+    pub receives: SmallVec<[(u8, &'a Leg); 1]>,
 }
 
 impl Movement<'_> {
@@ -87,7 +88,7 @@ pub fn needs_elsewhere(trade: &LocalTrade, context: &Context) -> Vec<NeedElsewhe
     needs
 }
 
-fn sum<'a>(legs: impl IntoIterator<Item = &'a (u8, &'a Leg)>) -> u128 {
+fn sum<'a, 'b: 'a>(legs: impl IntoIterator<Item = &'a (u8, &'b Leg)>) -> u128 {
     legs.into_iter().map(|(_, leg)| u128::from(leg.amount)).sum()
 }
 

@@ -39,6 +39,11 @@ impl PendingRequests {
         self.by_request.get(&requested_at).map(Arc::as_ref)
     }
 
+    /// For a helper. All that it uses of a request stays as it was at first, unless keys have been stolen.
+    pub fn share(&self, requested_at: Offset) -> Option<Arc<PendingRequest>> {
+        self.by_request.get(&requested_at).cloned()
+    }
+
     /// In the order of their timestamps.
     pub fn iter(&self) -> impl Iterator<Item = &PendingRequest> {
         self.by_request.values().map(Arc::as_ref)
