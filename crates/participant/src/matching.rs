@@ -8,6 +8,7 @@ mod netting;
 mod offers;
 mod pauses;
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -209,7 +210,7 @@ impl MatchState {
         db: &dyn Read,
         obstacles: &'a [Obstacle],
     ) -> Result<Vec<&'a Party>, StoreError> {
-        let told = self.addressees();
+        let told = LazyCell::new(|| self.addressees());
         let mut unheard = Vec::from_iter(obstacles.iter().filter_map(|it| match it {
             Obstacle::NotInstructed(side) if *side != self.case.0 && !told.contains(side) => {
                 Some(side)
@@ -241,7 +242,8 @@ impl MatchState {
     pub fn further_sides(&self) -> impl Iterator<Item = &Party> {
         let is_to_coordinate =
             self.case.0 == self.case.1.submitter && self.life.coordinates.is_none();
-        let (sides, named) = (self.side.iter().flat_map(|it| &it.sides), self.named());
+        let sides = self.side.iter().flat_map(|it| &it.sides);
+        let named = LazyCell::new(|| self.named());
         sides.flat_map(|it| &it.parties).filter(move |it| is_to_coordinate && !named.contains(it))
     }
 
@@ -338,7 +340,7 @@ impl MatchState {
             && state == InstructionState::Pending
             && restraints.obstacles.is_empty()
         {
-            obstacles.extend(unready.into_iter().cloned().map(Obstacle::Side));
+            obstacles.extend(unready.iter().copied().cloned().map(Obstacle::Side));
         }
         obstacles.append(&mut restraints.obstacles);
         if obstacles.is_empty() {
@@ -367,7 +369,8 @@ impl MatchState {
         let assemble_at = if is_direct { release_at.take() } else { Some(Offset::ZERO) };
         let follow_ups = [
             assemble_at.filter(|_| is_ready).map(|at| (at, FollowUp::Assemble)),
-            self.recall_at(db, context, &obstacles, now)?.map(|at| (at, FollowUp::Recall)),
+            self.recall_at(db, context, (&unready, &obstacles), now)?
+                .map(|at| (at, FollowUp::Recall)),
             release_at.map(|at| (at, FollowUp::Release)),
             self.allege_at().map(|at| (at, FollowUp::Allege)),
             (state == InstructionState::Pending && self.owes_consent())
@@ -532,14 +535,13 @@ impl MatchState {
         &self,
         db: &dyn Read,
         context: &Context,
-        obstacles: &[Obstacle],
+        (unready, obstacles): (&[&Party], &[Obstacle]),
         now: Offset,
     ) -> Result<Option<Offset>, StoreError> {
         if !self.life.must_recall {
             return Ok(None);
         }
-        let sides = self.life.coordinates.iter().flatten();
-        if !may_be_dropped(db, context, &self.case.1, sides, now)?.is_empty() {
+        if !may_be_dropped(db, context, &self.case.1, unready.iter().copied(), now)?.is_empty() {
             return Ok(Some(Offset::ZERO));
         }
         let unheard = self.unheard_sides(db, obstacles)?;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use harbourline_simulator::stage::{Stage, key, legs, member, party};
-use ledger::{Code, Coordination, Instruction, InstructionState, Problem, Term};
+use ledger::{Amendment, Code, Coordination, Instruction, InstructionState, Problem, Term};
 use participant::{PendingCommand, SubmitCommand, TradeCommand};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -73,6 +73,30 @@ fn each_role_of_one_notice_keeps_its_terms_and_its_time() {
     ];
     assert_eq!(repeats.map(|it| it.unwrap_err().code), [Code::IdConflict; 3]);
     assert_eq!(give(&mut stage, "a", |it| both_roles(it, term)), Ok(false));
+}
+
+#[test]
+fn after_an_amendment_one_notice_is_repeated_as_two_are() {
+    for hours in [1, 3] {
+        let answers = [true, false].map(|has_rider| {
+            let mut stage = Stage::default();
+            let start = stage.now();
+            let after = |hours: u32| Term::SettleBy(start.plus(hours * HOUR));
+            let own = if has_rider {
+                both_roles(&stage, after(2))
+            } else {
+                instruction(&stage, "a", after(2))
+            };
+            give(&mut stage, "a", |_| own).unwrap();
+            give(&mut stage, "a", |it| coordination(it, &["a", "b"], after(2))).unwrap();
+            let amendment =
+                Amendment { settle_by: Some(after(hours).end()), ..Amendment::default() };
+            stage.amend("a", "a/t", amendment).unwrap();
+            [1, 2, 3, 4]
+                .map(|it| give(&mut stage, "a", |stage| instruction(stage, "a", after(it))).is_ok())
+        });
+        assert_eq!(answers, [[hours == 1, true, hours == 3, false]; 2]);
+    }
 }
 
 #[test]

@@ -126,7 +126,12 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let (now, has_controls) =
             (delivery.timestamp, self.context.protocol().allows(Feature::Controls));
-        for notice in notices {
+        // A coordinator's own contribution goes ahead of its instruction, which is then assessed only once.
+        let has_both_roles =
+            matches!(notices, [Notice::CoordinatedInstruction { .. }, Notice::Contribution(_)]);
+        let (first, second) =
+            notices.split_at(usize::from(has_both_roles && self.context.is_live()));
+        for notice in second.iter().chain(first) {
             if !self.context.is_live() && self.replay_notice(notice, delivery)? {
                 continue;
             }

@@ -4,7 +4,7 @@
 //! [`Times::resolved`] gives the present ones. The two differ only for times that are still to come, until the core
 //! has [caught up](crate::core::calendar) with a new calendar.
 
-use ledger::{Controls, Offset, SettleFrom, Until};
+use ledger::{Controls, Deadline, Offset, SettleFrom, Until};
 use store::{Read, StoreError};
 
 use crate::state::context::Context;
@@ -12,7 +12,27 @@ use crate::state::cut_deadlines::{self, Subject};
 use crate::state::legacy::dates::Format6;
 use crate::state::schema::{
     Alleged, AllegedOffer, DEADLINES, InstructionKey, InstructionRecord, OfferRecord, Role,
+    UPGRADED_AT,
 };
+
+/// The time that a party gave in one role, while it has both and is open. It is `None` too if an earlier build filed them.
+pub fn given_in_role(
+    db: &dyn Read,
+    context: &Context,
+    row: &(InstructionKey, Role),
+    life: &InstructionRecord,
+) -> Result<Option<Deadline>, StoreError> {
+    if !life.has_both_roles() || life.state.is_final() {
+        return Ok(None);
+    }
+    let stored = DEADLINES.get(db, row)?;
+    if stored.is_some() || !context.is_live() || Some(life.filed_at) < UPGRADED_AT.get(db, &())? {
+        return Ok(stored);
+    }
+    // One notice gave both, with one time.
+    let first = life.control.as_ref().and_then(|it| it.first_deadline);
+    Ok(Some(Deadline { at: first.unwrap_or(life.term.end()), given_at: life.filed_at }))
+}
 
 /// A settlement date and a deadline.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -226,7 +226,7 @@ pub const INSTRUCTION_RECORDS: Table<InstructionKey, InstructionRecord> = Table:
 /// else with the change that ended it.
 pub const INSTRUCTIONS: Table<InstructionKey, Option<Instruction>> = Table::new(b'i');
 /// The time that a party gave in each role, while it has both and is open. Its life has only the earlier.
-/// No vote depends on these rows, and what an earlier build filed has none.
+/// No vote depends on these rows. What an earlier build filed has none, and [nor has](super::dates::given_in_role) one plain notice of both.
 pub const DEADLINES: Table<(InstructionKey, Role), Deadline> = Table::new(b'$');
 /// The latest deadline that an open instruction had before its party gave an earlier one, from format 6 on.
 pub const FORMER_DEADLINES: Table<InstructionKey, Offset> = Table::new(0xd9);

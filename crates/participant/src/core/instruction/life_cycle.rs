@@ -151,7 +151,10 @@ impl Step<'_> {
             return self.file_coordination(&coordination, term, controls, now);
         };
         self.add_side(&mut life, instruction, (controls, release), now)?;
-        self.keep_deadlines(&case, &life, Deadline { at: settle_by, given_at: now });
+        // Otherwise the record says all that the rows would.
+        if life.control.is_some() || !self.context.is_live() {
+            self.keep_deadlines(&case, &life, Deadline { at: settle_by, given_at: now });
+        }
         self.add_coordination(&mut life, key, (sides, *netting), now)?;
         let side = Some(instruction.clone());
         INSTRUCTIONS.insert(&mut self.db, &case, &side);
@@ -624,7 +627,9 @@ impl Step<'_> {
             if life.coordinates.is_some() && life.control.is_some() {
                 self.forget_coordinated_until(&case.1)?;
             }
-            if life.has_both_roles() {
+            if life.has_both_roles()
+                && DEADLINES.get(&self.db, &(case.clone(), Role::Side))?.is_some()
+            {
                 for role in Role::ALL {
                     DEADLINES.delete(&mut self.db, &(case.clone(), role));
                 }
@@ -691,7 +696,7 @@ impl Step<'_> {
             let (case, life) = (case.clone(), life.into());
             self.tell_scheduler(News::MayNet { case, life, others_are_ready, now });
         }
-        if key.id.as_str().starts_with(OfferLink::ID_PREFIX) {
+        if key.id.as_bytes().starts_with(OfferLink::ID_PREFIX.as_bytes()) {
             self.changed_instructions.insert(case.clone());
         }
         Ok(())

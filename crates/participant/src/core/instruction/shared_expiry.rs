@@ -17,9 +17,10 @@ use store::StoreError;
 
 use crate::core::Step;
 use crate::matching::MatchState;
+use crate::state::dates::given_in_role;
 use crate::state::schema::{
-    ALLEGEMENTS, DEADLINES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Role,
-    UNANSWERED, UNTOLD_EXPIRIES,
+    ALLEGEMENTS, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Role, UNANSWERED,
+    UNTOLD_EXPIRIES,
 };
 
 /// A party that will see the end within this long anyway is not told.
@@ -78,7 +79,7 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let MatchState { case, life, heard, .. } = match_state;
-        let given = DEADLINES.get(&self.db, &(case.clone(), Role::Side))?;
+        let given = given_in_role(&self.db, self.context, &(case.clone(), Role::Side), life)?;
         let alleged_to = life.alleged_at.map(|_| match_state.addressees()).unwrap_or_default();
         // An offer speaks for its instruction until that is alleged.
         let has_sent_nothing = life.released.is_none()

@@ -12,9 +12,10 @@ use seal::{Authority, CommandHash, SidesDigest};
 use crate::matching::contribution;
 use crate::snapshot::queries::dates::repeats_deadline;
 use crate::snapshot::{Answer, CallError, LedgerSnapshot};
+use crate::state::dates::given_in_role;
 use crate::state::schema::{
-    COORDINATED_UNTIL, DEADLINES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord,
-    LegsDigest, REFUSALS, Role, Side, TRADES, UpdatePlace,
+    COORDINATED_UNTIL, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, LegsDigest,
+    REFUSALS, Role, Side, TRADES, UpdatePlace,
 };
 
 /// An instruction and a coordination that are given together have expiries that differ by less.
@@ -240,7 +241,8 @@ impl LedgerSnapshot<'_> {
         let Some(life) = life.filter(|it| given != (Until::Offset, it.term.end())) else {
             return Ok(());
         };
-        let (present, own) = (self.times_of(case, &life)?, DEADLINES.get(self.db, row)?);
+        let present = self.times_of(case, &life)?;
+        let own = given_in_role(self.db, self.context, row, &life)?;
         let first_until = match role {
             Role::Side => life.control.as_ref().map(|it| it.first_controls.until),
             Role::Submitter => COORDINATED_UNTIL.get(self.db, &case.1)?,
