@@ -72,7 +72,16 @@ impl Step<'_> {
                 self.commit_unreserved(shown(), !pending.draws.is_empty(), verdict, at)?;
             }
             (Decision::Abort(reason), Some(trade)) => {
-                self.abort(trade, pending.local_verdict, code(reason, trade), requested_at, at)?;
+                self.speculation = speculation;
+                if self.adopt()?.is_none() {
+                    self.abort(
+                        trade,
+                        pending.local_verdict,
+                        code(reason, trade),
+                        requested_at,
+                        at,
+                    )?;
+                }
             }
             (Decision::Abort(_), None) => self.abort_stray(&pending, at)?,
         }
@@ -201,7 +210,7 @@ impl Step<'_> {
     }
 
     /// An attempt that may be made again gives its id back, and nobody gets an update.
-    fn abort(
+    pub(super) fn abort(
         &mut self,
         trade: &LocalTrade,
         local_verdict: LocalVerdict,
@@ -341,7 +350,7 @@ impl Step<'_> {
     }
 }
 
-fn code(reason: Reason, trade: &LocalTrade) -> Code {
+pub(super) fn code(reason: Reason, trade: &LocalTrade) -> Code {
     match reason {
         Reason::Malformed | Reason::Duplicate => Code::Malformed,
         Reason::Expired => Code::Expired,

@@ -24,6 +24,7 @@ use crate::core::Step;
 use crate::core::notices::OpenedNotices;
 use crate::core::offer::numbering::{self, Numbering};
 use crate::core::speculation::{Conclusion, Speculation, with_scratch_step};
+use crate::core::trade::apply::code;
 use crate::core::trade::confirm::OpenedRequest;
 use crate::core::trade::needs::{Posted, postings};
 use crate::core::trade::pending_requests::PendingRequests;
@@ -78,21 +79,21 @@ struct Prepared {
 struct Task<'a> {
     index: usize,
     opened: Opened,
-    /// The request that a verdict commits.
-    committed: Option<&'a PendingRequest>,
+    /// The request that a verdict is on.
+    decided: Option<&'a PendingRequest>,
 }
 
 impl<'a> Task<'a> {
     fn open(index: usize, ahead: &'a Results) -> Option<Self> {
-        let (delivery, context, mut committed) = (&ahead.deliveries[index], &ahead.context, None);
+        let (delivery, context, mut decided) = (&ahead.deliveries[index], &ahead.context, None);
         let opened = match decode(&delivery.common).ok()? {
             Message::Request => Opened::Request(OpenedRequest::new(delivery, context).ok()?.into()),
             Message::Verdict(verdict) => {
                 let pending = ahead.decided[index].as_deref();
                 let pending = pending.filter(|it| it.requested_at == verdict.requested_at)?;
                 let (tagged, decision) = pending.read_verdict(&verdict, delivery, context)?;
-                committed = Some(pending).filter(|_| decision == Decision::Commit);
-                let trade = committed.and_then(|it| it.trade.as_ref());
+                decided = Some(pending);
+                let trade = pending.trade.as_ref().filter(|_| decision == Decision::Commit);
                 let posted = trade.map(|it| postings(slice::from_ref(it), context));
                 Opened::Verdict(tagged, decision, posted)
             }
@@ -103,7 +104,7 @@ impl<'a> Task<'a> {
             }
             _ => return None,
         };
-        Some(Self { index, opened, committed })
+        Some(Self { index, opened, decided })
     }
 
     /// It returns `None` if there is nothing to speculate on.
@@ -113,7 +114,13 @@ impl<'a> Task<'a> {
                 OpenedRequest::Trade(it) => &it.trade,
                 OpenedRequest::Batch(_) => return None,
             },
-            Opened::Verdict(..) => self.committed?.trade.as_ref()?,
+            Opened::Verdict(_, decision, _) => {
+                // Any other abort is the trade's outcome, which is the bookkeeper's work.
+                self.decided?
+                    .trade
+                    .as_ref()
+                    .filter(|it| *decision == Decision::Commit || it.waits())?
+            }
             Opened::Notices(notices) => return notices.hash_of_trade(hasher),
         };
         Some(hasher.hash_one(&trade.key))
@@ -130,10 +137,17 @@ impl<'a> Task<'a> {
             let draws = step.clear(&trade.trade, delivery.timestamp);
             let is_cleared = draws.is_ok_and(|it| it.is_empty());
             return Ok(Conclusion::Judged { judgement, is_cleared });
-        } else if let Some(PendingRequest { trade: Some(trade), requested_at, .. }) = self.committed
+        } else if let Opened::Verdict(_, decision, _) = self.opened
+            && let Some(PendingRequest { trade: Some(trade), requested_at, local_verdict, .. }) =
+                self.decided
         {
-            let parties = trade.hosted_parties(step.context);
-            step.close_id(trade, &parties, Outcome::Committed, *requested_at, delivery.timestamp)?;
+            let (requested_at, at) = (*requested_at, delivery.timestamp);
+            if let Decision::Abort(reason) = decision {
+                step.abort(trade, *local_verdict, code(reason, trade), requested_at, at)?;
+            } else {
+                let parties = trade.hosted_parties(step.context);
+                step.close_id(trade, &parties, Outcome::Committed, requested_at, at)?;
+            }
         }
         Ok(Conclusion::Filed)
     }
