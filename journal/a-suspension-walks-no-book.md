@@ -2,8 +2,6 @@
 
 **The step that brings a suspension reviews 1,024 timers, and the rest of the book follows at 6,400 a second. No payment passes one of higher priority meanwhile.**
 
-**It was taken out again by `9cfd44d8`,** since it had been tested and its formats blessed only together with [young trades](young-trades.md). No fault of its own is known.
-
 ## The problem
 
 That step read every open instruction, to find those whose standing changes. A member with a very large book voted on nothing for seconds. The walk was there for one promise: from the offset at which a suspension ends, an instruction that it had stopped keeps its funds from lower ones again.

@@ -86,6 +86,10 @@ impl Step<'_> {
         }
         if begins(Feature::LiveRules) {
             self.make_deferred_amendments(now)?;
+            // Earlier formats did not list the high priorities that a suspension has stopped.
+            if self.context.has_suspensions() {
+                self.review_standings(now)?;
+            }
         }
         Ok(())
     }

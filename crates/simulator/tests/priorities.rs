@@ -5,11 +5,14 @@
 
 use std::time::Duration;
 
-use harbourline_simulator::stage::{Stage, key, legs, offer, party};
+use base::Scale;
+use harbourline_simulator::stage::{Stage, key, legs, offer, party, trade};
 use ledger::InstructionState::{self, InFlight, Pending, Settled, Unmatched};
 use ledger::Priority::{self, High, Low, Normal, Unspecified};
 use ledger::{Amendment, Amount, Controls, Instruction, Obstacle, Offer, Offset, Term};
+use participant::state::schema::CHANGE_COUNTS;
 use seal::{Change, Subject};
+use store::Store;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -260,6 +263,49 @@ fn a_normal_priority_keeps_nothing_for_as_long_as_its_counterparty_is_suspended(
     pay_c(&mut stage, "c/2", with(Low));
     pass(&mut stage, SECOND);
     assert_eq!(states(&stage, ["c/1", "c/2"]), [Settled, Pending]);
+}
+
+/// Sixty instructions that end sooner come first in the book, and each page has a few.
+#[test]
+fn a_suspension_reviews_a_large_book_in_pages_and_lets_no_payment_pass_a_higher_one_meanwhile() {
+    for (higher, lower) in [(High, Unspecified), (Normal, Low)] {
+        Scale { allowances: Some(1), ..Scale::USUAL }.during(|| {
+            let mut stage = holding("200 EUR");
+            let suspend = |stage: &mut Stage, is_suspended| {
+                let subject = Subject::Party(party("b"));
+                stage.govern(&Change::Suspend { subject, is_suspended }).unwrap();
+            };
+            for number in 0..60 {
+                let idle = trade(&format!("a/{number}"), "b pays a 1 EUR");
+                stage.instruct_within(Some(HOUR / 2), "a", idle).unwrap();
+            }
+            agree(&mut stage, "a/higher", "a pays b 300 EUR", higher);
+            let told = |stage: &Stage| {
+                let count = CHANGE_COUNTS.get(&*stage.disk("a").snapshot(), &party("a"));
+                count.unwrap().unwrap()
+            };
+            // The scheduler would have each looked at again.
+            stage.delay("a");
+            let before = told(&stage);
+            suspend(&mut stage, true);
+            assert!(told(&stage) - before < 20, "{}", told(&stage) - before);
+            pass(&mut stage, 2 * SECOND);
+            assert_eq!(told(&stage) - before, 61);
+            stage.let_through("a");
+
+            instruct(&mut stage, "a", ("c/lower", "a pays c 100 EUR"), with(lower));
+            instruct(&mut stage, "c", ("c/lower", "a pays c 100 EUR"), Controls::default());
+            stage.delay("a");
+            suspend(&mut stage, false);
+            stage.coordinate_within(Some(HOUR), "c/lower", &["a", "c"]).unwrap();
+            stage.let_through("a");
+            pass(&mut stage, 3 * SECOND);
+            assert!(!stage.instruction("a", "c/lower").unwrap().attempts.is_empty());
+            stage.fund("a", "100 EUR");
+            pass(&mut stage, SECOND);
+            assert_eq!(states(&stage, ["a/higher", "c/lower"]), [Settled, Pending], "{higher:?}");
+        });
+    }
 }
 
 /// The normal ones are slower to be attempted than any patience would last.

@@ -45,7 +45,7 @@ impl Step<'_> {
             freeze(&mut self.db, &old, now);
             // Format 5 left rows at the openings that their dates once had.
             if BUSINESS_DATES_SINCE.get(&self.db, &())?.is_none() && !old.days().is_empty() {
-                self.begin_retiming(old.next_change(now).unwrap_or(Offset::MAX), now)?;
+                self.begin_retiming((old.next_change(now).unwrap_or(Offset::MAX), false), now)?;
             }
         }
         let since = LIVE_DATES_SINCE.get(&self.db, &())?.map_or(Offset::MAX, |(since, _)| since);
@@ -56,7 +56,7 @@ impl Step<'_> {
             let (founded_at, listed_at) = self.founding_and_listing(&old, new, *at)?;
             *new = Arc::new(old.followed_by(new, founded_at, listed_at));
             if let Some(difference) = old.first_difference(new, listed_at) {
-                self.begin_retiming(difference, now)?;
+                self.begin_retiming((difference, false), now)?;
             }
             self.tell_scheduler(News::NewCalendar);
             old = new.clone();
@@ -89,11 +89,18 @@ impl Step<'_> {
     }
 
     /// It starts afresh, since the rows that it has passed have the times of the last calendar.
-    fn begin_retiming(&mut self, difference: Offset, now: Offset) -> Result<(), StoreError> {
-        let under_way = RETIMING.get(&self.db, &())?.map_or(Offset::MAX, |it| it.due_by);
-        let due_by = under_way.min(Offset(difference.0.saturating_sub(1)));
+    pub(crate) fn begin_retiming(
+        &mut self,
+        (difference, mut reviews_standings): (Offset, bool),
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let mut due_by = Offset(difference.0.saturating_sub(1));
+        if let Some(under_way) = RETIMING.get(&self.db, &())? {
+            due_by = due_by.min(under_way.due_by);
+            reviews_standings |= under_way.reviews_standings;
+        }
         let place = RetimingPlace::Timers(EXPIRIES.encode(&now));
-        self.go_on_retiming(Some(Retiming { next_at: now, due_by, place }));
+        self.go_on_retiming(Some(Retiming { next_at: now, due_by, place, reviews_standings }));
         Ok(())
     }
 
@@ -108,27 +115,45 @@ impl Step<'_> {
     /// Takes the step that is due `now`. Once time is up, steps follow each other without a pause.
     pub(crate) fn retime_some(&mut self, now: Offset) -> Result<(), StoreError> {
         let lost = || StoreError::Damaged("the place of a retiming is gone".into());
-        let Retiming { due_by, place, .. } = RETIMING.get(&self.db, &())?.ok_or_else(lost)?;
+        let Retiming { due_by, place, reviews_standings, .. } =
+            RETIMING.get(&self.db, &())?.ok_or_else(lost)?;
         let place = match place {
-            RetimingPlace::Timers(first) => match self.retime_timed(first, now)? {
-                Some(next) => Some(RetimingPlace::Timers(next)),
-                None => Some(RetimingPlace::Offers(OPEN_OFFERS.encode(&()))),
-            },
+            RetimingPlace::Timers(first) => {
+                match self.retime_timed(first, reviews_standings, now)? {
+                    Some(next) => Some(RetimingPlace::Timers(next)),
+                    None => Some(RetimingPlace::Offers(OPEN_OFFERS.encode(&()))),
+                }
+            }
             RetimingPlace::Offers(first) => {
                 self.retime_offers(first, now)?.map(RetimingPlace::Offers)
             }
         };
         let next_at = now.plus(PACE.1).min(due_by).max(now);
-        self.go_on_retiming(place.map(|place| Retiming { next_at, due_by, place }));
+        self.go_on_retiming(place.map(|place| Retiming {
+            next_at,
+            due_by,
+            place,
+            reviews_standings,
+        }));
         Ok(())
     }
 
     /// This and the next take a page from the `first` key on, and return the first of the rest.
-    fn retime_timed(&mut self, first: Vec<u8>, now: Offset) -> Result<Option<Vec<u8>>, StoreError> {
+    fn retime_timed(
+        &mut self,
+        first: Vec<u8>,
+        reviews_standings: bool,
+        now: Offset,
+    ) -> Result<Option<Vec<u8>>, StoreError> {
         let (page, next) = EXPIRIES.page(&self.db, first, PACE.0.get())?;
         for (_, case, timer) in page {
             match timer {
-                Timer::InstructionRecord => self.retime_instruction(&case, now)?,
+                Timer::InstructionRecord => {
+                    self.retime_instruction(&case, now)?;
+                    if reviews_standings {
+                        self.review_standing(&case, now)?;
+                    }
+                }
                 Timer::AllegementFrom(from) => self.retime_allegement(&(case, from), now)?,
                 Timer::AllegedOffer(serial) => self.retime_alleged_offer(&(case.0, serial), now)?,
                 _ => {}

@@ -82,7 +82,7 @@ impl Step<'_> {
         if self.has_standings() && !had_standings {
             self.adopt_standings(delivery.timestamp)?;
         } else if had_standings && !self.context.suspends_as(&before) {
-            self.review_collectors(delivery.timestamp)?;
+            self.review_standings(delivery.timestamp)?;
         }
         Ok(())
     }

@@ -131,10 +131,7 @@ impl Context {
         legs: impl Iterator<Item = &'a Leg>,
     ) -> Vec<Obstacle> {
         let (roster, directory) = (self.keyring.roster(), &self.directory);
-        if directory.suspended_parties.is_empty()
-            && directory.suspended_instruments.is_empty()
-            && !roster.terms.values().any(|it| it.is_suspended)
-        {
+        if !self.has_suspensions() {
             return Vec::new();
         }
         let mut parties = BTreeSet::from_iter(parties.cloned());
@@ -150,6 +147,12 @@ impl Context {
             found.extend(parties.into_iter().map(Obstacle::NodeSuspended));
         }
         found
+    }
+
+    pub(crate) fn has_suspensions(&self) -> bool {
+        !self.directory.suspended_parties.is_empty()
+            || !self.directory.suspended_instruments.is_empty()
+            || self.keyring.roster().terms.values().any(|it| it.is_suspended)
     }
 
     pub(crate) fn suspends_as(&self, other: &Self) -> bool {

@@ -254,6 +254,8 @@ pub const HIGH_NEEDS: Table<Resource, HighNeeds> = Table::new(b'.');
 pub const LATER_HIGH_NEEDS: Table<(Resource, Offset), SumsByHours> = Table::new(b'_');
 /// The same needs in the order of their instructions, from format 6 on. See [`standing`](super::standing).
 pub const COLLECTORS: Table<(Resource, ledger::Hours, Seniority), u128> = Table::new(0x19);
+/// The open instructions of high priority that collect nothing because of a suspension.
+pub const DORMANT: Table<InstructionKey, ()> = Table::new(0xc8);
 /// What each instruction of normal priority, or of none, keeps from the low ones, and in which window.
 pub const NORMAL_CLAIMS: Table<InstructionKey, (ledger::Window, Vec<Shortfall>)> = Table::new(0xc3);
 /// The sums of those, as for high priorities.

@@ -662,6 +662,7 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         self.note_contention(case, &life, &found, now)?;
+        self.note_dormancy(case, &life, &found);
         if life.state == InstructionState::InFlight
             && !matches!(found.state, InstructionState::InFlight | InstructionState::Settled)
             && self.context.is_live()

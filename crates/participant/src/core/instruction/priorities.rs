@@ -3,15 +3,15 @@
 //! **Invariant:** a node approves no request that would take what is [kept](Collected::kept_from) from its
 //! instructions. A release that is already out does not change that, so it trusts no coordinator.
 //!
-//! **Invariant:** a standing changes at the offset of its cause, be that a suspension or the upgrade.
+//! **Invariant:** a standing changes at the offset of its cause, but for what `suspensions.rs` says of a large book.
 
 use base::version::Feature;
-use ledger::{InstructionState, Obstacle, Offset, Party, Priority};
+use ledger::{InstructionState, Offset, Party, Priority};
 use store::StoreError;
 
 use crate::core::Step;
 use crate::core::instruction::contest::{Share, Sum};
-use crate::matching::{Assessment, MatchState, needs_under, offer_link};
+use crate::matching::{Assessment, needs_under, offer_link};
 use crate::scheduler::News;
 use crate::state::high_needs;
 use crate::state::schema::{
@@ -61,6 +61,9 @@ impl Step<'_> {
         }
         high_needs::HIGH.catch_up(&mut self.db, resource, now)?;
         if spenders.iter().any(|it| it.is_low()) && self.context.is_live() {
+            if self.is_reviewing_standings()? {
+                return Ok(true);
+            }
             self.count_earlier_claims(resource, now)?;
             high_needs::NORMAL.catch_up(&mut self.db, resource, now)?;
         }
@@ -220,20 +223,7 @@ impl Step<'_> {
         })
     }
 
-    /// A suspension has begun or ended.
-    pub(crate) fn review_collectors(&mut self, now: Offset) -> Result<(), StoreError> {
-        self.for_each_open(|step, case, life| {
-            let is_concerned = life.controls().priority == Priority::High
-                || step.context.is_live()
-                    && life.alleged_at.is_some()
-                    && life.waiting_for.iter().any(Obstacle::is_suspension)
-                        != MatchState::own_part(&step.db, case, life.clone())?
-                            .is_suspended(step.context);
-            if is_concerned { step.reconsider(case, now) } else { Ok(()) }
-        })
-    }
-
-    fn for_each_open(
+    pub(super) fn for_each_open(
         &mut self,
         visit: impl Fn(&mut Self, &InstructionKey, &InstructionRecord) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {

@@ -79,6 +79,8 @@ pub struct Retiming {
     /// It must be over by then.
     pub due_by: Offset,
     pub place: RetimingPlace,
+    /// A suspension has begun or ended, so each instruction's standing is reviewed too.
+    pub reviews_standings: bool,
 }
 
 /// The key of the next row.

@@ -1,0 +1,80 @@
+//! How the standings of open instructions follow a suspension, without one step walking a whole book.
+//!
+//! The step that brings it reviews one page of the book, and the rest [follows](crate::core::calendar) a few at a time.
+//! Votes go by the registry itself, so nothing that is suspended settles meanwhile.
+//!
+//! **Invariant: no payment passes one of higher priority because that has yet to be reviewed.** High ones that a
+//! suspension has stopped are listed in [`DORMANT`], and are reviewed at once. Low ones give way until all have been.
+
+use base::Bound;
+use ledger::{InstructionState, Obstacle, Offset, Priority};
+use store::StoreError;
+
+use crate::core::Step;
+use crate::matching::{Assessment, MatchState};
+use crate::state::schema::{
+    DORMANT, EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, RETIMING, Rank,
+    Timer,
+};
+
+/// Of the timers, of which each open instruction has one.
+const FIRST_PAGE: Bound = Bound::allowance(1024, 4);
+
+impl Step<'_> {
+    /// A suspension has begun or ended.
+    pub(crate) fn review_standings(&mut self, now: Offset) -> Result<(), StoreError> {
+        if !self.context.is_live() {
+            return self.for_each_open(|step, case, _| step.review_standing(case, now));
+        }
+        let dormant = DORMANT.with_prefix(&self.db, &()).collect::<Result<Vec<_>, _>>()?;
+        dormant.iter().try_for_each(|(case, ())| self.reconsider(case, now))?;
+        let (page, rest) = EXPIRIES.page(&self.db, EXPIRIES.encode(&now), FIRST_PAGE.get())?;
+        for (_, case, _) in page.iter().filter(|(.., timer)| *timer == Timer::InstructionRecord) {
+            self.review_standing(case, now)?;
+        }
+        rest.map_or(Ok(()), |_| self.begin_retiming((Offset::MAX, true), now))
+    }
+
+    pub(crate) fn review_standing(
+        &mut self,
+        case: &InstructionKey,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let life = INSTRUCTION_RECORDS.get(&self.db, case)?;
+        let Some(life) = life.filter(|it| it.term.retries()) else { return Ok(()) };
+        let was_suspended = life.waiting_for.iter().any(Obstacle::is_suspension);
+        let is_concerned = life.controls().priority == Priority::High
+            || self.context.is_live()
+                && life.alleged_at.is_some()
+                && was_suspended
+                    != MatchState::own_part(&self.db, case, life)?.is_suspended(self.context);
+        if is_concerned { self.reconsider(case, now) } else { Ok(()) }
+    }
+
+    pub(super) fn is_reviewing_standings(&self) -> Result<bool, StoreError> {
+        Ok(RETIMING.get(&self.db, &())?.is_some_and(|it| it.reviews_standings))
+    }
+
+    /// `life` is as it was before it was `found` so.
+    pub(super) fn note_dormancy(
+        &mut self,
+        case: &InstructionKey,
+        life: &InstructionRecord,
+        found: &Assessment,
+    ) {
+        let Some(control) = life.control.as_ref().filter(|_| self.context.is_live()) else {
+            return;
+        };
+        if is_dormant(found.standing.rank, found.state, &found.waiting_for) {
+            DORMANT.put(&mut self.db, case, &());
+        } else if is_dormant(control.rank, life.state, &life.waiting_for) {
+            DORMANT.delete(&mut self.db, case);
+        }
+    }
+}
+
+fn is_dormant(rank: Rank, state: InstructionState, waiting_for: &[Obstacle]) -> bool {
+    rank.priority == Priority::High
+        && !rank.blocks
+        && (state == InstructionState::InFlight || waiting_for.iter().any(Obstacle::is_suspension))
+}
