@@ -24,6 +24,7 @@ def scenario():
     c.cli("govern", "set-timeout", "3s")
     assert until(lambda: os.path.isdir(c.dir + "/nodes/objects-0/data/ledger/archive/ends"), 30)
     time.sleep(2)
+    c.keep_no_changes()
     c.kill("objects-0")
     with open(c.root + "/securities.csv", "w") as file:
         file.write("name,kind,issuer\n" + "".join(f"BOND-SERIES-{n:07d},bond,central-bank\n" for n in range(ROWS)))

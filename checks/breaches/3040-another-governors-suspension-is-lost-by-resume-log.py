@@ -34,6 +34,7 @@ def scenario():
     c.cli("govern", "set-governors", "--add", alice + ".governor", "--threshold", "1")
     shutil.copytree(c.dir + "/governors/alice", alice, dirs_exist_ok=True)
     time.sleep(3)
+    c.keep_no_changes()
     c.kill("objects-0")
     c.cli("govern", "suspend", "--party", "bank-a", *([] if CONTROL else ["--dir", alice]))
     c.cli("govern", "add-instrument", "USD", "--kind", "cash", "--issuer", "central-bank")

@@ -47,6 +47,7 @@ def scenario():
 
     close_after(600 if os.environ.get("CONTROL") else 25)
     time.sleep(3)
+    c.keep_no_changes()
     c.kill("objects-0")
     extended = close_after(3600)
     assert until(lambda: shown() == extended, 5)

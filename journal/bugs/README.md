@@ -3,7 +3,7 @@
 `scripts/journal-index` writes this page. A bug's mechanism is in [mechanisms.toml](mechanisms.toml), where a model has sorted the titles by their words, so some could as well stand elsewhere.
 Those that are marked as open are among the [known issues](../../docs/known-issues.md).
 
-## The tests and the simulator (36)
+## The tests and the simulator (37)
 
 - [294: a replay metered a process that had ended](294-replay-meters-a-process-that-has-ended.md)
 - [501: the simulator judged only what a replica had applied](501-the-simulator-judges-the-commit-index.md)
@@ -38,6 +38,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [2070: the simulator crossed no bound, and kept features apart from faults](2070-the-simulator-crossed-no-bound.md)
 - [4420: new seeds of the simulator fail](4420-new-seeds-of-the-simulator-fail.md)
 - [6800: a test's heartbeat was malformed](6800-a-tests-heartbeat-was-malformed.md)
+- [8204: checks that had become weaker](8204-checks-that-had-become-weaker.md)
 - [8300: the witness missed a main account's first opening](8300-the-witness-missed-a-main-accounts-first-opening.md)
 - [8500: a test took a log that was still there for a restored forgery](8500-a-test-took-a-kept-log-for-a-restored-forgery.md)
 - [8600: a test of the archive had two minutes, and did not say so](8600-a-test-of-the-archive-had-two-minutes.md)
@@ -912,7 +913,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7701: a follower that catches up holds up commits](7701-a-follower-that-catches-up-holds-up-commits.md)
 - [8601: releasing kept envelopes was quadratic in the members](8601-releasing-kept-envelopes-was-quadratic.md)
 
-## Calls, reads and the operator's tools (85)
+## Calls, reads and the operator's tools (86)
 
 - [101: a head was taken for a commit](101-a-head-taken-for-a-commit.md)
 - [118: new folders were synced without their parent](118-folders-synced-without-their-parent.md)
@@ -999,3 +1000,4 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [5089: a fault of the token passed for a missing key](5089-a-fault-of-the-token-passed-for-a-missing-key.md)
 - [7403: a read got an earlier offset than it asked for](7403-a-read-got-an-earlier-offset-than-it-asked-for.md)
 - [8200: an opened account was unknown at a busy twin](8200-an-opened-account-was-unknown-at-a-busy-twin.md)
+- [8900: a coordination that had gone out was told `NOT_READY`](8900-a-coordination-that-had-gone-out-was-told-not-ready.md)

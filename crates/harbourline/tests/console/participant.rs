@@ -358,7 +358,7 @@ async fn the_id_of_a_send_that_was_not_confirmed_outlasts_its_token_and_the_page
     browser.sees("Timeline", &["Committed"]).await;
     browser.press("New trade").await;
     browser.press("Forget unanswered").await;
-    let is_gone = "return !document.querySelector('[aria-label=\"Ended since\"]')";
+    let is_gone = "return !document.querySelector('[aria-label=\"Ended since\"], [aria-label=\"Not confirmed\"]')";
     eventually("it is forgotten", async || (browser.run(is_gone).await == true).then_some(()))
         .await;
 }

@@ -21,6 +21,17 @@ async fn begin_the_loss(test: &TestCluster) {
     test.kill_once_it_has("sequencer-2", pay(test, "last", 1).await).await;
 }
 
+/// The same, but no member can keep what follows. So only a governor's copy can bring a change back.
+async fn begin_a_loss_that_no_member_can_make_good(test: &TestCluster) {
+    begin_the_loss(test).await;
+    for node in test.cluster().nodes.iter().filter(|it| it.role != Role::Sequencer) {
+        let folder = test.cluster().data_dir(&node.name).join("changes");
+        let _ = std::fs::remove_dir_all(&folder);
+        std::fs::create_dir_all(folder.parent().unwrap()).unwrap();
+        std::fs::write(folder, "in the way").unwrap();
+    }
+}
+
 async fn are_back(test: &TestCluster, names: &[&str]) {
     for name in names {
         eventually("it serves the resumed log", async || {
@@ -48,7 +59,7 @@ async fn make_changes(test: &TestCluster) -> Arc<Registry> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lost_changes_to_the_registry_come_back() {
     let test = market(support::consortium(3)).await;
-    begin_the_loss(&test).await;
+    begin_a_loss_that_no_member_can_make_good(&test).await;
     take_the_archive_away(&test);
     let before = make_changes(&test).await;
     resume_from_the_third(&test).await;
@@ -86,7 +97,7 @@ async fn so_do_changes_of_which_the_governor_who_resumes_the_log_has_no_copy() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lost_changes_come_back_once_more_if_every_disk_is_lost_before_they_have_been_archived() {
     let test = market(support::consortium(3)).await;
-    begin_the_loss(&test).await;
+    begin_a_loss_that_no_member_can_make_good(&test).await;
     take_the_archive_away(&test);
     let (_, made) = run(&test, &["govern", "suspend", "--party", "pension-fund"]);
     assert!(made["warning"].as_str().unwrap().starts_with("the archive was not seen"));
@@ -104,7 +115,7 @@ async fn lost_changes_come_back_once_more_if_every_disk_is_lost_before_they_have
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_change_whose_command_was_cut_short_comes_back_with_those_that_followed_it() {
     let test = market(support::consortium(3)).await;
-    begin_the_loss(&test).await;
+    begin_a_loss_that_no_member_can_make_good(&test).await;
     take_the_archive_away(&test);
     let before = make_changes(&test).await;
     let first = files(&test.dir().join("governance/changes")).into_iter().min().unwrap();
@@ -128,7 +139,7 @@ async fn another_governors_change_comes_back_after_the_signature_that_it_was_sen
     std::fs::write(&file, made["file"].as_str().unwrap()).unwrap();
     run(&test, &["govern", "set-governors", "--add", file.to_str().unwrap(), "--threshold", "1"]);
     lay_over(&test.dir().join("governors/alice"), &alice);
-    begin_the_loss(&test).await;
+    begin_a_loss_that_no_member_can_make_good(&test).await;
     take_the_archive_away(&test);
     let suspend = ["govern", "suspend", "--party", "pension-fund", "--dir"];
     let made = success(harbourline().args(suspend).arg(&alice))["offset"].as_u64().unwrap();
@@ -191,7 +202,7 @@ async fn lost_changes_come_back_that_are_too_large_for_one_request() {
 
 async fn with_a_large_change_to_lose() -> (TestCluster, usize) {
     let test = market(support::consortium(3)).await;
-    begin_the_loss(&test).await;
+    begin_a_loss_that_no_member_can_make_good(&test).await;
     take_the_archive_away(&test);
     ["bank-a", "bank-c", "central-bank"].iter().for_each(|it| test.nodes.kill(it).unwrap());
     let sent_bytes = add_securities(&test);

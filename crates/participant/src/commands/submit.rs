@@ -202,7 +202,7 @@ impl PendingCommand<SubmitCommand> {
 
     /// For a coordination that an instruction [may have sent](Self::has_sent_rider).
     pub fn was_carried(&mut self) {
-        self.command.was_carried = true;
+        (self.command.was_carried, self.may_begin) = (true, true);
     }
 
     /// Whether the coordination that it was to [carry](TradeCommand::carry) is in the log, or may yet get there.

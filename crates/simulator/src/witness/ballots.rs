@@ -1,5 +1,6 @@
 //! Whoever speaks twice on one request, from a twin or after any crash, says the same. And every
-//! verdict in the log is the one that the votes before it give, however early it was made.
+//! verdict in the log is the one that the votes before it give, however early it was made. A note that
+//! verdicts have been sent comes after all of them.
 
 use std::collections::BTreeMap;
 
@@ -94,27 +95,53 @@ impl Ballots {
     /// Has a new mediator, which is shown no preview, read the whole of the true log.
     pub fn audit(&self, mut auditor: Mediator, log: &TrueLog, tally: &mut Tally) -> Checked {
         auditor.on_head(Timestamp::ZERO);
-        let mut given = BTreeMap::new();
-        let mut read = |delivery: Option<Delivery>, offset| {
-            let through = Position { offset, ..Position::default() };
-            let verdicts =
-                auditor.on_batch(&Batch { deliveries: Vec::from_iter(delivery), through });
-            let verdicts =
-                verdicts.map_err(|it| Breach(format!("the log's auditor halted: {it}")))?;
-            Checked::Ok(verdicts.into_iter().map(|verdict| (verdict.once, verdict)))
-        };
+        // Each verdict that is due, until it is in the log, with a time by which it had been decided.
+        let (mut given, mut unsent) = (BTreeMap::new(), BTreeMap::new());
         for it in &log.submissions {
-            // A netting batch may have reached its cutoff since the last entry.
-            given.extend(read(None, Timestamp(it.timestamp.0 - 1))?);
-            require!(
-                it.sender != MemberId::MEDIATOR
-                    || it.submission.is_for_mediator_alone()
-                    || given.get(&it.submission.once) == Some(&it.submission),
-                "the verdict at {} does not follow from the votes before it",
-                it.timestamp
-            );
             let delivery = it.submission.delivery_to(MemberId::MEDIATOR, it.sender, it.timestamp);
-            given.extend(read(delivery, it.timestamp)?);
+            let mut read = |delivery: Option<Delivery>, offset| {
+                let through = Position { offset, ..Position::default() };
+                let verdicts =
+                    auditor.on_batch(&Batch { deliveries: Vec::from_iter(delivery), through });
+                let verdicts =
+                    verdicts.map_err(|it| Breach(format!("the log's auditor halted: {it}")))?;
+                Checked::Ok(verdicts.into_iter().map(move |verdict| (offset, verdict)))
+            };
+            // A netting batch may have reached its cutoff since the last entry.
+            for (decided_by, verdict) in
+                read(None, Timestamp(it.timestamp.0 - 1))?.chain(read(delivery, it.timestamp)?)
+            {
+                if let Ok(Message::Verdict(sealed)) = decode(&verdict.common) {
+                    unsent.insert(
+                        verdict.once,
+                        (sealed.requested_at, decided_by, verdict.expires_at),
+                    );
+                }
+                given.insert(verdict.once, verdict);
+            }
+            if it.sender != MemberId::MEDIATOR {
+                continue;
+            } else if let Ok(Message::VerdictsSent { from, through }) =
+                decode(&it.submission.common)
+            {
+                unsent.retain(|_, (.., expires_at)| it.timestamp <= *expires_at);
+                let missing = unsent
+                    .values()
+                    .find(|(at, decided_by, _)| from <= *at && *decided_by <= through);
+                require!(
+                    missing.is_none(),
+                    "the note at {} speaks of a verdict that the log lacks: {missing:?}",
+                    it.timestamp
+                );
+                tally.count(Group::Checked, "notes of verdicts");
+            } else {
+                require!(
+                    given.get(&it.submission.once) == Some(&it.submission),
+                    "the verdict at {} does not follow from the votes before it",
+                    it.timestamp
+                );
+                unsent.remove(&it.submission.once);
+            }
         }
         let lost = self.premises.iter().filter(|premise| !log.has_premise(**premise));
         tally.add(Group::Checked, "verdicts made early", self.premises.len() as u64);

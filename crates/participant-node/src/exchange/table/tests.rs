@@ -1,0 +1,147 @@
+//! The node does not serve, so a call that goes on is told that, unless it may have gone out.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+
+use api::token::{Claims, Parties, Revocations, id_of};
+use api::v1::{CoordinateRequest, InstructRequest, Leg};
+use ledger::{Controls, Coordination, Instruction, Term};
+use participant::{PendingCommand, SubmitCommand};
+use simulator::stage::{Stage, key, legs, member, party};
+
+use super::*;
+
+const SETTLE_BY: u64 = 3_600_000_000;
+
+fn table(revocations: &Revocations) -> Table {
+    let health = tokio::sync::watch::Sender::new(shell::Health::waiting("a test"));
+    let service = Service::new(Shared::new(health).into());
+    let claims = Claims::new(Parties::All, Parties::All, Duration::from_secs(3600));
+    let claims = Arc::new(revocations.watch("token", claims));
+    let account = access::Account::default();
+    let unsent = Unsent::new(account.clone());
+    let opener = service.give_place(claims, account, unsent, Purpose::Ordinary, || 0).unwrap();
+    Table::new(service, opener)
+}
+
+fn revoke(revocations: &Revocations) {
+    revocations.add_listed(&id_of("token").to_string()).unwrap();
+}
+
+/// Call 1 is a patient coordination of `t`, and call 2 an instruction with these terms. Returns whether they are partners.
+fn take_both(table: &mut Table, (id, settle_by, patient): (&str, u64, bool)) -> bool {
+    let coordination = CoordinateRequest {
+        coordinator: "a".into(),
+        trade_id: "t".into(),
+        sides: vec!["a".into(), "b".into()],
+        settle_by: SETTLE_BY,
+        ..Default::default()
+    };
+    let [party, coordinator, trade_id] = ["a", "a", id].map(String::from);
+    let [sender, receiver, instrument] = ["a", "b", "EUR"].map(String::from);
+    let legs = vec![Leg { sender, receiver, instrument, amount: 1, ..Default::default() }];
+    let instruction =
+        InstructRequest { party, coordinator, trade_id, legs, settle_by, ..Default::default() };
+    let calls =
+        (1..).zip([(Call::Coordinate(coordination), true), (Call::Instruct(instruction), patient)]);
+    let request = |(number, (call, patient))| ExchangeRequest {
+        number,
+        call: Some(call),
+        patient,
+        ..Default::default()
+    };
+    table.take(calls.map(request).collect()).unwrap();
+    table.hear(&mut Context::from_waker(std::task::Waker::noop()));
+    assert_eq!(table.calls.len(), 2);
+    matches!(table.admitted[..], [(Some(_), Some(_))])
+}
+
+async fn codes(table: &mut Table, count: usize) -> Vec<String> {
+    poll_fn(|context| {
+        table.go_on(context);
+        if table.answers.len() == count { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+    let code = |(response, _): &Answered| match &response.answer {
+        Some(Answer::Problem(it)) => it.code.clone(),
+        other => panic!("{other:?}"),
+    };
+    table.answers.iter().map(code).collect()
+}
+
+#[tokio::test]
+async fn a_coordination_rides_only_on_an_instruction_with_its_id_its_time_and_its_patience() {
+    let pairs = |terms| take_both(&mut table(&Revocations::default()), terms);
+    assert!(pairs(("t", SETTLE_BY, true)));
+    for terms in [("u", SETTLE_BY, true), ("t", SETTLE_BY + 1, true), ("t", SETTLE_BY, false)] {
+        assert!(!pairs(terms), "{terms:?}");
+    }
+}
+
+/// Bug 1395.
+#[tokio::test]
+async fn neither_call_goes_on_if_its_token_is_revoked_while_it_waits_for_the_other() {
+    let revocations = Revocations::default();
+    let mut table = table(&revocations);
+    take_both(&mut table, ("t", SETTLE_BY, true));
+    let [(Some(first), Some(rider))] = &mut table.admitted[..] else { panic!("no pair") };
+    (first.admitted, rider.admitted) = (Ok(Admitted::default()), Ok(Admitted::default()));
+    revoke(&revocations);
+    assert_eq!(codes(&mut table, 2).await, ["UNAUTHENTICATED"; 2]);
+}
+
+/// Has both calls begin as they would have while the node served. The coordination rides, and has not been polled.
+fn begin_both(table: &mut Table, has_gone_out: bool) {
+    let (mut stage, term) = (Stage::default(), Term::SettleBy(Offset(SETTLE_BY)));
+    let sides = Coordination { key: key("a/t"), sides: ["a", "b"].map(party).into() };
+    let side = Instruction {
+        party: party("a"),
+        key: key("a/t"),
+        legs: legs("a pays b 1 EUR"),
+        sides: None,
+    };
+    let rider = stage.ask(&party("a"), |it| it.coordinate_with(sides, term, false)).unwrap();
+    let mut carrier =
+        stage.ask(&party("a"), |it| it.instruct_with(side, term, Controls::default())).unwrap();
+    carrier.carry(rider.as_rider().unwrap());
+    let [rider, mut carrier] = [rider, carrier]
+        .map(|it| PendingCommand::new(SubmitCommand::new(it, false), Duration::ZERO));
+    if has_gone_out {
+        stage.poll_at(member("a"), &mut carrier, Duration::ZERO).unwrap();
+    }
+    assert_eq!(carrier.has_sent_rider(), has_gone_out);
+
+    take_both(table, ("t", SETTLE_BY, true));
+    let Some((Some(first), Some(second))) = table.admitted.pop() else { panic!("no pair") };
+    for (entrant, command, rider) in [(first, carrier, Some(second.id)), (second, rider, None)] {
+        let Entrant { id, order, terms, .. } = *entrant;
+        let (command, topic) = (Running::Trade(command), table.watcher.hash(&order.topic()));
+        table.watcher.watch([(order.topic(), id.0)].into_iter());
+        let begun =
+            Begun { command, terms, topic, poll_by: None, rider, _admitted: Admitted::default() };
+        table.calls.get_mut(&id.0).unwrap().state = State::Begun(begun.into());
+    }
+}
+
+/// Bug 8900.
+#[tokio::test]
+async fn a_coordination_is_in_doubt_if_its_instruction_is_given_up_after_taking_it() {
+    for (has_gone_out, is_revoked, code) in [
+        (true, false, "UNAVAILABLE"),
+        (true, true, "UNAVAILABLE"),
+        (false, false, "NOT_READY"),
+        (false, true, "UNAUTHENTICATED"),
+    ] {
+        let revocations = Revocations::default();
+        let mut table = table(&revocations);
+        begin_both(&mut table, has_gone_out);
+        if is_revoked {
+            revoke(&revocations);
+        }
+        let cancel = Some(Call::Cancel(Default::default()));
+        table
+            .take(vec![ExchangeRequest { number: 2, call: cancel, ..Default::default() }])
+            .unwrap();
+        assert_eq!(codes(&mut table, 1).await, [code], "{has_gone_out} {is_revoked}");
+    }
+}
