@@ -37,7 +37,7 @@ use parking_lot::Mutex;
 use self::buffer::Buffer;
 pub use self::checkpoints::Checkpoints;
 use self::cursor::Cursor;
-use self::files::{Cache, Files};
+use self::files::{Absent, Cache, Files};
 pub use self::files::{Remote, TableRange};
 pub use self::listing::RunHead;
 use self::manifest::Manifest;
@@ -201,7 +201,7 @@ impl LsmStore {
             next_serial: manifest.files().map(|it| it.serial + 1).max().unwrap_or(0).into(),
             // A block that the cache loses would have to come from the backup again.
             cache: Cache::new(limits.cache_bytes * if absent.is_empty() { 1 } else { 2 }),
-            absent: absent.into(),
+            absent: Absent::new(&absent),
         });
         let (manifest, syncing, fresh) = (manifest.into(), Vec::new(), Vec::new());
         let view = View { files: files.clone(), manifest, syncing, fresh, fills_cache: true };
@@ -229,7 +229,7 @@ impl LsmStore {
 
     /// Whether every table is on the disk.
     pub fn is_whole(&self) -> bool {
-        self.files.absent.lock().is_empty()
+        self.files.absent.is_empty()
     }
 
     /// Some of the latest writes: those of the last two runs that are on the disk.
@@ -290,7 +290,7 @@ impl LsmStore {
         self.files.disk.rename(DOWNLOAD, &files::name(table.serial))?;
         // Once the store is whole, its backup may be deleted.
         self.files.disk.sync()?;
-        self.files.absent.lock().remove(&table.serial);
+        self.files.absent.remove(table.serial);
         if self.is_whole() {
             self.files.cache.reset(self.limits.cache_bytes);
         }

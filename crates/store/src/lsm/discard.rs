@@ -219,7 +219,7 @@ mod tests {
             let sweeper = threads.spawn(|| store.discard(&[vec![1]..vec![2]]).next());
             disk.gate.wait();
             // The merger stops at this lock, just after it has taken the list of runs.
-            let (stop, readers) = (store.files.absent.lock(), Arc::strong_count(&manifest));
+            let (stop, readers) = (store.files.absent.count.lock(), Arc::strong_count(&manifest));
             threads.spawn(|| store.merge_a_step().unwrap());
             while Arc::strong_count(&manifest) == readers {
                 thread::yield_now();

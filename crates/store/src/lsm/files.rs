@@ -5,7 +5,8 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use hashbrown::HashMap;
 use parking_lot::Mutex;
@@ -32,10 +33,40 @@ pub struct Files {
     pub disk: Arc<dyn Disk>,
     pub remote: Option<Arc<dyn Remote>>,
     pub origin: Vec<u8>,
-    /// The serial numbers of the tables that are not on the disk yet.
-    pub absent: Mutex<BTreeSet<u64>>,
+    pub absent: Absent,
     pub next_serial: AtomicU64,
     pub cache: Cache,
+}
+
+/// The tables that are not on the disk yet. Every thread asks for each table that it reads, so that takes no lock.
+#[derive(Default)]
+pub struct Absent {
+    /// By serial number. A restored store numbers its tables from zero.
+    flags: Box<[AtomicBool]>,
+    pub(super) count: Mutex<usize>,
+}
+
+impl Absent {
+    pub fn new(serials: &BTreeSet<u64>) -> Self {
+        let all = 0..serials.last().map_or(0, |it| it + 1);
+        Self {
+            flags: all.map(|it| serials.contains(&it).into()).collect(),
+            count: serials.len().into(),
+        }
+    }
+
+    fn has(&self, serial: u64) -> bool {
+        self.flags.get(serial as usize).is_some_and(|it| it.load(Acquire))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self.count.lock() == 0
+    }
+
+    pub fn remove(&self, serial: u64) {
+        let was_absent = self.flags.get(serial as usize).is_some_and(|it| it.swap(false, Release));
+        *self.count.lock() -= usize::from(was_absent);
+    }
 }
 
 impl Files {
@@ -83,7 +114,7 @@ impl Files {
     }
 
     pub fn is_absent(&self, table: &Table) -> bool {
-        self.absent.lock().contains(&table.serial)
+        self.absent.has(table.serial)
     }
 
     /// `None` if the writer has no row.

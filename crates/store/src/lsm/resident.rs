@@ -71,7 +71,7 @@ impl Run {
         words.0[word] & bits == bits
     }
 
-    /// All of its tables must be on the disk. One reader builds the filter, and no other waits for that.
+    /// One reader builds the filter, and no other waits for that.
     pub(super) fn note_miss(&self, key: &[u8], files: &Files) {
         let Filter { misses, words } = self.filter(tag(key));
         if words.get().is_some() {
@@ -80,6 +80,7 @@ impl Run {
         let (count, (least, most)) = (u64::from(misses.fetch_add(1, Relaxed)), BUILT_AFTER_MISSES);
         if count.is_power_of_two()
             && count == self.cost_in_misses(tag(key)).clamp(least, most).next_power_of_two()
+            && self.has_on_disk(tag(key), files)
             && let Some(small) = self.small_filter(tag(key), files)
         {
             words.get_or_init(|| Some(small));
@@ -88,6 +89,11 @@ impl Run {
 
     fn filter(&self, tag: u8) -> &Filter {
         &self.filters.0[usize::from(tag)]
+    }
+
+    /// No filter is worth fetching tables for.
+    fn has_on_disk(&self, tag: u8, files: &Files) -> bool {
+        !self.tables_with(tag).iter().any(|it| files.is_absent(it))
     }
 
     fn cost_in_misses(&self, tag: u8) -> u64 {
@@ -160,6 +166,7 @@ impl FilterBuilder {
             misses > BUILT_AFTER_MISSES.1
                 && words.get().is_none()
                 && misses > run.cost_in_misses(*tag)
+                && run.has_on_disk(*tag, files)
         };
         for (run, tag) in all().filter(is_due) {
             let keys = run.tables_with(tag).iter().map(|it| it.most_keys(files));
@@ -222,6 +229,35 @@ mod tests {
             assert_reads_right(if fits { 1 } else { 99 });
             assert_eq!(passed() < 51_000, fits);
         }
+    }
+
+    #[test]
+    fn a_store_that_is_being_restored_has_filters_for_the_tables_that_are_back() {
+        let key = |tag, number: u32| [&[tag][..], &number.to_be_bytes()].concat();
+        let limits = Limits { table_bytes: 4096, ..Limits::default() };
+        let source = LsmStore::open(Arc::new(MemoryDisk::default()), limits, None).unwrap();
+        let rows = [1, 2]
+            .into_iter()
+            .flat_map(|tag| (0..2_000).step_by(2).map(move |it| (key(tag, it), Some(Vec::new()))));
+        source.write(&rows.collect()).and(source.sync()).unwrap();
+        let (backup, disk) = (source.synced(), Arc::new(MemoryDisk::default()));
+        LsmStore::create_from(disk.clone(), &[Run::clone(&backup.runs()[0])], &[]).unwrap();
+        let store = LsmStore::open(disk, limits, None).unwrap();
+        let run = store.synced().runs()[0].clone();
+        for (table, original) in run.tables.iter().zip(backup.runs()[0].tables.iter()) {
+            if tag(&table.first_key) == 1 {
+                store.install(table, &backup.file(original).unwrap()).unwrap();
+            }
+        }
+        let db = store.snapshot();
+        (0..2_000).for_each(|it| assert_eq!(db.get(&key(1, it)).unwrap().is_some(), it % 2 == 0));
+        (0..10_000).for_each(|it| assert_eq!(db.get(&key(2, u32::MAX - it)), Ok(None)));
+        // It has no backup to read from, so this fails if it builds the second filter.
+        while store.maintain().unwrap() {}
+        let passed = |tag| {
+            (0..2_000).map(|it| key(tag, it)).filter(|it| run.may_have(it, filter_hash(it))).count()
+        };
+        assert!(!store.is_whole() && passed(1) < 1_100 && passed(2) == 2_000);
     }
 
     #[test]

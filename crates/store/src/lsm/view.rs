@@ -87,9 +87,7 @@ impl Read for View {
                     return Ok(value.map(Cow::Owned));
                 }
             }
-            if !self.manifest.is_partial {
-                run.note_miss(key, &self.files);
-            }
+            run.note_miss(key, &self.files);
         }
         Ok(None)
     }
