@@ -2,8 +2,8 @@
 //!
 //! A read of the store cannot wait asynchronously, so the requests run on a thread of their own.
 
+use std::cell::Cell;
 use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
-use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 use envelope::Keychain;
@@ -17,17 +17,23 @@ use crate::Config;
 use crate::backups::open_backup_store;
 use crate::threads::named;
 
-/// A client's read holds up other clients, so it gives up after this. The core waits on.
+/// A client's read holds up other clients, so it gives up after this.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// After a client's read has given up, others do so at once for this long.
 const REST: Duration = Duration::from_secs(2);
 
 type Request = (Vec<u8>, Vec<TableRange>, SyncSender<Result<Vec<Vec<u8>>, StoreError>>);
 
+thread_local!(static WAITS: Cell<bool> = const { Cell::new(false) });
+
+/// For each thread that works for the core, since a read that gives up there makes the node begin again.
+pub fn wait_on_this_thread() {
+    WAITS.set(true);
+}
+
 pub struct Fetcher {
     config: Config,
     keys: Keychain,
-    core: ThreadId,
     stop: CancellationToken,
     /// To the thread, once there is one. Each sender waits for its answer, which bounds the queue.
     requests: Mutex<Option<UnboundedSender<Request>>>,
@@ -35,12 +41,10 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    /// For the core's thread to call.
     pub fn new(config: &Config, keys: &Keychain, stop: &CancellationToken) -> Self {
         Self {
             config: config.clone(),
             keys: keys.clone(),
-            core: thread::current().id(),
             stop: stop.clone(),
             requests: Mutex::default(),
             gave_up_at: Mutex::default(),
@@ -63,8 +67,8 @@ impl Fetcher {
 impl Remote for Fetcher {
     fn read(&self, origin: &[u8], ranges: &[TableRange]) -> Result<Vec<Vec<u8>>, StoreError> {
         let silent = || StoreError::NotRestored("the object store does not answer".to_owned());
-        let is_core = thread::current().id() == self.core;
-        if !is_core && self.gave_up_at.lock().is_some_and(|at| at.elapsed() < REST) {
+        let waits = WAITS.get();
+        if !waits && self.gave_up_at.lock().is_some_and(|at| at.elapsed() < REST) {
             return Err(silent());
         }
         let (reply, answer) = sync_channel(1);
@@ -72,7 +76,7 @@ impl Remote for Fetcher {
         loop {
             match answer.recv_timeout(PATIENCE) {
                 Ok(fetched) => return fetched,
-                Err(RecvTimeoutError::Timeout) if is_core && !self.stop.is_cancelled() => {}
+                Err(RecvTimeoutError::Timeout) if waits && !self.stop.is_cancelled() => {}
                 Err(_) => {
                     *self.gave_up_at.lock() = Some(Instant::now());
                     return Err(silent());

@@ -19,12 +19,21 @@ const MAX_WAITING_JOBS: usize = 8;
 /// Only its pool for blocking work is used. Dropping it waits for the work that has begun.
 pub fn pool() -> io::Result<Runtime> {
     let threads = available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
-    Builder::new_current_thread().max_blocking_threads(threads).thread_name("helper").build()
+    start("helper", threads)
 }
 
 /// One thread of the same kind, for a stage that takes batches in order.
 pub fn single(name: &str) -> io::Result<Runtime> {
-    Builder::new_current_thread().max_blocking_threads(1).thread_name(name).build()
+    start(name, 1)
+}
+
+fn start(name: &str, threads: usize) -> io::Result<Runtime> {
+    let mut builder = Builder::new_current_thread();
+    builder
+        .max_blocking_threads(threads)
+        .thread_name(name)
+        .on_thread_start(crate::fetcher::wait_on_this_thread)
+        .build()
 }
 
 type Job = Box<dyn FnOnce() + Send>;

@@ -13,6 +13,7 @@
 //! | `merger` | merges the store's files | `merger.rs` |
 //! | `backups` | syncs the store, and takes its files to the object store or back | `backups.rs` |
 //! | `fetcher` | reads blocks from the backup, until a restore has ended | `fetcher.rs` |
+//! | `scout` | until then, reads the open instructions ahead of the scheduler | `reader.rs` |
 //! | `sweeper` | finds old history, and compares contracts with peers | `sweeper.rs`, `reconciliation.rs` |
 //!
 //! They meet in `shared.rs`.

@@ -26,11 +26,13 @@ use crate::shared::{Serving, Shared};
 use crate::sweeper::Sweeper;
 use crate::threads::{block_until, named};
 use crate::told::Mark;
-use crate::{Config, helpers, placement};
+use crate::{Config, fetcher, helpers, placement};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Another sequencer may have uploaded the missing segments, or an operator put them back.
 const ASK_THE_LOG_AGAIN_AFTER: Duration = Duration::from_secs(10);
+const SCOUT_POLL: Duration = Duration::from_millis(10);
+const SCOUT_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const CLOSE_POLL: Duration = Duration::from_millis(5);
 
 /// Why a reader ended, if not because it was told to.
@@ -63,6 +65,7 @@ pub async fn keep_reading(
     let ((ended, ending), runtime) = (oneshot::channel(), Handle::current());
     let reader = named("core").spawn(move || {
         let _runtime = runtime.enter();
+        fetcher::wait_on_this_thread();
         ended.send(read_until(&stop, &config, &shared))
     });
     reader.expect("a node can have a few threads");
@@ -220,6 +223,12 @@ fn run_threads(
     });
     let runtime = Handle::current();
     std::thread::scope(|threads| {
+        if !store.is_whole() {
+            serving.state.scout.begin();
+            named("scout")
+                .spawn_scoped(threads, || scout(&serving))
+                .expect("a node can have a few threads");
+        }
         named("backups")
             .spawn_scoped(threads, || {
                 serving.rely_on(&runtime, keep_backing_up(config, &serving, shared));
@@ -273,6 +282,19 @@ fn run_threads(
         this_thread.shutdown_background();
         result.and_then(|()| Ok(serving.state.flush().and_then(|()| store.sync())?))
     })
+}
+
+/// Reads ahead of the scheduler's rescan, until the store is whole.
+fn scout(serving: &Serving) {
+    fetcher::wait_on_this_thread();
+    let (scout, is_over) =
+        (&serving.state.scout, || serving.store.is_whole() || serving.stop.is_cancelled());
+    while !is_over() {
+        // The core meets any damage itself, once the store is whole.
+        let has_failed = scout.read_ahead(&serving.state, is_over).is_err();
+        std::thread::sleep(if has_failed { SCOUT_AGAIN_AFTER } else { SCOUT_POLL });
+    }
+    scout.end();
 }
 
 impl From<NodeError> for Stop {

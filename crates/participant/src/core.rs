@@ -181,6 +181,7 @@ impl Participant {
         let has_account_states = crate::accounts::has_states(&*db)?;
         let last_theft = LAST_THEFT.get(&*db, &())?;
         let instructions = Instructions::load(&*db, position.offset)?;
+        instructions.scheduler.follow(state.scout.clone());
         let findings = Findings::load(&*db, position.offset)?;
         drop(db);
         Ok(Self {

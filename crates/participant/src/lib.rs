@@ -29,6 +29,7 @@ mod offer_notice;
 mod overload;
 mod reconcile;
 mod scheduler;
+pub mod scout;
 pub mod snapshot;
 pub mod state;
 mod sweep;

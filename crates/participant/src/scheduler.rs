@@ -58,6 +58,7 @@ use self::parking::Parking;
 use self::waitlists::Waitlists;
 use crate::matching::MatchState;
 use crate::netting::{Netting, Surroundings};
+use crate::scout::Scout;
 use crate::state::schema::{EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, Timer};
 use crate::{CallError, Context, CoordinatorSignal, LedgerSnapshot};
 
@@ -98,6 +99,7 @@ struct Scheduler {
     /// Where the rescan that is under way goes on, and whether another must begin after it.
     rescan_from: Option<Vec<u8>>,
     wants_rescan: bool,
+    pub scout: Arc<Scout>,
     /// It counts the changes that may concern every case.
     generation: u64,
     period_ends: Offset,
@@ -155,6 +157,7 @@ impl Default for Scheduler {
             held_back: BTreeSet::new(),
             rescan_from: None,
             wants_rescan: true,
+            scout: Arc::default(),
             generation: 0,
             period_ends: Offset::ZERO,
             refusals: [0; QUEUES],
@@ -534,7 +537,12 @@ impl Scheduler {
         }
         let mut keys = EXPIRIES.keys(&now, &Offset::MAX);
         keys.start = keys.start.max(self.rescan_from.take().unwrap_or_default());
-        self.rescan_from = db.scan_limit(keys.clone(), RESCAN_LIMITS)?;
+        let Some(clear_to) = self.scout.clear_to(&keys) else {
+            self.rescan_from = Some(keys.start);
+            return Ok(());
+        };
+        let rest = (clear_to < keys.end).then(|| clear_to.clone());
+        self.rescan_from = db.scan_limit(keys.start.clone()..clear_to, RESCAN_LIMITS)?.or(rest);
         keys.end = self.rescan_from.clone().unwrap_or(keys.end);
         for row in EXPIRIES.scan(db, keys) {
             let (expiry, ()) = row?;
@@ -601,14 +609,44 @@ mod tests {
     use super::*;
     use crate::state::schema::INSTRUCTIONS;
 
+    fn case(number: usize) -> InstructionKey {
+        let id = format!("t{number:06}").parse().unwrap();
+        ("a".parse().unwrap(), TradeKey { submitter: "a".parse().unwrap(), id })
+    }
+
+    /// Bug 5002.
+    #[test]
+    fn a_rescan_of_a_store_that_is_being_restored_finds_all_but_only_behind_the_scout() {
+        let store = StagedStore::new(Arc::new(store::MemoryStore::default()));
+        let mut db = Transaction::new(store.snapshot());
+        (0..1_000).for_each(|it| {
+            EXPIRIES.put(&mut db, &(Offset(9), case(it), Timer::InstructionRecord), &())
+        });
+        store.stage(db.into_changes());
+        let db = store.snapshot();
+        let mut scheduler = Scheduler::load(&*db).unwrap();
+        scheduler.scout.begin();
+        let (mut scouted, mut found) = (Vec::new(), Vec::new());
+        for _ in 0..20 {
+            scheduler.rescan(&*db, Offset(1)).unwrap();
+            while let Some((case, _)) = scheduler.due(FOUND, Offset(1)) {
+                scheduler.strike(&case);
+                found.push(case);
+            }
+            assert_eq!(found, scouted);
+            let note = |case: &InstructionKey| {
+                scouted.push(case.clone());
+                Ok(())
+            };
+            scheduler.scout.visit_page(&*db, note).unwrap();
+        }
+        assert_eq!((found.len(), scheduler.rescan_from), (1_000, None));
+    }
+
     #[test]
     fn a_rescan_crosses_what_settled_instructions_have_left_a_little_at_a_time() {
         let disk = LsmStore::open(Arc::new(MemoryDisk::default()), Default::default(), None);
         let store = StagedStore::new(Arc::new(disk.unwrap()));
-        let case = |number: usize| -> InstructionKey {
-            let id = format!("t{number:06}").parse().unwrap();
-            ("a".parse().unwrap(), TradeKey { submitter: "a".parse().unwrap(), id })
-        };
         let (settled, mut db) = (3 * RESCAN_LIMITS.tombstones, Transaction::new(store.snapshot()));
         for case in (0..settled).map(case) {
             INSTRUCTIONS.delete(&mut db, &case);

@@ -53,6 +53,9 @@ const MAX_UNFINISHED: Bound = Bound::window(4, 1);
 /// The first bytes of the keys of the tables that grow with every trade, with those that no vote reads
 /// last. A restore fetches the small tables before them, since every vote reads those.
 pub const GROWING_TABLES: &[u8] = &[
+    schema::INSTRUCTIONS.tag(),
+    schema::CONTRIBUTIONS.tag(),
+    schema::ALLEGED_LEGS.tag(),
     TRADES.tag(),
     CONTRACTS.tag(),
     INSTRUCTION_RECORDS.tag(),
@@ -74,6 +77,7 @@ pub struct State {
     unfinished: Mutex<VecDeque<Arc<Unfinished>>>,
     shown: Arc<Mutex<Shown>>,
     changed_at: AtomicU64,
+    pub scout: Arc<crate::scout::Scout>,
 }
 
 /// What every [view](State::view) from now on has at the least. The core's own figures can be batches ahead of these.
@@ -95,6 +99,7 @@ impl State {
             unfinished: Mutex::default(),
             shown: Arc::default(),
             changed_at: 0.into(),
+            scout: Arc::default(),
         }
     }
 

@@ -34,6 +34,8 @@ const DELIVERIES_PER_OPENER: usize = 32;
 const MAX_OPENERS: usize = 6;
 /// One batch's follow-ups take no more helpers than this, since the next batch needs the others at once.
 const MAX_SENDERS: usize = 3;
+/// The log has gone on during a replay, so a node that has just started is ready only within this of its head.
+const NEAR_THE_HEAD: Duration = Duration::from_secs(1);
 /// For the sequencer to tell the node its own votes, while clients wait too. After that the node
 /// begins again, on the core's own thread.
 const PATIENCE_ON_API_THREAD: Duration = Duration::from_secs(2);
@@ -55,6 +57,8 @@ pub struct Applier {
     serving: Arc<Serving>,
     shared: Arc<Shared>,
     is_connected: bool,
+    /// It has been near the head with a whole store.
+    has_joined: bool,
     vitals: Vitals,
     /// While the journal of format 5 is being read.
     retractions: Option<JoinHandle<Option<Vec<Retraction>>>>,
@@ -77,6 +81,7 @@ impl Applier {
             serving,
             shared,
             is_connected: false,
+            has_joined: false,
             vitals: Vitals::default(),
             retractions: None,
         }
@@ -116,8 +121,7 @@ impl Applier {
             let work = core.look_ahead(batch);
             let wanted = batch.deliveries.len().div_ceil(DELIVERIES_PER_OPENER).min(MAX_OPENERS);
             wake_openers(work, wanted, helpers, &self.openers);
-            // No other thread waits as long for a [backup](crate::fetcher), and one that gives up stops the node.
-            if batch.deliveries.len() >= WORTH_BOOKING_LATER && serving.store.is_whole() {
+            if batch.deliveries.len() >= WORTH_BOOKING_LATER {
                 core.book_later();
             }
         }
@@ -163,14 +167,17 @@ impl Applier {
                  decided request is at {last}{awaited})"
             )
         });
-        let waiting_for = match (self.is_connected, core.has_caught_up()) {
-            (false, _) => Some("a sequencer"),
-            (true, _) if legs.is_some() => legs.as_deref(),
-            (true, false) => Some("the head of the log"),
-            (true, true) if !serving.link.reaches_leader() => Some("the sequencer's leader"),
-            (true, true) => None,
-        };
         let (position, head) = (core.position().offset, serving.link.log_time());
+        let is_near = core.has_caught_up() && head.since(position) < NEAR_THE_HEAD;
+        self.has_joined = self.has_joined || is_near && serving.store.is_whole();
+        let waiting_for =
+            match (self.is_connected, is_near || self.has_joined && core.has_caught_up()) {
+                (false, _) => Some("a sequencer"),
+                (true, _) if legs.is_some() => legs.as_deref(),
+                (true, false) => Some("the head of the log"),
+                (true, true) if !serving.link.reaches_leader() => Some("the sequencer's leader"),
+                (true, true) => None,
+            };
         shared.set_clock(position, head);
         shared.report(serving.state.shown().through, waiting_for);
         shared.set_need(Need::of_reader(&serving.store, core.has_caught_up(), position, head));

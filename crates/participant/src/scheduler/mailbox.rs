@@ -105,6 +105,10 @@ impl Mailbox {
         Ok(this)
     }
 
+    pub fn follow(&self, scout: Arc<crate::scout::Scout>) {
+        self.shared.stage.lock().scheduler.scout = scout;
+    }
+
     pub fn earmarks(&self) -> Arc<Earmarks> {
         self.shared.stage.lock().scheduler.waitlists.earmarks.clone()
     }

@@ -1,0 +1,79 @@
+//! Keeps the scheduler's rescan from holding up the votes of a store that is being restored.
+//!
+//! After a start, the scheduler looks at every open instruction on the core's thread, and would wait there for each block
+//! that only the backup has. So another thread, the *scout*, first reads each page into the cache.
+//!
+//! **Invariant: it changes only when a rescan goes on, and never what that finds.**
+
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use store::{Read, StoreError};
+
+use crate::State;
+use crate::matching::MatchState;
+use crate::state::schema::{EXPIRIES, InstructionKey, POSITION, Timer};
+
+/// Of the timers. What their instructions read must stay in the cache until the rescan has been there.
+const PAGE: usize = 256;
+
+/// Its keys are those of [`EXPIRIES`].
+#[derive(Default)]
+pub struct Scout(Mutex<Errand>);
+
+#[derive(Clone, Default)]
+enum Errand {
+    /// The store is whole, or nobody scouts.
+    #[default]
+    Needless,
+    Wanted(Vec<u8>),
+    Done(Range<Vec<u8>>),
+}
+
+impl Scout {
+    /// From now on the rescan waits for [`Self::read_ahead`], until [`Self::end`].
+    pub fn begin(&self) {
+        *self.0.lock() = Errand::Done(Range::default());
+    }
+
+    pub fn end(&self) {
+        *self.0.lock() = Errand::Needless;
+    }
+
+    /// How far into `keys` the rescan may go now. If nowhere, it has asked for the page at their start.
+    pub(crate) fn clear_to(&self, keys: &Range<Vec<u8>>) -> Option<Vec<u8>> {
+        match &mut *self.0.lock() {
+            Errand::Needless => return Some(keys.end.clone()),
+            Errand::Done(read) if read.contains(&keys.start) => {
+                return Some((&read.end).min(&keys.end).clone());
+            }
+            errand => *errand = Errand::Wanted(keys.start.clone()),
+        }
+        None
+    }
+
+    /// Reads what the looks at the wanted page will read, if one is wanted. It gives up once `is_over`.
+    pub fn read_ahead(&self, state: &State, is_over: impl Fn() -> bool) -> Result<(), StoreError> {
+        let (db, context) = state.view();
+        let now = POSITION.get(&*db, &())?.map(|it| it.1.offset).unwrap_or_default();
+        self.visit_page(&*db, |case| {
+            let open = if is_over() { None } else { MatchState::read(&*db, case)? };
+            open.map_or(Ok(()), |it| it.assess(&*db, &context, true, now).map(drop))
+        })
+    }
+
+    pub(crate) fn visit_page(
+        &self,
+        db: &dyn Read,
+        mut visit: impl FnMut(&InstructionKey) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let Errand::Wanted(first) = self.0.lock().clone() else { return Ok(()) };
+        let (timers, next) = EXPIRIES.page(db, first.clone(), PAGE)?;
+        timers
+            .iter()
+            .filter(|it| it.2 == Timer::InstructionRecord)
+            .try_for_each(|it| visit(&it.1))?;
+        *self.0.lock() = Errand::Done(first..next.unwrap_or(EXPIRIES.keys_from(&(), None).end));
+        Ok(())
+    }
+}
