@@ -125,7 +125,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [A cold start is one unanimous election](a-cold-start-is-one-election.md) | Once most sequencers have started, all stop and vote for the latest stamp on any disk, and nothing is served until a leader's own stamp is committed. | current |
 | [Freezing consent after a resumption](freezing-after-a-resumption.md) | When `resume-log` gives up history, every open instruction, offer and mandate is frozen until its owner gives it again, and every later change must name a random ticket. | current |
 | [Odd counts of sequencers are only for tests](odd-counts-only-for-tests.md) | `init` founds three or five sequencers only if the consortium's file begins with `for_tests = true`. | current |
-| [Rewinding a stranded node](rewinding-a-stranded-node.md) | Nothing was built: a stranded node still waits, and 4496, 4497 and 942 stay open. | current |
+| [Rewinding a stranded node](rewinding-a-stranded-node.md) | Each flush stores the rows that it replaces, so a node that no backup will serve goes back by itself. | current |
 | [A mediator keeps its position](a-mediator-keeps-its-position.md) | A mediator now saves how far it has read once a second, and shows that at its next start, so that old disks halt before they fork beside it. | current |
 | [Members hand back lost changes](members-hand-back-lost-changes.md) | Nodes keep each change of governance with the replicas' MAC of it, so a resumed log gets it back without any governor's copy. | current |
 | [Syncing before telling](syncing-before-telling.md) | A participant now syncs how far it has read before it tells a client of a change, so that a kill or a loss of power cannot make it vouch for a log that lacks that change. | current |

@@ -50,7 +50,7 @@ So it cost 9% more disk, and no time that showed. Those runs are too short for t
 
 ## What is left
 
-[942](bugs/942-a-member-waits-after-a-resumption.md) reaches the same last resort, so it should be gone on real processes. That was not staged, and it stays listed. `earlier_stores.rs` is now needed only for a resumption from before the upgrade, or beyond a short history.
+[942](bugs/942-a-member-waits-after-a-resumption.md) reaches the same last resort, and its script shows that it is gone too. `earlier_stores.rs` is now needed only for a resumption from before the upgrade, or beyond a short history.
 
 ## A wrong guess
 

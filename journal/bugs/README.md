@@ -300,7 +300,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [924: a backup of a lost branch could become the anchor](924-a-lost-backup-became-the-anchor.md)
 - [930: an order with slow clocks put the log ten seconds ahead](930-an-order-with-slow-clocks-put-the-log-ahead.md)
 - [940: one member could halt the log again after every order](940-one-member-halted-the-log-after-every-order.md)
-- [942: after a resumption, a member with new keys waited for its operator](942-a-member-waits-after-a-resumption.md) **(open)**
+- [942: after a resumption, a member with new keys waited for its operator](942-a-member-waits-after-a-resumption.md)
 - [961: `resume-log` gave up commits that the archive held](961-an-offset-rested-on-an-old-look.md)
 - [2002: an upload that arrives after `resume-log`](2002-an-upload-that-arrives-after-resume-log.md)
 - [2040: three branches of one term](2040-three-branches-of-one-term.md)

@@ -768,9 +768,9 @@ fn a_replica_that_restores_its_twins_backup_still_vouches_for_those_that_its_rec
     assert_eq!(after_a_restore_a_rotation_and_a_resumption(&objects, node, true), Some(6));
 }
 
+/// It cannot tell its earlier backups from the thief's. Its node then rewinds its store, as the script 942 shows.
 #[test]
-#[should_panic(expected = "known issue 942")]
-fn so_does_one_that_has_no_record() {
+fn one_that_has_no_record_vouches_for_none_from_before_its_twins() {
     let objects = Objects::new();
     let (mut node, mut twin) = (Node::new(&objects, 0), Node::new(&objects, 1));
     node.work(3);
@@ -781,7 +781,7 @@ fn so_does_one_that_has_no_record() {
     node.restore_lazily();
     assert_eq!(position(&node.store), 12);
     let found = after_a_restore_a_rotation_and_a_resumption(&objects, node, true);
-    assert_eq!(found, Some(6), "known issue 942");
+    assert_eq!(found, None);
 }
 
 #[test]
