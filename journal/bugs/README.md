@@ -468,7 +468,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4489: a payment gets a date that governance passes over](4489-a-payment-gets-a-date-that-governance-passes-over.md)
 - [4491: a sealed trade is dropped after a rotation](4491-a-sealed-trade-is-dropped-after-a-rotation.md)
 
-## Backups, the archive and the object store (85)
+## Backups, the archive and the object store (88)
 
 - [105: an altered archive made a party show a committed trade as aborted](105-altered-archive-splits-a-trade.md)
 - [111: a backup's object that could not be read was never replaced](111-an-unreadable-part-is-never-replaced.md)
@@ -552,8 +552,11 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4220: earlier states left a restore no room](4220-earlier-states-left-a-restore-no-room.md)
 - [4224: ordering stays halted although the object store is back](4224-a-store-that-comes-back-does-not-end-a-bare-quorums-halt.md)
 - [4500: altered bytes in the archive raise no alarm](4500-altered-bytes-in-the-archive-raise-no-alarm.md)
+- [5002: a wiped node stalled over its open instructions](5002-a-wiped-node-stalled-over-its-open-instructions.md)
 - [5085: a variable overrode the store's endpoint](5085-a-variable-overrode-the-stores-endpoint.md)
 - [5086: a store that takes no more notes raised no alarm](5086-notes-failed-in-silence.md)
+- [8901: the decider gave up on a slow backup](8901-the-decider-gave-up-on-a-slow-backup.md)
+- [8902: a node was ready 44 s behind the log](8902-a-node-was-ready-44-seconds-behind.md)
 - [9100: damage stayed unseen until the backups were lost](9100-damage-stayed-unseen-until-the-backups-were-lost.md)
 
 ## Dates, deadlines and statements (66)

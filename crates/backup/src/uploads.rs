@@ -11,11 +11,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::future::try_join_all;
 use store::StoreError;
+use store::lsm::{Table, View};
 
 use crate::names::{Hash, Listing, PartName};
 use crate::parts::{Contents, Part};
 use crate::{BackupError, BackupStore, Damage, if_readable};
+
+/// Each is stored and read back, which takes two round trips. One at a time would not keep up with a busy node.
+const TABLES_AT_ONCE: usize = 6;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -92,13 +97,52 @@ impl Uploads {
         (hash, contents): (Hash, Contents<'_>),
         file: impl FnOnce() -> Result<File, StoreError>,
     ) -> Result<Result<PartName, Damage>, BackupError> {
-        let read_back = |name| backup_store.get_part(Part { name, contents });
+        let (name, due) = self.begin(backup_store, hash, contents).await?;
+        let sent = send(backup_store, &due, contents, file).await?;
+        Ok(sent.map(|()| self.finish(name)))
+    }
+
+    /// The same for the last few of `due`, which it takes out.
+    pub async fn store_some(
+        &mut self,
+        backup_store: &BackupStore,
+        view: &View,
+        due: &mut Vec<Table>,
+    ) -> Result<Result<(), Damage>, BackupError> {
+        // It keeps the name of only one spare.
+        let count = if backup_store.has_unique_names() { TABLES_AT_ONCE } else { 1 };
+        let tables = due.split_off(due.len().saturating_sub(count));
+        let mut begun = Vec::<(PartName, _, _)>::new();
+        for table in tables.iter().rev() {
+            let hash = backup_store.hash_of(table);
+            if begun.iter().all(|it| it.0.hash != hash) {
+                let (name, due) = self.begin(backup_store, hash, Contents::Table(table)).await?;
+                begun.push((name, due, table));
+            }
+        }
+        let sending = begun.iter().map(|(_, due, table)| {
+            send(backup_store, due, Contents::Table(table), || view.file(table))
+        });
+        let mut outcome = Ok(());
+        for ((name, ..), sent) in begun.iter().zip(try_join_all(sending).await?) {
+            outcome = outcome.and(sent.map(|()| _ = self.finish(*name)));
+        }
+        Ok(outcome)
+    }
+
+    /// Returns the part's name, and those under which it has yet to be stored.
+    async fn begin(
+        &mut self,
+        backup_store: &BackupStore,
+        hash: Hash,
+        contents: Contents<'_>,
+    ) -> Result<(PartName, Vec<PartName>), BackupError> {
         let (name, is_stored) = match self.by_hash.get(&hash).copied() {
-            Some((name, State::Sound)) => return Ok(Ok(name)),
+            Some((name, State::Sound)) => return Ok((name, Vec::new())),
             Some((name, State::Begun)) => (name, false),
             Some((name, State::Found)) => {
                 self.may_repeat = true;
-                match if_readable(read_back(name).await)? {
+                match if_readable(backup_store.get_part(Part { name, contents }).await)? {
                     Some(Ok(_)) => (name, true),
                     _ => (backup_store.new_part(hash), false),
                 }
@@ -113,18 +157,35 @@ impl Uploads {
         let due = Vec::from_iter(self.begun_spare.into_iter().chain((!is_stored).then_some(name)));
         if !due.is_empty() {
             self.by_hash.insert(hash, (name, State::Begun));
-            let file = file()?;
-            for name in due {
-                backup_store.put_part(name, file.as_ref()).await?;
-                // No backup is given up for one that has not been read back.
-                if let Err(damage) = read_back(name).await? {
-                    return Ok(Err(damage));
-                }
-            }
         }
-        self.begun_spare = None;
-        self.by_hash.insert(hash, (name, State::Sound));
-        self.doubted.remove(&name);
-        Ok(Ok(name))
+        Ok((name, due))
     }
+
+    fn finish(&mut self, name: PartName) -> PartName {
+        if self.by_hash.insert(name.hash, (name, State::Sound)) != Some((name, State::Sound)) {
+            self.begun_spare = None;
+            self.doubted.remove(&name);
+        }
+        name
+    }
+}
+
+async fn send<File: AsRef<[u8]>>(
+    backup_store: &BackupStore,
+    names: &[PartName],
+    contents: Contents<'_>,
+    file: impl FnOnce() -> Result<File, StoreError>,
+) -> Result<Result<(), Damage>, BackupError> {
+    if names.is_empty() {
+        return Ok(Ok(()));
+    }
+    let file = file()?;
+    for &name in names {
+        backup_store.put_part(name, file.as_ref()).await?;
+        // No backup is given up for one that has not been read back.
+        if let Err(damage) = backup_store.get_part(Part { name, contents }).await? {
+            return Ok(Err(damage));
+        }
+    }
+    Ok(Ok(()))
 }

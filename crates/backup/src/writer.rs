@@ -319,11 +319,8 @@ impl Writer {
         }
         if let Some(Attempt { view, due }) = &mut attempt {
             self.is_uploading = true;
-            if let Some(table) = due.pop() {
-                let contents = (backup_store.hash_of(&table), Contents::Table(&table));
-                if let Err(damage) =
-                    self.uploads.store(backup_store, contents, || view.file(&table)).await?
-                {
+            if !due.is_empty() {
+                if let Err(damage) = self.uploads.store_some(backup_store, view, due).await? {
                     backup_store.check().await?;
                     return Ok(Advanced::Found(damage));
                 }

@@ -124,3 +124,18 @@ fn a_store_that_has_yet_to_read_the_upgrade_again_does_not_forget_where_its_part
     node.work(40);
     assert_eq!(node.restorable(), Some(123));
 }
+
+#[test]
+fn a_step_of_a_large_backup_stores_several_tables() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    let rows = (0..30).map(|it| (vec![b'x', it], Some(vec![it; 8 << 10])));
+    node.store.write(&rows.collect()).unwrap();
+    node.read(3);
+    let mut steps = 0;
+    while node.advance().unwrap() == Advanced::Partly {
+        steps += 1;
+    }
+    let parts = objects.ending_in("part").len();
+    assert!(parts >= 20 && steps <= 2 + parts / 4, "{parts} parts in {steps} steps");
+}

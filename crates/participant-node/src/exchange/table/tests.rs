@@ -11,7 +11,7 @@ use simulator::stage::{Stage, key, legs, member, party};
 
 use super::*;
 
-const SETTLE_BY: u64 = 3_600_000_000;
+const SETTLE_BY: u64 = u64::MAX;
 
 fn table(revocations: &Revocations) -> Table {
     let health = tokio::sync::watch::Sender::new(shell::Health::waiting("a test"));
@@ -73,7 +73,7 @@ async fn codes(table: &mut Table, count: usize) -> Vec<String> {
 async fn a_coordination_rides_only_on_an_instruction_with_its_id_its_time_and_its_patience() {
     let pairs = |terms| take_both(&mut table(&Revocations::default()), terms);
     assert!(pairs(("t", SETTLE_BY, true)));
-    for terms in [("u", SETTLE_BY, true), ("t", SETTLE_BY + 1, true), ("t", SETTLE_BY, false)] {
+    for terms in [("u", SETTLE_BY, true), ("t", SETTLE_BY - 1, true), ("t", SETTLE_BY, false)] {
         assert!(!pairs(terms), "{terms:?}");
     }
 }
@@ -92,7 +92,7 @@ async fn neither_call_goes_on_if_its_token_is_revoked_while_it_waits_for_the_oth
 
 /// Has both calls begin as they would have while the node served. The coordination rides, and has not been polled.
 fn begin_both(table: &mut Table, has_gone_out: bool) {
-    let (mut stage, term) = (Stage::default(), Term::SettleBy(Offset(SETTLE_BY)));
+    let (mut stage, term) = (Stage::default(), Term::SettleBy(Offset(3_600_000_000)));
     let sides = Coordination { key: key("a/t"), sides: ["a", "b"].map(party).into() };
     let side = Instruction {
         party: party("a"),
