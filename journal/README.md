@@ -160,7 +160,8 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Speculation in the participant](speculation-in-the-participant.md) | Helpers run the rules of single trades on drafts, and the core validates and adopts those in order. | current |
 | [Filters for a store that ages](filters-for-a-store-that-ages.md) | The merger builds a filter in memory for each large run that is often asked in vain, within a budget. | current |
 | [Young trades](young-trades.md) | Until it is alleged, a plain instruction has one row and one timer, and is not assessed. Votes and reads use the ordinary rules. | taken out, with [a fix to try](young-trades-order.patch) |
-| [A suspension walks no book](a-suspension-walks-no-book.md) | One page is reviewed at once, and the rest follows. Stopped high priorities are listed, and low ones wait. | taken out |
+| [Making the ordinary path cheap](making-the-ordinary-path-cheap.md) | The counts of one trade, what was trimmed, and drafts for instructions that have had to wait. Young trades stay out. | current |
+| [A suspension walks no book](a-suspension-walks-no-book.md) | One page is reviewed at once, and the rest follows. Stopped high priorities are listed, and low ones wait. | current |
 | [The bookkeeper](the-bookkeeper.md) | The core keeps only balances and reservations, and a second stage writes contracts and updates a batch behind it. | current |
 | [The scheduler as a stage](the-scheduler-as-a-stage.md) | The core only posts the scheduler news, and helpers give the turns and make the attempts. | current |
 | [Twins that cost no capacity](twins-that-cost-no-capacity.md) | The quicker twin sends the attempts, the other stands by, and one that lags has no trade refused. | current |

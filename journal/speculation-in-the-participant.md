@@ -96,7 +96,7 @@ It still passed without the flag on the core's memory, so that has a unit test o
 | follow up | 24 | 10 | The node opens the view that it has just sealed, which is how it finds a side's bad parcel. |
 | merge layers and flush | 12 to 17 | 2 | Every surviving row is copied about three times. |
 
-Instructions that allow netting, attempts at a node that has high priorities, aborts and timers are still the core's alone.
+Instructions that allow netting, attempts at a node that has high priorities, aborts and timers are still the core's alone. [Later](making-the-ordinary-path-cheap.md), helpers took on the aborts of attempts, and instructions that have had to wait.
 
 ## Wrong guesses
 

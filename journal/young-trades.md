@@ -5,7 +5,7 @@
 
 **It has been taken out again,** by `8f93ee6c`. The replay without youth found a second difference in the full tests, in the seeds 10500000004, 10500000029 and 70000000030, each with an upgrade or a disaster.
 There a young node lacked a row that the other had. [A likely fix](young-trades-order.patch) keeps the order of contributions and a coordination that grow up. With it the first two pass, and the third has not been run.
-To bring it back, revert `9cfd44d8` and `8f93ee6c`, apply that patch, and run all seeds. The rest of this entry describes `a7b686e2`.
+To bring it back, revert `9cfd44d8` and `8f93ee6c`, apply that patch, and run all seeds. [Later counts](making-the-ordinary-path-cheap.md) say why it was not. The rest of this entry describes `a7b686e2`.
 
 ## The problem
 
