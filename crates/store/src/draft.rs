@@ -8,7 +8,8 @@ use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::overlay::{Change, hash};
+use crate::filter::hash;
+use crate::overlay::Change;
 use crate::{Measure, prefetch};
 
 /// Whose write of a key is seen. Any other value is the number of a draft.
