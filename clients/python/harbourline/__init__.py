@@ -14,6 +14,7 @@ A call that fails raises `Problem`. A trade that aborts is no failure of the cal
 """
 
 from .client import Client
+from .events import Event, Maturity, Rate
 from .messages import (
     Access,
     Account,
@@ -72,6 +73,7 @@ __all__ = [
     "ContractId",
     "ContractRun",
     "Deadline",
+    "Event",
     "FoundTrade",
     "InFlight",
     "InstructionChange",
@@ -80,6 +82,7 @@ __all__ = [
     "Leg",
     "Mandate",
     "MandateUsage",
+    "Maturity",
     "Member",
     "NearMiss",
     "NewOffer",
@@ -88,6 +91,7 @@ __all__ = [
     "Party",
     "PartyBatch",
     "Problem",
+    "Rate",
     "ReconciliationReport",
     "Registry",
     "Settlement",

@@ -8,15 +8,16 @@ from base64 import b64encode
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import asdict
-from datetime import date, timedelta
+from datetime import date, datetime, timedelta
 from functools import cache
 from os import PathLike
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
 from .backoff import Backoff
-from .dates import When, fields_of, start_of
+from .dates import When, fields_of, offset_of, start_of
 from .doubt import after_doubt, gave_up, in_doubt, is_behind, leaves_doubt
+from .events import Event, Rate
 from .exchange import Exchange
 from .messages import (
     Access,
@@ -79,6 +80,8 @@ CHANGES = {
     "/v1/cancel-offer",
     "/v1/set-mandates",
     "/v1/set-account",
+    "/v1/announce-event",
+    "/v1/cancel-event",
 }
 Batch = TypeVar("Batch", UpdateBatch, AllUpdatesBatch)
 
@@ -492,6 +495,42 @@ class Client:
                 return
             yield from parse(list[AccountChange], page["changes"])
             after = int(page["offset"])
+
+    def announce_coupon(
+        self,
+        event_id: str,
+        instrument: str,
+        currency: str,
+        rate: Rate,
+        *,
+        record_at: int | datetime,
+        pay_from: int | datetime,
+        account: str = "",
+    ) -> Event:
+        """As its issuer, has the nodes pay a coupon or a cash dividend on the positions as of `record_at`. It is safe to repeat."""
+        terms = {"currency": currency, "rate": asdict(rate), "record_at": offset_of(record_at), "pay_from": offset_of(pay_from)}
+        return self._announce_event(event_id=event_id, kind="KIND_COUPON", instrument=instrument, account=account, **terms)
+
+    def announce_redemption(self, event_id: str, instrument: str, *, account: str = "") -> Event:
+        """As its issuer, has the nodes take back every holding at its maturity, for the listed price."""
+        return self._announce_event(event_id=event_id, kind="KIND_REDEMPTION", instrument=instrument, account=account)
+
+    def _announce_event(self, **request: Any) -> Event:
+        return parse(Event, self.call("/v1/announce-event", party=self.party, **request))
+
+    def cancel_event(self, event_id: str) -> Event:
+        """Returns once the event can never pay. It raises `TOO_LATE` from its `pay_from` on."""
+        return parse(Event, self.call("/v1/cancel-event", party=self.party, event_id=event_id))
+
+    def event(self, event_id: str, issuer: str = "", *, at_least: int = 0) -> Event:
+        """One event of `issuer`, which by default is this party."""
+        answer = self.call("/v1/events", party=self.party, event_id=event_id, issuer=issuer, min_offset=max(at_least, self._seen))
+        return parse(Event, answer["events"][0])
+
+    def events(self, *, changed_after: int = 0, at_least: int = 0) -> Iterator[Event]:
+        """Every issuer's events, or those that were announced or cancelled after an offset."""
+        for page in self._pages("/v1/events", {"changed_after": changed_after, "min_offset": max(at_least, self._seen)}):
+            yield from parse(list[Event], page["events"])
 
     def grant(
         self,

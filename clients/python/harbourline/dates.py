@@ -12,23 +12,23 @@ When = int | datetime | date
 def fields_of(when: When, for_offset: str, for_date: str) -> Json:
     """The one field that gives it, or none for 0. The node works out when a day opens and closes."""
     if isinstance(when, int | datetime):
-        return {for_offset: _offset(when)} if when else {}
+        return {for_offset: offset_of(when)} if when else {}
     return {for_date: when.isoformat()}
 
 
 def start_of(when: When, calendar: Callable[[], list[BusinessDay]]) -> int:
     """A moment, or the close before a day. What falls due from then on settles on that day."""
     if isinstance(when, int | datetime):
-        return _offset(when)
+        return offset_of(when)
     if not (days := calendar()):
-        return _offset(datetime.combine(when, time(), UTC))
+        return offset_of(datetime.combine(when, time(), UTC))
     for day in days:
         if day.date == when.isoformat():
             return max((it.closes_at for it in days if it.closes_at <= day.opens_at), default=day.opens_at)
     raise ValueError(f"{when} is no business day in the ledger's calendar")
 
 
-def _offset(moment: int | datetime) -> int:
+def offset_of(moment: int | datetime) -> int:
     if isinstance(moment, int):
         return moment
     if moment.utcoffset() is None:

@@ -45,6 +45,6 @@ def gave_up(patience: timedelta, change: Json) -> Problem:
 
 def _subject(request: Json) -> str:
     """What a caller needs in order to find out what became of a request."""
-    names = ("reference", "coordinator", "trade_id", "change_id", "expires_at", "settle_by", "settle_by_date")
+    names = ("reference", "event_id", "coordinator", "trade_id", "change_id", "expires_at", "settle_by", "settle_by_date")
     given = ", ".join(f"{name}={request[name]}" for name in names if request.get(name))
     return f" The request has {given}." if given else ""

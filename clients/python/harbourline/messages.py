@@ -131,6 +131,8 @@ class Update:
     consumed: list[ContractRun]
     created: list[ContractRun]
     pruned: bool
+    # The event of its submitter that it pays, if any.
+    event_id: str = ""
 
 
 @dataclass(frozen=True)
@@ -219,6 +221,7 @@ class Obstacle:
         "cancel_requested",
         "side_cancelled",
         "frozen",
+        "matured",
     ]
     party: str
     instrument: str
@@ -394,6 +397,7 @@ class InstructionStatus:
     settle_date: str = ""
     settle_by_date: str = ""
     offer_reference: str = ""
+    event_id: str = ""
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from typing import Literal
 
+from .events import Maturity
+
 
 @dataclass(frozen=True)
 class Member:
@@ -28,6 +30,7 @@ class Instrument:
     issuer: str
     decimals: int | None
     isin: str
+    maturity: Maturity | None = None
 
 
 @dataclass(frozen=True)

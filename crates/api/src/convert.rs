@@ -2,6 +2,7 @@
 
 mod accounts;
 mod controls;
+mod events;
 mod holdings;
 mod instructions;
 mod mandates;

@@ -69,6 +69,7 @@ fn grpc_code(code: Code) -> tonic::Code {
         | Code::UnknownInstrument
         | Code::UnknownInstruction
         | Code::UnknownAccount
+        | Code::UnknownEvent
         | Code::UnknownOffer => Grpc::NotFound,
         Code::Unauthenticated => Grpc::Unauthenticated,
         Code::PermissionDenied | Code::NotIssuer => Grpc::PermissionDenied,

@@ -39,6 +39,7 @@ mod client;
 mod clock;
 mod closes;
 mod doubt;
+mod events;
 mod exchange;
 mod follow;
 mod instructions;

@@ -373,6 +373,7 @@ impl Governance {
                         submission.expires_at =
                             submission.expires_at.min(self.check_calendar(listed)?);
                     }
+
                     let brief_until = self.governor.offset().plus(PATIENCE);
                     sent = Some(changes::note_sent(&self.credentials, &submission, brief_until)?);
                     while self.link.send(submission.clone()).is_err() {
@@ -627,6 +628,9 @@ fn outcome_in_words(change: &Change) -> String {
             None => "The calendar is empty, so the ledger is always open".to_owned(),
         },
         Change::SetNettingAgent { name } => format!("{name} is the netting agent"),
+        Change::SetMaturity { instrument, maturity } => {
+            format!("{instrument} matures at offset {}", maturity.at)
+        }
         Change::Add(rows) => additions::outcome_in_words(rows),
         Change::Withdraw { .. } => "Every earlier proposal is void".to_owned(),
         Change::Upgrade(protocol) => format!("Format version {} is in force", protocol.version()),

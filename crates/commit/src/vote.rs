@@ -39,6 +39,8 @@ pub enum Reason {
     /// A label is taken in an attempt that could otherwise be made again. The abort ends the id for good, so
     /// the mediator first awaits the vote of the coordinator's node, whose coordination may have ended.
     LotLabelTakenInAttempt,
+    /// It transfers or issues an instrument that had matured when it was sequenced.
+    Matured,
 }
 
 impl From<Malformed> for Reason {

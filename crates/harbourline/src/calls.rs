@@ -13,7 +13,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use client::{Accounts, Client, Holdings, Profile, ReadAt};
+use client::{Accounts, Client, Holdings, Profile, ReadAt, UpdateBatch};
+use futures::{Stream, TryStreamExt, stream};
 use ledger::{AccountName, Amount, Code, Instrument, Offset, Party, Problem};
 
 use crate::cluster_dir::ClusterDir;
@@ -49,6 +50,26 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// All of the party's stream from `after` on, until a batch has reached `through`.
+    pub fn batches(
+        &self,
+        party: &Party,
+        after: Offset,
+        through: Offset,
+    ) -> impl Stream<Item = Result<UpdateBatch, Problem>> + use<> {
+        let (start, timeout) = ((self.client.follow_everything(party, after), after), self.timeout);
+        stream::try_unfold(start, move |(mut batches, reached)| async move {
+            if through <= reached {
+                return Ok(None);
+            }
+            let next = tokio::time::timeout(timeout, batches.try_next()).await;
+            let stopped = || Problem::new(Code::Unavailable, "The updates stopped coming");
+            let batch = next.map_err(|_| stopped())??.ok_or_else(stopped)?;
+            let reached = batch.offset;
+            Ok(Some((batch, (batches, reached))))
+        })
+    }
+
     pub fn party(&self) -> Result<&Party, Problem> {
         let missing = "The profile names no party, so the command needs --as PARTY";
         self.party.as_ref().ok_or_else(|| Problem::new(Code::InvalidRequest, missing))

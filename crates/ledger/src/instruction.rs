@@ -247,6 +247,8 @@ pub enum Obstacle {
     Frozen,
     /// One of the party's own accounts is closed, or is frozen in this instrument. It is never said of another party.
     Account(crate::Account),
+    /// An instrument of the party's own legs has matured, so they can never settle.
+    Matured(Instrument),
 }
 
 impl Obstacle {
@@ -258,6 +260,7 @@ impl Obstacle {
                 | Self::PartySuspended(_)
                 | Self::NodeSuspended(_)
                 | Self::Account(_)
+                | Self::Matured(_)
         )
     }
 
@@ -286,6 +289,7 @@ impl fmt::Display for Obstacle {
                     it.instrument
                 )
             }
+            Self::Matured(it) => write!(f, "{it}, which has matured"),
             Self::Funds(instrument) => write!(f, "its own {instrument}"),
             Self::Node(Some(party)) => write!(f, "the node of {party}"),
             Self::Node(None) => write!(f, "the mediator"),

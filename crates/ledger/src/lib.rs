@@ -9,6 +9,7 @@ mod amount;
 mod calendar;
 mod contract;
 mod controls;
+mod event;
 mod instruction;
 mod mandate;
 mod names;
@@ -30,6 +31,10 @@ pub use contract::{
     Balance, Comparison, Contract, ContractId, ContractRun, LotName, ReconciliationReport,
 };
 pub use controls::{Amendment, Controls, Priority};
+pub use event::{
+    Entitlement, Event, EventKey, EventKind, EventStatus, EventSums, Maturity, NewEvent, PaymentId,
+    Payout, Rate,
+};
 pub use instruction::{
     Allegement, Attempt, Coordination, Deadline, Instruction, InstructionChange, InstructionState,
     InstructionStatus, MAX_ATTEMPTS, MAX_SIDES, Obligation, Obstacle, Sides, SidesSecret, Term,
@@ -40,8 +45,8 @@ pub use mandate::{
     Rights,
 };
 pub use names::{
-    AccountName, Instrument, InstrumentKind, ListedName, LotLabel, NameWidths, Packed, Party,
-    SubAccount, TradeId, one_width,
+    AccountName, EventId, Instrument, InstrumentKind, ListedName, LotLabel, NameWidths, Packed,
+    Party, SubAccount, TradeId, one_width,
 };
 pub use offer::{NearMiss, Offer, OfferDirection, OfferFilter, OfferStatus, OfferTerms, Reference};
 pub use offer_note::OfferNote;

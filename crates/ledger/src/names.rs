@@ -207,6 +207,10 @@ name!(
     TradeId, "A trade id", MIXED_CASE, chosen
 );
 name!(
+    /// Chosen by the issuer, and unique among that issuer's events for ever.
+    EventId, "An event's id", MIXED_CASE, chosen
+);
+name!(
     /// Chosen by the issuer, and unique among that instrument's lots for ever.
     LotLabel, "A lot's label", MIXED_CASE, chosen
 );

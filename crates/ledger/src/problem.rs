@@ -59,6 +59,7 @@ codes! {
     UnknownInstruction "UNKNOWN_INSTRUCTION" false "Check the coordinator and the id. An instruction is known once `Instruct` has answered.",
     UnknownOffer "UNKNOWN_OFFER" false "Check the party and the reference. An offer is known once `MakeOffer` has answered.",
     UnknownAccount "UNKNOWN_ACCOUNT" false "Check the name against the party's accounts. A sub-account is known once `SetAccount` has opened it.",
+    UnknownEvent "UNKNOWN_EVENT" false "Check the issuer and the id against the list of events. An id that was cancelled before it was announced stays closed.",
     AccountNotEmpty "ACCOUNT_NOT_EMPTY" false "Move or redeem all that it holds, and then close it.",
     TooLate "TOO_LATE" false "Read the instruction's status to see how it ends.",
     Cancelled "CANCELLED" false "Instruct under a new id.",
@@ -85,6 +86,7 @@ codes! {
     Contended "CONTENDED" false "Earlier trades that were still undecided had reserved the holdings that this one needs, or what was left of a mandate's total limit. Submit it under a new id.",
     Postponed "POSTPONED" false "This attempt did not settle. Its instruction's status says whether another follows.",
     Suspended "SUSPENDED" false "Governance has suspended a member, a party or an instrument of this trade. The registry says which. Submit it under a new id once that is restored.",
+    Matured "MATURED" false "An instrument of this trade has matured, and can only be redeemed. The registry says when.",
     TimedOut "TIMED_OUT" false "No verdict came within the decision timeout. Submit it under a new id, once all of its nodes are up.",
     Malformed "MALFORMED" false "A node could not verify its view of the trade. Seal it with a current registry, under a new id.",
 }

@@ -144,7 +144,7 @@ pub async fn run(
     let listener = shell::listen(&config.api.listen)?;
     config.backup.store.remove_unfinished_uploads(&config.member.to_string());
     LazyLock::force(&metrics::METRICS);
-    let shared = Arc::new(Shared::new(health));
+    let shared = Arc::new(Shared::new(health, config.history()));
     tokio::spawn(shared.signals.clone().keep_beating());
     tokio::select! {
         // A node whose API is badly configured ends before it has touched its store.

@@ -9,6 +9,7 @@ mod changes;
 mod consortium;
 mod dates;
 mod dispatch;
+mod events;
 mod history;
 mod holdings;
 mod instructions;
@@ -463,6 +464,21 @@ impl Ledger for Service {
         request: Request<v1::ListAccountChangesRequest>,
     ) -> Reply<v1::ListAccountChangesResponse> {
         self.answer(request, accounts::list_account_changes).await
+    }
+
+    async fn announce_event(&self, request: Request<v1::AnnounceEventRequest>) -> Reply<v1::Event> {
+        self.change(with_purpose(request, |_| Purpose::Change), events::announce_event).await
+    }
+
+    async fn cancel_event(&self, request: Request<v1::CancelEventRequest>) -> Reply<v1::Event> {
+        self.change(as_retraction(request), events::cancel_event).await
+    }
+
+    async fn list_events(
+        &self,
+        request: Request<v1::ListEventsRequest>,
+    ) -> Reply<v1::ListEventsResponse> {
+        self.answer(request, events::list_events).await
     }
 
     async fn get_balances(

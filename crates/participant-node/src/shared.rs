@@ -46,6 +46,8 @@ pub struct Shared {
     pub need_has_changed: Notify,
     /// What the object store has told this run of the replicas' `history_seconds`, once it has.
     pub periods: watch::Sender<Option<Periods>>,
+    /// How much this replica keeps, whatever its twins do.
+    pub history: Duration,
     pub signals: Arc<Signals>,
     pub workers: Workers,
     pub cursors: Cursors,
@@ -130,12 +132,13 @@ impl View<'_> {
 }
 
 impl Shared {
-    pub fn new(health: watch::Sender<Health>) -> Self {
+    pub fn new(health: watch::Sender<Health>, history: Duration) -> Self {
         let (offset, signals) = (watch::Sender::default(), Arc::default());
         Self {
             serving: RwLock::default(),
             opening: 0.into(),
             told: Told::new(),
+            history,
             health,
             offset,
             signals,

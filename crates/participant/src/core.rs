@@ -22,6 +22,7 @@
 mod accounts;
 pub(crate) mod calendar;
 mod consequence;
+mod events;
 pub(crate) mod instruction;
 mod memory;
 mod notices;
@@ -179,6 +180,8 @@ impl Participant {
         let funds = Funds::load(&*db, position.offset)?;
         let may_have_high_needs = HIGH_NEEDS.with_prefix(&*db, &()).next().transpose()?.is_some();
         let has_account_states = crate::accounts::has_states(&*db)?;
+        let first_maturity =
+            crate::state::schema::FIRST_MATURITY.get(&*db, &())?.unwrap_or(Offset::MAX);
         let last_theft = LAST_THEFT.get(&*db, &())?;
         let instructions = Instructions::load(&*db, position.offset)?;
         instructions.scheduler.follow(state.scout.clone());
@@ -198,6 +201,7 @@ impl Participant {
                 earmarks: instructions.scheduler.earmarks(),
                 may_have_high_needs,
                 has_account_states,
+                first_maturity,
                 accounts_opened: 0,
             },
             position,
@@ -277,6 +281,7 @@ impl Participant {
             || self.instructions.expiries.lower_bound().is_some_and(|(end, ..)| *end <= soon)
             || !self.instructions.scheduler.gauges(self.position.offset).is_idle
             || self.offers.outbox.is_due(soon)
+            || self.instructions.registers.is_due(soon, Duration::default)
             || self.is_pruning()
             || self.is_reading_ahead()
     }
@@ -494,6 +499,10 @@ impl Participant {
             let reminders =
                 self.instructions.reminders.take(&*self.state.snapshot(), &self.context)?;
             reminders.into_iter().for_each(|it| _ = send(it, Work::Unpaced));
+        }
+        let lag = || self.instructions.scheduler.gauges(now).lag;
+        if is_current && self.instructions.registers.is_due(now, lag) {
+            self.instructions.registers.send_page(&*self.state.snapshot(), context, &mut send)?;
         }
         if is_current && self.offers.outbox.is_due(now) {
             let (db, congestion) = (self.state.snapshot(), &self.instructions.reporter.congestion);

@@ -49,7 +49,7 @@ impl Context {
     }
 }
 
-/// One that an offer has filed goes by that offer.
+/// One that an offer or an event has filed goes by that.
 pub fn has_instruction(
     db: &dyn Read,
     context: &Context,
@@ -58,6 +58,9 @@ pub fn has_instruction(
 ) -> Result<bool, StoreError> {
     if context.ticket().is_none() {
         return Ok(false);
+    }
+    if let Some(payment) = crate::events::payment(db, case)? {
+        return crate::events::is_frozen(db, context, case, payment);
     }
     let offer = offer_link(db, case)?.map(|link| OFFERS.get(db, &(party.clone(), link.serial)));
     match offer.transpose()?.flatten() {

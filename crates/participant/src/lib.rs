@@ -18,6 +18,8 @@ mod call_error;
 pub mod clock;
 mod commands;
 mod core;
+mod event_notice;
+mod events;
 mod freeze;
 mod inspect;
 mod legacy;
@@ -40,9 +42,11 @@ pub use account_notice::{AccountNotice, SentScope, SettingIds};
 pub use accounts::account_changes_after;
 pub use call_error::CallError;
 pub use commands::{
-    Amend, Announce, Cancellation, ChangeMandates, ChangeOffer, Command, MAX_STANDSTILL, MakeOffer,
-    Node, PendingCommand, Poll, ReadBarrier, SetAccount, Step, SubmitCommand,
+    Amend, Announce, Cancellation, ChangeEvent, ChangeMandates, ChangeOffer, Command,
+    MAX_STANDSTILL, MakeOffer, Node, PendingCommand, Poll, ReadBarrier, SetAccount, Step,
+    SubmitCommand,
 };
+pub use event_notice::{EventChange, EventNotice};
 pub use inspect::Inspection;
 pub use legacy::missed::{Consent, Retraction};
 pub use netting_notice::{

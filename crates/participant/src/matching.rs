@@ -21,7 +21,7 @@ use seal::{Contribution, Directory};
 use store::{Read, StoreError};
 use stream::MemberId;
 
-pub use self::controls::{lacks, may_release_at_once, needs_of, needs_under, window};
+pub use self::controls::{bars, lacks, may_release_at_once, needs_of, needs_under, window};
 pub use self::offers::{deliverable, largest_part, offer_link};
 pub use self::pauses::{PATIENCE, PRESSING};
 use crate::Context;
@@ -45,6 +45,8 @@ pub struct MatchState {
     /// From those that the party has [named](Self::named).
     pub heard: BTreeMap<Party, Alleged>,
     pub offer: Option<OfferLink>,
+    /// An event has filed it.
+    pub is_payment: bool,
     /// This is what the coordinator has last told the sides.
     told_limit: Option<TimeLimit>,
     /// The coordinator has said that all allow netting.
@@ -130,13 +132,23 @@ impl MatchState {
         side: Option<Instruction>,
     ) -> Result<Self, StoreError> {
         let offer = offer_link(db, &case)?;
+        let is_payment = crate::events::payment(db, &case)?.is_some();
         let told_limit = if life.may_pause() { TIME_LIMITS.get(db, &case)? } else { None };
         let consent = life.allows_netting().then(|| NETTING_CONSENTS.get(db, &case));
         let is_unanimous = consent.transpose()?.flatten().is_some_and(|it| it.is_unanimous);
         let is_recorded = life.alleged_at.is_some() && UPGRADED_AT.get(db, &())? < life.alleged_at;
         let heard = BTreeMap::new();
-        let mut match_state =
-            Self { case, life, side, heard, offer, told_limit, is_unanimous, is_recorded };
+        let mut match_state = Self {
+            case,
+            life,
+            side,
+            heard,
+            offer,
+            is_payment,
+            told_limit,
+            is_unanimous,
+            is_recorded,
+        };
         if let Some(mut allegers) = ALLEGERS.get(db, &match_state.case)? {
             let named = match_state.named();
             allegers.retain(|it| named.contains(it));
@@ -184,6 +196,7 @@ impl MatchState {
             side,
             heard: BTreeMap::new(),
             offer: None,
+            is_payment: false,
             told_limit: None,
             is_unanimous: false,
             is_recorded: false,
@@ -274,7 +287,7 @@ impl MatchState {
         let mut obstacles = self.disagreements();
         let named = self.named();
         let mut suspensions = self.suspensions(&named, context);
-        suspensions.extend(crate::accounts::obstacles(db, context, &self.case.0, self.legs())?);
+        suspensions.extend(bars(db, context, &self.case.0, self.legs(), now)?);
         let mut restraints = self.restraints(context, now);
         if crate::freeze::has_instruction(db, context, &self.case, &self.life)? {
             restraints.obstacles.insert(0, Obstacle::Frozen);
@@ -556,7 +569,7 @@ impl MatchState {
             return None;
         }
         if self.life.control.as_ref().is_some_and(|it| it.owes_allegement)
-            || self.offer.is_some() && is_owed
+            || (self.offer.is_some() || self.pays_directly()) && is_owed
         {
             return self.side.as_ref().map(|_| filed_at);
         }

@@ -287,6 +287,8 @@ pub enum Notice {
     },
     /// Each kind says who sends it to whom.
     Accounts(Box<crate::AccountNotice>),
+    /// The same.
+    Events(Box<crate::EventNotice>),
 }
 
 /// What a party gives again after a resumption. A mandate is simply granted again.

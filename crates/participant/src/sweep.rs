@@ -18,15 +18,15 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledger::{Account, InstructionChange, InstructionState, OfferStatus, Offset, Party};
+use ledger::{Account, EventKind, InstructionChange, InstructionState, OfferStatus, Offset, Party};
 use store::progress::Periods;
 use store::{Read, StoreError, Transaction};
 
 use crate::state::changes::Change;
 use crate::state::pool;
 use crate::state::schema::{
-    CONTRACTS, HOLDINGS, HORIZON, Holding, INSTRUCTIONS, LATEST_UPDATES, PERIODS, POSITION,
-    PRUNED_THROUGH, UNDO, UPDATES, hosted_parties,
+    CONTRACTS, EVENTS, EventRecord, HOLDINGS, HORIZON, Holding, INSTRUCTIONS, LATEST_UPDATES,
+    OWN_EVENTS, PERIODS, POSITION, PRUNED_THROUGH, UNDO, UPDATES, hosted_parties,
 };
 
 /// One pass over a store.
@@ -67,6 +67,7 @@ impl Sweep {
         let Some((me, position)) = POSITION.get(db, &())? else { return Ok(sweep) };
         let history_us = u64::try_from(history.as_micros()).unwrap_or(u64::MAX);
         let horizon = Offset(position.offset.min(now).0.saturating_sub(history_us));
+        let horizon = spare_registers(db, horizon)?;
         sweep.horizon = horizon.max(HORIZON.get(db, &())?.unwrap_or_default());
         sweep.parties = hosted_parties(db, me)?;
         sweep.stage = Stage::Updates { party: 0 };
@@ -137,6 +138,22 @@ impl Sweep {
         }
         Ok((found.len() == rows).then(|| from + rows as u64))
     }
+}
+
+/// Holds the `horizon` at the `record_at` of any coupon whose register may yet be read. A rewind can undo a last page too.
+fn spare_registers(db: &dyn Read, horizon: Offset) -> Result<Offset, StoreError> {
+    let mut spared = horizon;
+    for row in OWN_EVENTS.with_prefix(db, &()) {
+        let (key, own) = row?;
+        if own.filed_at.is_none_or(|at| horizon < at)
+            && let Some(EventRecord { event, cancelled_at, .. }) = EVENTS.get(db, &key)?
+            && event.kind == EventKind::Coupon
+            && cancelled_at.is_none_or(|at| horizon < at)
+        {
+            spared = spared.min(event.payout.record_at);
+        }
+    }
+    Ok(spared)
 }
 
 fn pruned_changes<C: Change>(

@@ -14,6 +14,8 @@ pub enum Topic {
     Mandates(Party),
     /// The settings of accounts that this party has made.
     Accounts(Party),
+    /// The announcements and cancellations of this issuer.
+    Events(Party),
     /// A read barrier that is about no trade.
     Barrier,
     /// It is time for every stream to say how far the node has read. The shell raises it.

@@ -8,7 +8,7 @@ use base::Fingerprint;
 use base::version::{Feature, Protocol};
 use commit::{Announcement, Lost, Member, Roster};
 use envelope::PublicKeys;
-use ledger::{Calendar, Code, Instrument, Party, Problem};
+use ledger::{Calendar, Code, Instrument, InstrumentKind, Maturity, Party, Problem};
 use serde::{Deserialize, Serialize};
 use stream::{Council, GovernorKeys, MemberId, MemberPolicy, Quota, Timestamp};
 
@@ -84,6 +84,11 @@ pub enum Change {
     /// Names the participant that submits batches, in place of any other.
     SetNettingAgent {
         name: String,
+    },
+    /// From then on the instrument can only be redeemed. No change ever alters it.
+    SetMaturity {
+        instrument: Instrument,
+        maturity: Maturity,
     },
 }
 
@@ -222,6 +227,14 @@ impl Change {
                 }
                 roster.netting_agent = Some(agent);
             }
+            Self::SetMaturity { .. } if !roster.protocol().allows(Feature::LiveRules) => {
+                return Err(refused(
+                    "An instrument can have a maturity only after `govern upgrade`",
+                ));
+            }
+            Self::SetMaturity { instrument, maturity } => {
+                set_maturity(directory, instrument, maturity)?
+            }
             Self::Upgrade(protocol) => {
                 protocol.version().check("The upgrade").map_err(crate::version_problem)?;
                 for (name, quota) in upgraded_quotas(roster, *protocol) {
@@ -271,6 +284,7 @@ impl Change {
             Self::DecisionTimeout(_) => Topic::Timeout,
             Self::SetCalendar(_) => Topic::Calendar,
             Self::SetNettingAgent { .. } => Topic::NettingAgent,
+            Self::SetMaturity { instrument, .. } => Topic::Instrument(instrument),
         })
     }
 
@@ -383,6 +397,32 @@ pub(crate) fn add_party(
         return Err(refused(format!("{party} has another host, which stores its contracts")));
     }
     Ok(())
+}
+
+/// Cash has none, so whatever an event pays in can always be moved.
+fn set_maturity(
+    directory: &mut Directory,
+    instrument: &Instrument,
+    maturity: &Maturity,
+) -> Result<(), Problem> {
+    let is_cash = |name| {
+        directory.issuer(name)?;
+        Ok::<_, Problem>(
+            directory.instruments.get(name).is_some_and(|it| it.kind == InstrumentKind::Cash),
+        )
+    };
+    if is_cash(instrument)? {
+        return Err(refused(format!("{instrument} is cash, which does not mature")));
+    }
+    if !is_cash(&maturity.currency)? {
+        return Err(refused(format!("The currency, {}, is not listed as cash", maturity.currency)));
+    }
+    match directory.details.maturities.entry(instrument.clone()).or_insert(maturity.clone()) {
+        listed if listed == maturity => Ok(()),
+        Maturity { at, currency, price } => Err(refused(format!(
+            "{instrument} matures at offset {at} for {price} of {currency}, and that cannot be changed"
+        ))),
+    }
 }
 
 fn rotate(

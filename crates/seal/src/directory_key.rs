@@ -64,9 +64,13 @@ impl OpenChange {
         if version.is_some_and(|it| Protocol::of(it).allows(Feature::StaleSignatures)) {
             let mut rest = bytes;
             let mut change: Self = commit::codec::take(&mut rest)?;
-            change.delta.replaced = (!rest.is_empty()).then(|| decode(rest)).transpose()?;
-            change.delta.corrects_whole =
-                version.is_some_and(|it| Protocol::of(it).allows(Feature::LiveRules));
+            change.delta.replaced =
+                (!rest.is_empty()).then(|| commit::codec::take(&mut rest)).transpose()?;
+            let is_live = version.is_some_and(|it| Protocol::of(it).allows(Feature::LiveRules));
+            change.delta.corrects_whole = is_live;
+            if is_live && !rest.is_empty() {
+                change.delta.details.maturities = decode(rest)?;
+            }
             return Ok(change);
         }
         v4::OpenChange::decode(version.unwrap_or(Version::OLDEST), bytes).ok_or(Malformed)
@@ -156,6 +160,9 @@ impl DirectoryKey {
     pub(crate) fn encrypt(&self, change: &OpenChange, protocol: Protocol) -> Bytes {
         let mut plaintext = v4::OpenChange::encode(protocol.version(), change);
         plaintext.extend(change.delta.replaced.iter().flat_map(encode));
+        // A change of reference data always says what it has replaced, so these cannot be taken for that.
+        let maturities = &change.delta.details.maturities;
+        plaintext.extend(Some(maturities).filter(|it| !it.is_empty()).iter().flat_map(encode));
         if protocol.allows(Feature::DirectoryRows) {
             plaintext = protocol.version().marked(&plaintext);
         }

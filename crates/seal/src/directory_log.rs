@@ -56,6 +56,9 @@ impl Concerns {
             Change::Suspend { subject: Subject::Instrument(instrument), .. } => {
                 this.add([instrument.as_str()]);
             }
+            Change::SetMaturity { instrument, maturity } => {
+                this.add([instrument.as_str(), maturity.currency.as_str()]);
+            }
             Change::Add(rows) => {
                 this.add(rows.parties.iter().map(|it| it.name.as_str()));
                 for NewInstrument { name, issuer, isin, .. } in &rows.instruments {
@@ -159,6 +162,7 @@ impl DirectoryLog {
             delta.parties.retain(|(name, _)| concerns.has(name.as_str()));
             delta.instruments.retain(|(name, _)| concerns.has(name.as_str()));
             delta.details.bics.retain(|name, _| concerns.has(name.as_str()));
+            delta.details.maturities.retain(|name, _| concerns.has(name.as_str()));
             delta.details.instruments.retain(|name, it| {
                 concerns.has(name.as_str())
                     || it.isin.iter().any(|isin| concerns.has(isin.as_str()))

@@ -256,6 +256,12 @@ impl Governor {
         if wanted == registry {
             return Ok(None);
         }
+        if let Change::SetMaturity { maturity, .. } = change
+            && maturity.at <= self.offset
+        {
+            let what = format!("A maturity must lie ahead, and offset {} has passed", maturity.at);
+            return Err(crate::change::refused(what));
+        }
         let mut draft = Publication::between(
             (&registry, &wanted),
             Some((change, self.after())),
@@ -297,7 +303,10 @@ impl Governor {
             return Ok(Standing::Waiting);
         }
         let Some(draft) = self.draft(change)? else { return Ok(Standing::Done(self.changed_at)) };
-        let send_by = self.offset.plus(SEND_WITHIN);
+        let send_by = match change {
+            Change::SetMaturity { maturity, .. } => self.offset.plus(SEND_WITHIN).min(maturity.at),
+            _ => self.offset.plus(SEND_WITHIN),
+        };
         let approval = approve(self, &draft, send_by)?;
         self.sent_until = send_by;
         Ok(Standing::Send(draft.submission(approval, send_by)))

@@ -48,6 +48,9 @@ pub struct Directory {
 pub struct Details {
     pub bics: BTreeMap<Party, Bic>,
     pub instruments: BTreeMap<Instrument, InstrumentDetails>,
+    /// The first that an instrument is given stands. A change has them after all else.
+    #[serde(skip)]
+    pub maturities: BTreeMap<Instrument, ledger::Maturity>,
     /// The parties that issue something. No change has this: a node works it out for its answers.
     #[serde(skip)]
     pub issuers: BTreeSet<Party>,
@@ -55,7 +58,9 @@ pub struct Details {
 
 impl PartialEq for Details {
     fn eq(&self, other: &Self) -> bool {
-        self.bics == other.bics && self.instruments == other.instruments
+        self.bics == other.bics
+            && self.instruments == other.instruments
+            && self.maturities == other.maturities
     }
 }
 
@@ -190,7 +195,8 @@ impl Directory {
     pub fn absorb(&mut self, other: &Self) {
         self.parties.absorb(&other.parties);
         self.instruments.absorb(&other.instruments);
-        let Details { bics, instruments, issuers } = other.details.clone();
+        let Details { bics, instruments, maturities, issuers } = other.details.clone();
+        self.details.maturities.extend(maturities);
         self.details.bics.extend(bics);
         self.details.instruments.extend(instruments);
         self.details.issuers.extend(issuers);
@@ -219,6 +225,7 @@ impl Directory {
             details: Details {
                 bics: changed(&self.details.bics, &earlier.details.bics),
                 instruments: changed(&self.details.instruments, &earlier.details.instruments),
+                maturities: changed(&self.details.maturities, &earlier.details.maturities),
                 ..Details::default()
             },
             suspended_parties: changed(&self.suspended_parties, &earlier.suspended_parties),
@@ -277,6 +284,9 @@ impl Directory {
         self.instruments.extend(delta.instruments);
         self.details.bics.extend(delta.details.bics);
         self.details.instruments.extend(delta.details.instruments);
+        for (instrument, maturity) in delta.details.maturities {
+            self.details.maturities.entry(instrument).or_insert(maturity);
+        }
         self.suspended_parties.extend(delta.suspended_parties);
         self.suspended_instruments.extend(delta.suspended_instruments);
         delta.calendar.into_iter().for_each(|calendar| self.calendar = calendar);

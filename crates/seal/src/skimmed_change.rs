@@ -58,7 +58,8 @@ impl SkimmedChange {
         names.extend(bics.iter().map(|it| it.0));
         names.extend(details.iter().map(|it| it.0));
         names.extend(details.iter().filter_map(|it| it.2));
-        Some(Self { plaintext, names })
+        // One that names nothing here gives a maturity.
+        (!names.is_empty()).then_some(Self { plaintext, names })
     }
 
     /// It is empty if it cannot be decoded, since the nodes then pass it over.

@@ -68,6 +68,7 @@ pub enum Event {
     DeskCall(usize),
     OpenAccounts,
     PlanCustody,
+    PlanCoupon,
     KeeperCall(usize),
     LateCopy(Box<dyn late_copies::LateCopy>),
     ChangeMandate {
@@ -202,6 +203,11 @@ impl Clients {
                 Event::OpenAccounts.at(env, WARM_UP - millis(250));
             }
         }
+        for _ in 0..scenario.event_count {
+            let time = some_time(env)
+                .clamp(WARM_UP + millis(700), scenario.calm_at.max(WARM_UP + millis(700)));
+            Event::PlanCoupon.at(env, time);
+        }
         if scenario.exceeds_allowances {
             let time = some_time(env).min(scenario.calm_at);
             Event::PlanWhatNobodyAnswers.at(env, time);
@@ -259,6 +265,7 @@ impl Clients {
             Event::DeskCall(script) => self.desks.call(env, nodes, script)?,
             Event::OpenAccounts => self.custodians.open_and_fund(env),
             Event::PlanCustody => self.custodians.plan(env),
+            Event::PlanCoupon => self.custodians.plan_event(env),
             Event::KeeperCall(script) => self.custodians.call(env, nodes, script)?,
             Event::ChangeMandate { grantor, grantee, instrument } => {
                 self.mandates.change(env, grantor, grantee, instrument)
@@ -307,7 +314,7 @@ impl Clients {
                     self.advance_calls(env, nodes, |call| call.waits_for(process, deal))?;
                 }
                 Topic::Mandates(_) => self.mandates.advance(env, nodes)?,
-                Topic::Offer(..) | Topic::Accounts(_) => {}
+                Topic::Offer(..) | Topic::Accounts(_) | Topic::Events(_) => {}
                 Topic::Updates(_) | Topic::Instructions(_) | Topic::Barrier | Topic::Heartbeat => {}
             }
         }
@@ -401,6 +408,7 @@ impl Clients {
         self.judge_controls(env, nodes)?;
         self.desks.record.judge(env, nodes)?;
         self.custodians.record.judge(env, nodes)?;
+        self.custodians.events.judge(env, nodes)?;
         crate::witness::priorities::judge(env)?;
         self.mandates.judge(env, nodes, self.decided_under_mandates())?;
         self.check_the_record(env, nodes)

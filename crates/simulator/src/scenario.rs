@@ -128,11 +128,13 @@ pub const HOSTILE_AGENT_SEEDS: Range<u64> = 75_000_000_000..76_000_000_000;
 pub const NETTED_OFFER_SEEDS: Range<u64> = 76_000_000_000..77_000_000_000;
 /// In these, custodians trade from sub-accounts, which they and the issuers freeze and close. Two in five end in a disaster.
 pub const ACCOUNT_SEEDS: Range<u64> = 78_000_000_000..79_000_000_000;
+/// These are like those, and an issuer pays coupons, cancels some, and redeems its bond at maturity.
+pub const EVENT_SEEDS: Range<u64> = 79_000_000_000..80_000_000_000;
 /// These take the faults of some other kind, and draw features and tiny bounds independently of them.
 pub const COMBINED_SEEDS: Range<u64> = 80_000_000_000..81_000_000_000;
 
 /// The first seed of every other kind of run. Each kind has at least a hundred million.
-const KINDS: [u64; 37] = [
+const KINDS: [u64; 38] = [
     0,
     FIRST_GOVERNED_SEED,
     FIRST_RECONCILING_SEED,
@@ -170,6 +172,7 @@ const KINDS: [u64; 37] = [
     HOSTILE_AGENT_SEEDS.start,
     NETTED_OFFER_SEEDS.start,
     ACCOUNT_SEEDS.start,
+    EVENT_SEEDS.start,
 ];
 
 /// The seeds of all kinds of run in turn, beginning with this one of each kind, counted from zero.
@@ -287,6 +290,8 @@ pub struct Scenario {
     pub offer_count: usize,
     /// How often the custodians think of a trade.
     pub custody_count: usize,
+    /// How often their issuer thinks of an event.
+    pub event_count: usize,
     /// When the last fault ends, and the last trade has been thought of.
     pub calm_at: Duration,
 }
@@ -441,6 +446,12 @@ impl Scenario {
             let storm = Self::draw(kinds[seed as usize % kinds.len()] + seed % 100_000_000, dice);
             return storm.add_custodians(dice);
         }
+        if EVENT_SEEDS.contains(&seed) {
+            let mut it = Self::draw(seed - EVENT_SEEDS.start + ACCOUNT_SEEDS.start, dice);
+            // A register then takes many pages.
+            it.scale.windows = dice.pick(&[None, Some(1), Some(3)]);
+            return Self { event_count: dice.pick(&[4, 8]), ..it };
+        }
         if QUOTA_SEEDS.contains(&seed) {
             return Self::draw(seed - QUOTA_SEEDS.start, dice).tighten_the_quotas(dice);
         }
@@ -524,6 +535,7 @@ impl Scenario {
             netting_agent: None,
             offer_count: 0,
             custody_count: 0,
+            event_count: 0,
             retention: Retention {
                 segment_bytes,
                 segment_ms: 5_000,

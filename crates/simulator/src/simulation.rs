@@ -187,6 +187,7 @@ impl Simulation<'_> {
         or_breach(offers::unsettled(env, nodes, &clients.desks.record))
             .or_else(|| or_breach(agreement::of_instructions(env, nodes)))
             .or_else(|| or_breach(accounts::unsettled(env, nodes, &clients.custodians.record)))
+            .or_else(|| or_breach(clients.custodians.events.unsettled(env, nodes)))
     }
 
     /// A node can get its legs only from another that still has them in its history. If it has waited

@@ -13,6 +13,7 @@
 mod accounts;
 mod business;
 mod doors;
+mod events;
 mod offers;
 mod recorded;
 
@@ -43,6 +44,7 @@ use stream::{
 pub use self::accounts::{account, setting};
 pub use self::business::{key, legs, party, trade};
 use self::doors::{Door, Doors};
+pub use self::events::{coupon, event_key, redemption};
 pub use self::offers::offer;
 use crate::hostile::Hostile;
 

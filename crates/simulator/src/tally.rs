@@ -13,6 +13,7 @@ pub enum Group {
     Instructions,
     Offers,
     Accounts,
+    Events,
     /// What trades under mandates were found to lack.
     Mandates,
     Checked,

@@ -7,6 +7,7 @@ pub mod batches;
 mod calendars;
 mod canaries;
 mod clocks;
+pub mod events;
 mod log;
 pub mod mandates;
 pub mod offers;

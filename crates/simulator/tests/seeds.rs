@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use harbourline_simulator::{
     ACCOUNT_SEEDS, COMBINED_SEEDS, CONTROL_SEEDS, COUNCIL_SEEDS, CRAMPED_SEEDS, DAMAGE_SEEDS,
-    DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_EVEN_SEED, FIRST_GOVERNED_DISASTER_SEED,
+    DISASTER_SEEDS, EVENT_SEEDS, FIRST_BINDING_SEED, FIRST_EVEN_SEED, FIRST_GOVERNED_DISASTER_SEED,
     FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED,
     FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, GOVERNED_OFFER_SEEDS,
     Group, HIDING_SEEDS, HOSTILE_AGENT_SEEDS, LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS, MOVING_SEEDS,
@@ -101,6 +101,21 @@ fn no_account_funds_another_no_frozen_one_is_debited_and_no_stranger_learns_a_na
         "names kept from a member",
     ];
     exercising(ACCOUNT_SEEDS, 60, &named.map(|it| (Group::Accounts, it)));
+}
+
+#[test]
+fn an_event_pays_each_account_once_and_takes_a_holding_only_for_its_price() {
+    let named = [
+        "coupons paid",
+        "holdings redeemed",
+        "lots redeemed",
+        "holdings redeemed for less than a unit",
+        "paid although a holder is silent",
+        "cancelled",
+        "TOO_LATE",
+        "NOT_ISSUER",
+    ];
+    exercising(EVENT_SEEDS, 40, &named.map(|it| (Group::Events, it)));
 }
 
 #[test]

@@ -99,6 +99,7 @@ impl From<InstructionStatus> for v1::InstructionStatus {
         let (expires_at, settle_by) = status.term.map(term_fields).unwrap_or_default();
         Self {
             sole_change: false,
+            event_id: or_empty(ledger::PaymentId::event(&status.key.id, &status.legs)),
             offset: status.offset.0,
             party: status.party.to_string(),
             coordinator: status.key.submitter.to_string(),
@@ -192,6 +193,7 @@ impl From<Obstacle> for v1::Obstacle {
             Obstacle::CancelledBy(party) => (Kind::Cancelled, Some(party), None),
             Obstacle::Frozen => (Kind::Frozen, None, None),
             Obstacle::Account(it) => (Kind::Frozen, None, Some(it.instrument)),
+            Obstacle::Matured(it) => (Kind::Matured, None, Some(it)),
             Obstacle::SideCancelled => (Kind::SideCancelled, None, None),
             Obstacle::Funds(instrument) => (Kind::Funds, None, Some(instrument)),
             Obstacle::Node(party) => (Kind::Node, party, None),
@@ -231,6 +233,7 @@ impl TryFrom<v1::Obstacle> for Obstacle {
                 }
                 None => Self::Frozen,
             },
+            Kind::Matured => Self::Matured(obstacle.instrument.parse()?),
             Kind::SideCancelled => Self::SideCancelled,
             Kind::Funds => Self::Funds(obstacle.instrument.parse()?),
             Kind::Node => Self::Node(optional(&obstacle.party)?),

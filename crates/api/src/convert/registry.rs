@@ -188,8 +188,18 @@ pub(super) fn write_directory(directory: &Directory) -> (Vec<v1::Party>, Vec<v1:
         };
         let details = directory.details.instruments.get(name).cloned().unwrap_or_default();
         let (decimals, isin) = (details.decimals.map(|it| it.get().into()), text_of(details.isin));
+        let maturity = directory.details.maturities.get(name).map(v1::Maturity::from);
         let (name, issuer) = (name.to_string(), listing.issuer.to_string());
-        v1::Instrument { name, kind: kind.into(), issuer, number, decimals, isin, is_equity }
+        v1::Instrument {
+            name,
+            kind: kind.into(),
+            issuer,
+            number,
+            decimals,
+            isin,
+            is_equity,
+            maturity,
+        }
     });
     let (mut parties, mut instruments) = (Vec::from_iter(parties), Vec::from_iter(instruments));
     parties.sort_by(|a, b| a.name.cmp(&b.name));
@@ -230,6 +240,9 @@ pub(super) fn read_directory(
             decimals: decimals.transpose()?,
             isin: unless_empty(&instrument.isin)?,
         };
+        if let Some(maturity) = instrument.maturity {
+            directory.details.maturities.insert(instrument.name.parse()?, maturity.try_into()?);
+        }
         if details != InstrumentDetails::default() {
             directory.details.instruments.insert(instrument.name.parse()?, details);
         }

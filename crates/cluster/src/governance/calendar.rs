@@ -1,4 +1,4 @@
-//! Drafts a change of the business days.
+//! Drafts a change of the business days, or a maturity.
 
 use std::time::UNIX_EPOCH;
 
@@ -18,6 +18,17 @@ impl Governance {
             listed.check_closes_no_future_date(now)?;
         }
         Ok(Change::SetCalendar(standing.carried_into(listed, founded_at, now)).into())
+    }
+
+    pub fn set_maturity(
+        &self,
+        instrument: ledger::Instrument,
+        maturity: ledger::Maturity,
+    ) -> Result<Motion, ClusterError> {
+        let timeline =
+            ledger::Timeline { founded_at: self.governor.calendar().1, now: self.next_offset() };
+        timeline.moment("The maturity", maturity.at)?;
+        Ok(Change::SetMaturity { instrument, maturity }.into())
     }
 
     /// Returns the last offset at which the list may be sequenced. Nodes would bend a later one to the dates that

@@ -494,6 +494,18 @@ fn motion_in_words(
         Change::SetNettingAgent { name } => vec![format!(
             "Make {name} the netting agent. Of the trades that may be netted, it learns the ids, the sides and who is short."
         )],
+        Change::SetMaturity { instrument, maturity: ledger::Maturity { at, currency, price } } => {
+            vec![
+                format!(
+                    "Have {instrument} mature at {}. From then on it can only be redeemed, and that cannot be undone.",
+                    in_utc(*at)
+                ),
+                format!(
+                    "Its issuer can then take every holding, for {} of the smallest units of {currency} for every {} of its own.",
+                    price.numerator, price.denominator
+                ),
+            ]
+        }
         Change::SetCalendar(calendar) => {
             let days = calendar.days().iter().map(|day| {
                 let [opens, cut_off, closes] =

@@ -54,6 +54,13 @@ impl FromStr for When {
     }
 }
 
+/// For a moment that no calendar moves.
+pub fn offset_or_time(text: &str) -> Result<Offset, String> {
+    text.parse().map(Offset).or_else(|_| zones::moment(text, None)).map_err(|why| {
+        format!("{why}. Give an offset, or a time with its zone, such as 2027-03-01T16:00:00Z")
+    })
+}
+
 /// As [`When`] takes it. No later time can be written so.
 pub fn exact_time(offset: Offset) -> impl Display {
     const LATEST: Duration = Duration::from_secs(253_402_300_799);

@@ -207,6 +207,7 @@ fn obstacle_json(obstacle: &Obstacle) -> Value {
         Obstacle::InstructedOtherwise(party) => ("instructed_otherwise", Some(party), None),
         Obstacle::Frozen => ("frozen", None, None),
         Obstacle::Account(it) => ("frozen", None, Some(&it.instrument)),
+        Obstacle::Matured(instrument) => ("matured", None, Some(instrument)),
         Obstacle::SideCancelled => ("side_cancelled", None, None),
         Obstacle::CancelledBy(party) => ("cancelled", Some(party), None),
         Obstacle::Funds(instrument) => ("funds", None, Some(instrument)),

@@ -151,6 +151,7 @@ pub fn update_json(update: &Update) -> Value {
         "consumed": Value::from_iter(update.consumed.iter().map(run_json)),
         "created": Value::from_iter(update.created.iter().map(run_json)),
         "pruned": update.is_pruned,
+        "event_id": ledger::PaymentId::event(&update.trade_id, &update.legs),
     })
 }
 

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod coordinate;
+mod events;
 mod import;
 mod instruct;
 mod instructions;
@@ -45,6 +46,8 @@ pub enum Command {
     Mandate(mandate::Arguments),
     /// Open, freeze, close or list accounts
     Accounts(accounts::Arguments),
+    /// Announce, cancel or list coupons, dividends and redemptions
+    Events(events::Arguments),
 }
 
 impl Command {
@@ -61,6 +64,7 @@ impl Command {
             Self::Coordinate(arguments) => coordinate::run(arguments, output),
             Self::Instructions(arguments) => instructions::run(arguments, output),
             Self::Accounts(arguments) => accounts::run(arguments, output),
+            Self::Events(arguments) => events::run(arguments, output),
             Self::Mandate(arguments) => mandate::run(arguments, output),
         }
     }

@@ -13,7 +13,7 @@ use crate::support::{TestCluster, binary, failure, success};
 const PAGE: &str = include_str!("../../../../docs/integrate/accounts.md");
 
 /// Runs the shell commands in a part of the page, and returns what they print.
-async fn run_commands_of(test: &TestCluster, text: &str) -> String {
+pub async fn run_commands_of(test: &TestCluster, text: &str) -> String {
     let script =
         String::from_iter(text.split("```sh\n").skip(1).filter_map(|it| it.split("```").next()));
     let path =
@@ -26,12 +26,12 @@ async fn run_commands_of(test: &TestCluster, text: &str) -> String {
     printed.into_owned()
 }
 
-fn run(test: &TestCluster, words: &str) -> Value {
+pub fn run(test: &TestCluster, words: &str) -> Value {
     success(&mut command(test, words))
 }
 
 /// These fields of each row of a list.
-fn columns(rows: &Value, names: &[&str]) -> Value {
+pub fn columns(rows: &Value, names: &[&str]) -> Value {
     let row = |row: &Value| Value::from_iter(names.iter().map(|it| row[it].clone()));
     rows.as_array().unwrap().iter().map(row).collect()
 }

@@ -15,6 +15,7 @@ mod controls;
 mod curl;
 mod doubt;
 mod error_codes;
+mod events;
 mod exchange;
 mod exhaustion;
 mod expiries;

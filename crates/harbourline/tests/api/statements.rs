@@ -80,7 +80,7 @@ async fn each_date_opens_as_the_last_one_closed_and_lists_its_own_movements_and_
     let text =
         |words: &str| String::from_utf8(command(&test, words).output().unwrap().stdout).unwrap();
     let csv = text("statement 2031-03-14 --csv --as bank-a");
-    assert!(csv.contains(",EUR,-1.50,bank-b,bank-a,early,\"'=1+1, \"\"Zürich\"\"\",\n"), "{csv}");
+    assert!(csv.contains(",EUR,-1.50,bank-b,bank-a,early,\"'=1+1, \"\"Zürich\"\"\",,\n"), "{csv}");
     assert!(text("statement 2031-03-14 --as bank-a").contains(" 98.50 "));
     assert!(text("balances --as bank-a").contains(" 98.49 "));
     assert!(text("trade early --as bank-a").contains(" 1.50 "));

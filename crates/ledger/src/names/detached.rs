@@ -104,7 +104,7 @@ macro_rules! chosen {
 }
 
 listed!(Party, Instrument);
-chosen!(TradeId, LotLabel);
+chosen!(TradeId, LotLabel, EventId);
 
 /// Every letter that a name can have, in ascending order. The digit 0 stands for no letter.
 const ALPHABET: &[u8; 65] = b"-.0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";

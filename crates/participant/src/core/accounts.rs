@@ -18,7 +18,7 @@ use stream::{Delivery, MemberId};
 
 use crate::account_notice::{AccountNotice, SettingIds};
 use crate::core::Step;
-use crate::matching::MatchState;
+use crate::matching::{MatchState, bars};
 use crate::state::schema::{
     ACCOUNT_CHANGES, ACCOUNT_REVIEW, ACCOUNT_STATES, AccountReview, EXPIRIES, HOLDING_STATES,
     INSTRUCTION_RECORDS, INSTRUMENTS_REOPENED, InstructionKey, PARTIES_REOPENED, SETTINGS,
@@ -193,7 +193,7 @@ impl Step<'_> {
         self.effects.touched.push(Topic::Instructions(party.clone()));
     }
 
-    fn begin_account_review(&mut self, now: Offset) -> Result<(), StoreError> {
+    pub(super) fn begin_account_review(&mut self, now: Offset) -> Result<(), StoreError> {
         let Some(review) = ACCOUNT_REVIEW.get(&self.db, &())? else {
             return self.review_page(self.first_page(now), now);
         };
@@ -231,12 +231,16 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Whether a waiting instruction is barred by other accounts than its record says.
+    /// Whether a waiting instruction is barred by other accounts or maturities than its record says, or its event has been thawed.
     fn has_other_bars(&self, case: &InstructionKey, now: Offset) -> Result<bool, StoreError> {
         let life = INSTRUCTION_RECORDS.get(&self.db, case)?.filter(|it| it.is_waiting(now));
         let Some(life) = life else { return Ok(false) };
         let own = MatchState::own_part(&self.db, case, life)?;
-        let shown = own.life.waiting_for.iter().filter(|it| matches!(it, Obstacle::Account(_)));
-        Ok(shown.ne(&accounts::obstacles(&self.db, self.context, &case.0, own.legs())?))
+        let is_bar = |it: &&Obstacle| matches!(it, Obstacle::Account(_) | Obstacle::Matured(_));
+        let (shown, bars) =
+            (&own.life.waiting_for, bars(&self.db, self.context, &case.0, own.legs(), now)?);
+        Ok(shown.iter().filter(is_bar).ne(&bars)
+            || shown.contains(&Obstacle::Frozen)
+                && !crate::freeze::has_instruction(&self.db, self.context, case, &own.life)?)
     }
 }

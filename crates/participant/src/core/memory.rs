@@ -8,6 +8,7 @@ use ledger::{MandateTerms, Offset};
 use parking_lot::Mutex;
 use store::{Read, StoreError};
 
+use crate::core::events::registers::Registers;
 use crate::core::instruction::expiries::{self, Expiries};
 use crate::core::instruction::reminders::Reminders;
 use crate::core::offer::outbox::AdviceOutbox;
@@ -37,6 +38,7 @@ pub struct Instructions {
     pub scheduler: Mailbox,
     pub reporter: Reporter,
     pub reminders: Reminders,
+    pub registers: Registers,
 }
 
 /// What offers have yet to tell their counterparties.
@@ -73,6 +75,7 @@ impl Instructions {
             retiming_at,
             scheduler,
             reporter: Reporter::default(),
+            registers: Registers::default(),
             reminders: Reminders::default(),
         })
     }
@@ -86,6 +89,7 @@ impl Default for Instructions {
             retiming_at: None,
             scheduler,
             reporter: Reporter::default(),
+            registers: Registers::default(),
             reminders,
         }
     }

@@ -50,6 +50,10 @@ impl OpenedNotices {
             | Notice::BriefCoordination { coordination, .. } => &coordination.key,
             Notice::Contribution(side) => &side.key,
             Notice::Turn { key, .. } => key,
+            Notice::Events(it) => match &**it {
+                crate::EventNotice::Payment { key, .. } => key,
+                _ => return None,
+            },
             Notice::Side(record) if matches!(record.state, SideState::Open(_)) => &record.key,
             _ => return None,
         };
@@ -100,6 +104,7 @@ fn feature_of(notice: &Notice) -> Option<Feature> {
         | Notice::CoordinationUntil { .. }
         | Notice::Side(_)
         | Notice::Accounts(_)
+        | Notice::Events(_)
         | Notice::Recheck { .. } => Feature::LiveRules,
         _ => return None,
     })
@@ -281,6 +286,7 @@ impl Step<'_> {
                 Notice::Accounts(notice) if notices.len() == 1 => {
                     self.on_account_notice(notice, delivery)?
                 }
+                Notice::Events(notice) => self.on_event_notice(notice, delivery)?,
                 Notice::Offer(notice) => self.on_offer_notice(notice, delivery)?,
                 other => self.questions.extend(Question::of(other, delivery, self.context)),
             }

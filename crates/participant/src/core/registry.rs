@@ -111,8 +111,11 @@ impl Step<'_> {
             }
         }
         let moves = self.adopt_calendars(&mut deltas, protocol, now)?;
+        let take = |(_, delta): &mut (_, Delta)| std::mem::take(&mut delta.details.maturities);
+        let maturities = Vec::from_iter(deltas.iter_mut().flat_map(take));
         deltas.into_iter().try_for_each(|(_, delta)| stored.amend(delta, &mut self.db, me))?;
         self.context.set_directory(stored);
+        self.list_maturities(maturities, now)?;
         moves.map_or(Ok(()), |moves| self.follow_calendar(&moves, now))
     }
 }

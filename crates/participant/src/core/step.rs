@@ -8,6 +8,7 @@
 //! | any other notice | `notices.rs`, and from there `instruction/life_cycle.rs`, `contributions.rs`, `allegements.rs` and `reminders.rs` |
 //! | a notice about an offer | `offer/life_cycle.rs`, and from there `advices.rs` and `parts.rs` |
 //! | a notice about an account's state | `accounts.rs` |
+//! | a notice about a coupon or a redemption | `events.rs`, and from there `events/payments.rs` |
 //! | the end of an instruction's time | `expiries.rs`, and `shared_expiry.rs` for the others that need it |
 //! | the leader's mark of an overload | `overload.rs`, beside the core |
 //! | the record of a resumption | `registry.rs`, and then `resumption.rs` |
@@ -64,7 +65,7 @@ pub struct Step<'a> {
     pub questions: Watched<'a, &'a mut Vec<Question>>,
     /// Resources whose waiters are due another look.
     pub changed: BTreeSet<Resource>,
-    /// Those that may belong to offers, which have yet to follow them.
+    /// Those that may belong to offers or events, which have yet to follow them.
     pub changed_instructions: BTreeSet<InstructionKey>,
     pub effects: Effects,
 }

@@ -169,6 +169,20 @@ pub fn window<'a>(
     Window { from, hours: if has_cash { Hours::UntilCashCutOff } else { Hours::UntilClose } }
 }
 
+/// The maturities, and the party's own accounts, for which its node would now reject these legs.
+pub fn bars<'a>(
+    db: &dyn Read,
+    context: &Context,
+    party: &Party,
+    legs: impl Iterator<Item = &'a Leg> + Clone,
+    now: Offset,
+) -> Result<Vec<Obstacle>, StoreError> {
+    let mut found = crate::accounts::obstacles(db, context, party, legs.clone())?;
+    found
+        .extend(crate::events::matured(db, context, legs, now)?.into_iter().map(Obstacle::Matured));
+    Ok(found)
+}
+
 /// What the party must hold in order to send its share of these legs.
 pub fn needs_of<'a>(party: &Party, legs: impl Iterator<Item = &'a Leg>) -> Needs {
     let mut needs = Needs::default();
@@ -252,7 +266,7 @@ pub fn may_release_at_once(
     Ok(!term.retries()
         || !controls.is_held
             && context.calendar().allows(window, now)
-            && crate::accounts::obstacles(db, context, &side.party, side.legs.iter())?.is_empty()
+            && bars(db, context, &side.party, side.legs.iter(), now)?.is_empty()
             && uncovered(db, context, needs(), (&newest, None), now)?.is_empty()
             && context.earmarks.clash(db, needs())?.is_none()
             && context.earmarks.saved_from(controls.priority, needs()).is_none())

@@ -50,9 +50,9 @@ pub fn deliverable(
 }
 
 impl MatchState {
-    /// The receiver of an offer logs no release. Its node puts its legs straight into the request.
+    /// The receiver of an offer logs no release, and nor does the issuer of an event. Its node puts its legs straight into the request.
     pub fn pays_directly(&self) -> bool {
-        self.offer.is_some() && self.case.0 == self.case.1.submitter
+        (self.offer.is_some() || self.is_payment) && self.case.0 == self.case.1.submitter
     }
 
     /// Whether its offer is matched, and these disagreements are only that it has yet to be alleged.
@@ -106,8 +106,14 @@ impl MatchState {
         })
     }
 
-    /// A call about the instruction alone would get round the rule that cancelling takes both sides.
-    pub fn check_has_no_offer(&self) -> Result<(), Problem> {
+    /// A call about the instruction alone would get round the rule that cancelling takes both sides, or that an
+    /// event is paid whole.
+    pub fn check_is_the_partys_own(&self) -> Result<(), Problem> {
+        if self.is_payment {
+            let message =
+                "This instruction pays an event, and can be neither amended nor cancelled.".into();
+            return Err(Problem { message, ..Code::InvalidRequest.into() });
+        }
         let what = "This instruction belongs to an offer, so use `AmendOffer` or `CancelOffer`";
         self.offer.as_ref().map_or(Ok(()), |_| Err(Problem::new(Code::InvalidRequest, what)))
     }

@@ -309,7 +309,7 @@ impl Look {
                     && !self.has_turn()
                     && match_state.life.term.retries()
                     && let Some(wait) = Wait::of(
-                        follow_up,
+                        waits_like(follow_up, match_state),
                         due..last_chance,
                         &found.needed_members,
                         congestion,
@@ -359,6 +359,15 @@ impl Look {
             Some((due, _)) => Ok(Finding::DueAt(due)),
             None => Ok(Finding::Nothing),
         }
+    }
+}
+
+/// No holder instructs until it is told, so a payment's allegement does not wait for a burst to end.
+fn waits_like(follow_up: FollowUp, match_state: &MatchState) -> FollowUp {
+    if follow_up == FollowUp::Allege && match_state.is_payment {
+        FollowUp::Release
+    } else {
+        follow_up
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod accounts;
 pub(crate) mod dates;
+mod events;
 pub(crate) mod history;
 pub(crate) mod holdings;
 pub(crate) mod instructions;

@@ -7,6 +7,7 @@ pub(crate) mod cancel;
 mod change_log;
 mod closures;
 pub(crate) mod dedup;
+mod events;
 pub(crate) mod follow_up;
 mod issues;
 pub(crate) mod mandates;

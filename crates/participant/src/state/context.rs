@@ -34,6 +34,8 @@ pub struct Context {
     pub(crate) may_have_high_needs: bool,
     /// If this is false, no account here has had its state set, and a leg between main accounts need not look for one.
     pub(crate) has_account_states: bool,
+    /// No instrument matures earlier, so until then a leg need not look for a maturity.
+    pub(crate) first_maturity: Offset,
     /// How many sub-accounts the core has opened since it was loaded. No vote depends on it.
     pub accounts_opened: usize,
 }
@@ -66,6 +68,7 @@ impl Context {
             && Arc::ptr_eq(&self.directory, &other.directory)
             && self.may_have_high_needs == other.may_have_high_needs
             && self.has_account_states == other.has_account_states
+            && self.first_maturity == other.first_maturity
     }
 
     pub(crate) fn replica_count(&self) -> usize {

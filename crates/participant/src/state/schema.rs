@@ -8,6 +8,7 @@ mod accounts;
 mod controls;
 mod directory;
 mod drift;
+mod events;
 mod instructions;
 mod mandates;
 mod names;
@@ -26,9 +27,9 @@ use base::version::Protocol;
 use bytes::Bytes;
 use commit::Roster;
 use ledger::{
-    Account, AccountChange, AccountName, Bic, Deadline, Instruction, InstructionChange, Instrument,
-    InstrumentDetails, Isin, Leg, LotLabel, LotName, MandateTerms, OfferStatus, Offset, Party,
-    Reference, Term, TradeKey,
+    Account, AccountChange, AccountName, Bic, Deadline, EventId, EventKey, EventSums, Instruction,
+    InstructionChange, Instrument, InstrumentDetails, Isin, Leg, LotLabel, LotName, MandateTerms,
+    Maturity, OfferStatus, Offset, Party, Reference, Term, TradeKey,
 };
 use seal::legacy::v4::Directory;
 use seal::{Contribution, DirectoryKey, Era, Listing, Summary};
@@ -47,6 +48,7 @@ pub use self::directory::{
     write_details,
 };
 pub use self::drift::{Census, Missed, OfferDispute, OfferFate, OfferName};
+pub use self::events::{EventPayment, EventRecord, OwnEvent, RegisterPlace};
 pub use self::instructions::{
     Alleged, Expiry, InstructionKey, InstructionRecord, Kept, NettingConsent, Recorded, Role,
     Shortfall, ShownLegs, Side, TimeLimit, Timer,
@@ -179,6 +181,32 @@ pub const ACCOUNT_CHANGES: Table<(Party, Offset), AccountChange> = Table::new(0x
 pub const ACCOUNT_REVIEW: Table<(), AccountReview> = Table::new(0x8e);
 /// When each party here last opened all of its accounts and instruments.
 pub const PARTIES_REOPENED: Table<Party, Offset> = Table::new(0x8f);
+
+/// As governance has listed them. No row ever changes.
+pub const MATURITIES: Table<Instrument, Maturity> = Table::new(0x90);
+/// The earliest of those.
+pub const FIRST_MATURITY: Table<(), Offset> = Table::new(0x91);
+/// Every issuer's events. None is ever pruned.
+pub const EVENTS: Table<EventKey, EventRecord> = Table::new(0x92);
+/// Those, by when this node learnt of each, and of its cancellation.
+pub const EVENT_CHANGES: Table<(Offset, EventKey), ()> = Table::new(0x93);
+/// What each party here has been paid by an event, or has paid as its issuer.
+pub const EVENT_SUMS: Table<(Party, EventKey), EventSums> = Table::new(0x94);
+/// The open instructions that events have filed.
+pub const EVENT_PAYMENTS: Table<InstructionKey, EventPayment> = Table::new(0x95);
+/// The events of the issuers here. This and the next six tables are only at an issuer's node.
+pub const OWN_EVENTS: Table<EventKey, OwnEvent> = Table::new(0x96);
+/// Those whose registers have yet to be filed whole, by `pay_from`.
+pub const UNFILED_EVENTS: Table<(Offset, EventKey), ()> = Table::new(0x97);
+/// Their announcements and cancellations.
+pub const OWN_EVENT_CHANGES: Table<Offset, EventKey> = Table::new(0x98);
+pub const LAST_EVENT_CHANGE: Table<(), Offset> = Table::new(0x99);
+/// Up to which of those each participant has been told.
+pub const TOLD_EVENTS: Table<MemberId, Offset> = Table::new(0x9c);
+/// The ids that were cancelled before any event was announced under them.
+pub const CLOSED_EVENT_IDS: Table<EventKey, ()> = Table::new(0x9d);
+/// The one event that redeems an instrument.
+pub const REDEMPTIONS: Table<Instrument, EventId> = Table::new(0x9e);
 
 /// By grantor, grantee and instrument, at the grantor's node and the issuer's.
 pub const MANDATES: Table<MandateKey, MandateTerms> = Table::new(b'm');

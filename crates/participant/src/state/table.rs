@@ -259,6 +259,7 @@ name_keys!(
     Instrument,
     TradeId,
     LotLabel,
+    ledger::EventId,
     SubAccount,
     ledger::Reference,
     ledger::Bic,
@@ -285,6 +286,7 @@ struct_keys! {
     Account { owner, sub_account, instrument }
     AccountName { party, sub_account }
     TradeKey { submitter, id }
+    ledger::EventKey { issuer, id }
     LotName { label, transfers }
 }
 

@@ -3,6 +3,7 @@
 //! Like the desks, they have parties and instruments of their own. Each sub-account trades with one other party,
 //! so that most members are never owed its name.
 
+mod events;
 mod plans;
 
 use std::collections::VecDeque;
@@ -13,7 +14,9 @@ use ledger::{
     Instruction, InstrumentKind, Offer, OfferStatus, Offset, Party, Problem, Term, Trade,
     TradeStatus,
 };
-use participant::{ChangeOffer, Command, MakeOffer, SetAccount, SubmitCommand, Tie};
+use participant::{
+    ChangeEvent, ChangeOffer, Command, EventChange, MakeOffer, SetAccount, SubmitCommand, Tie,
+};
 use seal::{Directory, Listing};
 use workload::trace::ParticipantId;
 
@@ -33,7 +36,7 @@ use crate::witness::accounts::Record;
 pub struct Keeper(usize);
 
 impl Keeper {
-    const ISSUES: [(Self, &str); 2] = [(Self(0), plans::SECURITY), (Self(1), plans::CURRENCY)];
+    pub const ISSUES: [(Self, &str); 2] = [(Self(0), plans::SECURITY), (Self(1), plans::CURRENCY)];
 
     pub fn all(scenario: &Scenario) -> Vec<Self> {
         (0..=scenario.twins.len()).filter(|_| scenario.custody_count > 0).map(Self).collect()
@@ -51,12 +54,25 @@ impl Keeper {
         for keeper in Self::all(scenario) {
             directory.parties.insert(keeper.party(), member_of(keeper.host(scenario)));
             for (_, instrument) in Self::ISSUES.into_iter().filter(|it| it.0 == keeper) {
-                let listing = Listing { kind: InstrumentKind::Bond, issuer: keeper.party() };
+                let is_cash = scenario.event_count > 0 && instrument == plans::CURRENCY;
+                let kind = if is_cash { InstrumentKind::Cash } else { InstrumentKind::Bond };
+                let listing = Listing { kind, issuer: keeper.party() };
                 directory.instruments.insert(plans::name(instrument), listing);
             }
         }
     }
 }
+
+/// What a call about an event may meet.
+const EVENT_CODES: [Code; 7] = [
+    Code::TooLate,
+    Code::NotIssuer,
+    Code::IdConflict,
+    Code::UnknownEvent,
+    Code::Cancelled,
+    Code::InvalidRequest,
+    Code::HistoryPruned,
+];
 
 #[derive(Default)]
 pub struct Custodians {
@@ -64,6 +80,7 @@ pub struct Custodians {
     /// Each instruction, coordination and offer that has been taken, to be given again after a resumption.
     given: Vec<(Keeper, Task)>,
     pub record: Record,
+    pub events: crate::witness::events::Record,
 }
 
 /// One keeper's calls. Each is made until it is answered, and then comes the pause before the next.
@@ -84,6 +101,7 @@ enum Task {
     Coordinate(Coordination),
     Make(Offer),
     Release(Offer),
+    Event(EventChange),
 }
 
 trait OpenCall {
@@ -133,6 +151,14 @@ impl Custodians {
         for (keeper, task) in std::mem::take(&mut self.given) {
             self.begin(env, keeper, [(task, Duration::ZERO)], millis(1));
         }
+        // It forgets some, and is slow with others.
+        for event in Vec::from_iter(self.events.standing().cloned()) {
+            if env.dice.chance(80) {
+                let (task, delay) =
+                    (Task::Event(EventChange::Announce(event)), env.dice.up_to(millis(1_500)));
+                self.begin(env, Keeper::ISSUES[0].0, [(task, Duration::ZERO)], delay);
+            }
+        }
         self.try_every_debit(env);
     }
 
@@ -158,6 +184,9 @@ impl Custodians {
             task.note_decision(&mut self.record, env, &party, now);
             now
         });
+        if let Task::Event(change) = &task {
+            self.events.note_call(env, change);
+        }
         let tie = Tie { id: format!("{index}-{}", script.tasks.len()), as_of: Some(as_of) };
         let kept = script.call.take().filter(|_| env.dice.chance(90));
         let kept = kept.and_then(|it| Some((it.process(env)?, it)));
@@ -193,6 +222,10 @@ impl Custodians {
         answer: Result<Offset, Problem>,
     ) -> Checked {
         match (task, answer) {
+            (Task::Event(_), Err(Problem { code, .. })) if EVENT_CODES.contains(&code) => {
+                env.tally.count(Group::Events, code.as_str());
+            }
+            (Task::Event(change), Ok(at)) => self.events.note_answer(&change, at),
             (task, Err(problem)) => {
                 let is_explained =
                     task.may_meet(problem.code) || env.witness.log.has_had_a_disaster();
@@ -234,7 +267,10 @@ impl Task {
             Self::Make(Offer { terms, .. }) => {
                 record.note_legs(env, &terms.legs(0, terms.quantity.get()).expect("it is whole"));
             }
-            Self::Coordinate(_) | Self::Release(_) => {}
+            Self::Event(EventChange::Announce(new)) => {
+                record.note_payer(env, &ledger::AccountName::new(party, &new.account));
+            }
+            Self::Coordinate(_) | Self::Release(_) | Self::Event(_) => {}
         }
     }
 
@@ -253,6 +289,14 @@ impl Task {
                 let command = || SetAccount::new(setting.clone(), tie.clone());
                 late_copies::duplicate(env, twins, command());
                 return Ok(Ok(Box::new(Made(Call::new(env, process, command()), |it| it))));
+            }
+            Self::Event(change) => {
+                let history = env.scenario.history.unwrap_or(std::time::Duration::MAX);
+                late_copies::duplicate(env, twins, ChangeEvent::new(change.clone(), history));
+                let call = Call::new(env, process, ChangeEvent::new(change, history));
+                return Ok(Ok(Box::new(Made(call, |it| {
+                    it.cancelled_at.unwrap_or(it.announced_at)
+                }))));
             }
             Self::Make(offer) => {
                 let call = Call::new(env, process, MakeOffer::new(offer, false));

@@ -61,6 +61,8 @@ enum Item {
     /// The member is given its next keys, some time before governance announces them.
     NewKeys(MemberId, Box<SecretKeys>),
     Change(Box<Change>),
+    /// The custodians' security matures so long after the change is drafted.
+    Maturity(Duration),
 }
 
 impl GovernanceNode {
@@ -106,6 +108,10 @@ impl GovernanceNode {
             let subject = any_subject(env);
             plan(begins, Change::Suspend { subject: subject.clone(), is_suspended: true });
             plan(ends, Change::Suspend { subject, is_suspended: false });
+        }
+        if scenario.event_count > 0 && env.dice.chance(75) {
+            let span = env.dice.span(scenario.calm_at / 2, scenario.calm_at).min(millis(8_000));
+            agenda.push((env.dice.up_to(scenario.calm_at / 4), Item::Maturity(span)));
         }
         let members = consortium.world.participant_ids().map(member_of);
         let members = Vec::from_iter(members.chain([MemberId::MEDIATOR; 2]));
@@ -173,6 +179,18 @@ impl GovernanceNode {
                     narrate!(env, "{member} is given new keys");
                     let longer = env.seed_files[member].clone().with((**keys).clone());
                     env.seed_files.insert(*member, longer);
+                }
+                Item::Maturity(_) if !core.is_caught_up() => break,
+                Item::Maturity(span) => {
+                    if core.registry().directory.details.maturities.is_empty() {
+                        let change = maturity(env, core.offset().plus(*span));
+                        let sent = core.advance_with(&change, &env.consortium.signers);
+                        if let Standing::Send(submission) = sent.map_err(|it| halt(&it))? {
+                            let _ = link.send(env, submission);
+                        }
+                        break;
+                    }
+                    env.tally.count(Group::Calls, "maturities set");
                 }
                 Item::Change(change) => {
                     match core
@@ -255,6 +273,13 @@ fn days_across_the_storm(env: &mut Environment) -> Calendar {
     Vec::from_iter(days).try_into().expect("they are in order")
 }
 
+fn maturity(env: &Environment, at: Timestamp) -> Change {
+    let [instrument, currency] =
+        crate::clients::Keeper::ISSUES.map(|it| it.1.parse().expect("it is well spelt"));
+    let price = ["1/10", "2/1", "3/2"][env.scenario.twins.len() % 3].parse().expect("it is a rate");
+    Change::SetMaturity { instrument, maturity: ledger::Maturity { at, currency, price } }
+}
+
 fn any_subject(env: &mut Environment) -> Subject {
     let (world, names) = (&env.consortium.world, &env.consortium.names);
     let members = world.participant_ids().map(|it| Subject::Member(member_of(it).to_string()));
@@ -293,6 +318,7 @@ fn describe(change: &Change) -> &'static str {
         Change::Upgrade(_) => "upgrades",
         Change::SetCalendar(_) => "calendars set",
         Change::SetNettingAgent { .. } => "netting agents named",
+        Change::SetMaturity { .. } => "maturities set",
         Change::Suspend { is_suspended: false, .. } => "suspensions ended",
         Change::Suspend { subject: Subject::Member(_), .. } => "members suspended",
         Change::Suspend { subject: Subject::Party(_), .. } => "parties suspended",

@@ -54,9 +54,21 @@ impl Record {
     pub fn note_legs(&mut self, env: &Environment, legs: &[Leg]) {
         for leg in legs {
             let parties = env.consortium.registry.directory.stakeholders(leg);
-            let parties = Vec::from_iter(parties);
+            let mut parties = Vec::from_iter(parties);
+            // The issuer of the cash sees whom an event pays.
+            parties.extend((env.scenario.event_count > 0).then(|| Keeper::ISSUES[1].0.party()));
             Posting::BOTH.iter().for_each(|it| self.owe(env, &leg.account_name(*it), &parties));
         }
+    }
+
+    /// Any holder may be paid from it.
+    pub fn note_payer(&mut self, env: &Environment, account: &AccountName) {
+        let holders = Keeper::all(env.scenario).into_iter().map(Keeper::party);
+        self.owe(
+            env,
+            account,
+            &Vec::from_iter(holders.chain([crate::nodes::HostileNode::party()])),
+        );
     }
 
     fn owe<'a>(
@@ -128,7 +140,7 @@ impl Record {
             }
             let balances = check_balances(&party, &commits, &states)?;
             for node in replicas {
-                require!(held(node, &party)? == balances, "{party} should hold {balances:?}");
+                require!(held(node, &party, true)? == balances, "{party} should hold {balances:?}");
             }
         }
         let batched = self.requests.values().filter(|it| self.commits_of(**it) > 1).count();
@@ -288,7 +300,11 @@ fn check_balances(
 }
 
 /// From a replay of the whole log.
-fn commits_of(env: &Environment, node: &ParticipantNode, party: &Party) -> Checked<Vec<Update>> {
+pub(super) fn commits_of(
+    env: &Environment,
+    node: &ParticipantNode,
+    party: &Party,
+) -> Checked<Vec<Update>> {
     let core = node.unpruned(env)?;
     let (db, mut commits) = (core.state().snapshot(), Vec::new());
     let mut read = || {
@@ -304,20 +320,31 @@ fn commits_of(env: &Environment, node: &ParticipantNode, party: &Party) -> Check
     Ok(commits)
 }
 
-fn held(node: &ParticipantNode, party: &Party) -> Checked<BTreeMap<Account, i128>> {
+fn held(
+    node: &ParticipantNode,
+    party: &Party,
+    with_lots: bool,
+) -> Checked<BTreeMap<Account, i128>> {
     let all = Holdings { party: party.clone(), instrument: None, as_issuer: false, account: None };
     let balances = answer(node, |it| it.balances(&all, it.offset()))?.into_iter();
-    Ok(balances.map(|it| (Account::named(it.owner, it.instrument), it.amount.into())).collect())
+    let units = |it: &ledger::Balance| it.amount + if with_lots { it.amount_in_lots } else { 0 };
+    Ok(balances
+        .map(|it| (Account::named(it.owner.clone(), it.instrument.clone()), units(&it).into()))
+        .collect())
 }
 
-fn answer<T>(
+pub(super) fn answer<T>(
     node: &ParticipantNode,
     question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
 ) -> Checked<T> {
     node.ask(question)?.map_err(|problem| Breach(format!("an answer, and has: {problem}")))
 }
 
-fn replicas<'a>(env: &Environment, nodes: &'a Nodes, keeper: Keeper) -> Vec<&'a ParticipantNode> {
+pub(super) fn replicas<'a>(
+    env: &Environment,
+    nodes: &'a Nodes,
+    keeper: Keeper,
+) -> Vec<&'a ParticipantNode> {
     let host = keeper.host(env.scenario);
     nodes.participants.iter().filter(|it| it.node.participant == host).collect()
 }

@@ -92,6 +92,9 @@ impl From<ledger::Update> for Update {
         update.consumed.iter().for_each(|run| out.message(8, |out| write_run(run, out)));
         update.created.iter().for_each(|run| out.message(9, |out| write_run(run, out)));
         out.number(10, update.is_pruned.into());
+        if let Some(event) = ledger::PaymentId::event(&update.trade_id, &update.legs) {
+            out.text(11, event.as_str());
+        }
         Self(out.0)
     }
 }

@@ -34,6 +34,7 @@ Examples:
   harbourline govern set-timeout 5s
   harbourline govern set-calendar calendar.json
   harbourline govern set-netting-agent registrar
+  harbourline govern set-maturity XS0001 --at 2031-03-14T08:00:00Z --currency EUR --price 100/1
   harbourline govern set-quota bank-a --bytes-per-s 1000000 --burst-bytes 1000000000
   harbourline govern release-archive bank-c
   harbourline govern suspend --instrument USD
@@ -187,6 +188,21 @@ enum Action {
     SetCalendar {
         /// The days, as `harbourline calendar --json` prints them
         file: PathBuf,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// Give a security its maturity, for good. From then on it can only be redeemed
+    SetMaturity {
+        instrument: Instrument,
+        /// An offset, or a time with its zone. It must lie ahead
+        #[arg(long, value_name = "OFFSET", value_parser = crate::calls::dates::offset_or_time)]
+        at: Offset,
+        /// The cash in which it is repaid
+        #[arg(long)]
+        currency: Instrument,
+        /// So many of the currency's smallest units for so many of the instrument's
+        #[arg(long, value_name = "N/D")]
+        price: ledger::Rate,
         #[command(flatten)]
         governed: Governed,
     },
@@ -422,6 +438,10 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         Action::SetCalendar { file, governed } => {
             let calendar = calendar_file::read(&file)?;
             governed.change(output, |it| it.set_calendar(&calendar))
+        }
+        Action::SetMaturity { instrument, at, currency, price, governed } => {
+            let maturity = ledger::Maturity { at, currency, price };
+            governed.change(output, |it| it.set_maturity(instrument, maturity))
         }
         Action::SetNettingAgent { member, governed } => governed
             .change(output, |it| Ok(Change::SetNettingAgent { name: it.name_of(&member)? }.into())),

@@ -120,7 +120,15 @@ fn instruments_of(Registry { directory, .. }: &Registry) -> Vec<Value> {
     let row = |(name, seal::Listing { kind, issuer })| {
         let details = directory.details.instruments.get(&name).cloned().unwrap_or_default();
         let (decimals, isin) = (details.decimals, details.isin);
-        json!({ "name": name, "kind": kind, "issuer": issuer, "decimals": decimals, "isin": isin })
+        let mut json = json!({ "name": name, "kind": kind, "issuer": issuer, "decimals": decimals, "isin": isin });
+        if let Some(ledger::Maturity { at, currency, price }) =
+            directory.details.maturities.get(&name)
+        {
+            json["maturity"] = json!({ "at": at, "currency": currency, "price": price });
+            json["matures"] =
+                json!(format!("{} for {price} {currency}", crate::calls::render::date(*at)));
+        }
+        json
     };
     BTreeMap::from_iter(directory.instruments.iter()).into_iter().map(row).collect()
 }
@@ -137,8 +145,8 @@ fn tables_of(page: &Registry) -> String {
     }
     one(["party", "hosted by", "BIC"], ["name", "host", "bic"], &parties_of(page))
         + &one(
-            ["instrument", "kind", "issuer", "decimals", "ISIN"],
-            ["name", "kind", "issuer", "decimals", "isin"],
+            ["instrument", "kind", "issuer", "decimals", "ISIN", "matures"],
+            ["name", "kind", "issuer", "decimals", "isin", "matures"],
             &instruments_of(page),
         )
 }

@@ -10,11 +10,9 @@ use std::collections::HashMap;
 use std::process::ExitCode;
 
 use client::{Client, Holdings, UpdateBatch};
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, TryStreamExt};
 use jiff::civil::Date;
-use ledger::{
-    Account, Code, Instrument, Leg, Offset, Outcome, Party, Problem, Reference, TradeKey,
-};
+use ledger::{Account, Instrument, Leg, Offset, Outcome, Party, Problem, Reference, TradeKey};
 
 use self::printer::{Entry, Printer, Section};
 use crate::calls::dates::When;
@@ -155,17 +153,9 @@ impl Statement<'_> {
 
     /// The party's stream from the opening, until a batch has reached `through`.
     fn batches(&self, through: Offset) -> impl Stream<Item = Result<UpdateBatch, Problem>> {
-        let start = (self.client().follow_everything(self.party, self.opening), self.opening);
-        stream::try_unfold(start, move |(mut batches, reached)| async move {
-            if through <= reached {
-                return Ok(None);
-            }
-            let next = tokio::time::timeout(self.connection.timeout, batches.try_next()).await;
-            let stopped = || Problem::new(Code::Unavailable, "The updates stopped coming");
-            let mut batch = next.map_err(|_| stopped())??.ok_or_else(stopped)?;
+        self.connection.batches(self.party, self.opening, through).map_ok(|mut batch| {
             batch.updates.retain(|it| self.day_before < it.offset);
-            let reached = batch.offset;
-            Ok(Some((batch, (batches, reached))))
+            batch
         })
     }
 
@@ -186,6 +176,7 @@ impl Statement<'_> {
                     entries.push(Entry {
                         trade: Some((key.clone(), counterparty, leg.memo.clone())),
                         reference: reference.cloned(),
+                        event: ledger::PaymentId::event(&key.id, legs),
                         reason,
                         ..Entry::balance(at, account, amount)
                     });

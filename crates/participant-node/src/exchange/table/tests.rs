@@ -15,7 +15,7 @@ const SETTLE_BY: u64 = u64::MAX;
 
 fn table(revocations: &Revocations) -> Table {
     let health = tokio::sync::watch::Sender::new(shell::Health::waiting("a test"));
-    let service = Service::new(Shared::new(health).into());
+    let service = Service::new(Shared::new(health, std::time::Duration::MAX).into());
     let claims = Claims::new(Parties::All, Parties::All, Duration::from_secs(3600));
     let claims = Arc::new(revocations.watch("token", claims));
     let account = access::Account::default();

@@ -163,6 +163,10 @@ impl Step<'_> {
             Timer::AllegementFrom(from) => self.expire_allegement(&(case, from), at)?,
             Timer::Contribution => self.expire_contribution(&case, at)?,
             Timer::HeldCoordination => self.forget_held_coordination(&case, end),
+            Timer::Maturity => {
+                self.clear_expiry(&(end, case, timer));
+                self.begin_account_review(at)?
+            }
             Timer::Offer(serial) => self.on_offer_timer(&(case.0, serial), at)?,
             Timer::AllegedOffer(serial) => _ = self.remove_alleged_offer(&(case.0, serial), at)?,
         }

@@ -697,7 +697,9 @@ impl Step<'_> {
             let (case, life) = (case.clone(), life.into());
             self.tell_scheduler(News::MayNet { case, life, others_are_ready, now });
         }
-        if key.id.as_bytes().starts_with(OfferLink::ID_PREFIX.as_bytes()) {
+        if key.id.as_bytes().starts_with(OfferLink::ID_PREFIX.as_bytes())
+            || state.is_final() && ledger::PaymentId::is(&key.id)
+        {
             self.changed_instructions.insert(case.clone());
         }
         Ok(())

@@ -345,7 +345,7 @@ impl Step<'_> {
     }
 
     /// Whether the party has claimed nothing under the id, and the node has met no trade under it.
-    pub(super) fn is_unused(&self, case: &InstructionKey) -> Result<bool, StoreError> {
+    pub(crate) fn is_unused(&self, case: &InstructionKey) -> Result<bool, StoreError> {
         Ok(INSTRUCTION_RECORDS.get(&self.db, case)?.is_none()
             && TRADES.get(&self.db, &case.1)?.is_none())
     }

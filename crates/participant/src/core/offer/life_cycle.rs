@@ -198,11 +198,13 @@ impl Step<'_> {
         })
     }
 
-    /// Brings the offers up to date whose instructions have changed. It follows each delivery and each timer.
+    /// Brings the offers and events up to date whose instructions have changed. It follows each delivery and each timer.
     pub(crate) fn review_offers(&mut self, now: Offset) -> Result<(), StoreError> {
         while let Some(case) = self.changed_instructions.pop_first() {
             if let Some(link) = OFFER_LINKS.get(&self.db, &case)? {
                 self.update_offer(&(case.0, link.serial), now, |_, _| Ok(()))?;
+            } else {
+                self.end_payment(&case, now)?;
             }
         }
         Ok(())

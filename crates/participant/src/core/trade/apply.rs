@@ -360,6 +360,7 @@ pub(super) fn code(reason: Reason, trade: &LocalTrade) -> Code {
         Reason::UnknownLot => Code::UnknownLot,
         Reason::LotLabelTaken | Reason::LotLabelTakenInAttempt => Code::LotLabelTaken,
         Reason::Suspended => Code::Suspended,
+        Reason::Matured => Code::Matured,
         Reason::BalanceOverflow => Code::BalanceOverflow,
         Reason::Postponed if trade.waits() => Code::Postponed,
         Reason::Contended | Reason::Postponed => Code::Contended,

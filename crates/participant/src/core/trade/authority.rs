@@ -23,9 +23,13 @@ impl Step<'_> {
         trade: &LocalTrade,
         claims: &Claims,
         conditions: &Conditions,
+        at: ledger::Offset,
     ) -> Result<(), CheckError> {
         if conditions.is_suspended {
             return Err(Reason::Suspended.into());
+        }
+        if !crate::events::matured(&self.db, self.context, trade.legs(), at)?.is_empty() {
+            return Err(Reason::Matured.into());
         }
         if claims.is_barred {
             return Err(Reason::InstructionMismatch.into());

@@ -87,7 +87,7 @@ impl Step<'_> {
                 return Err(Reason::Expired.into());
             }
             let claims = self.judge_in_batch(trade, &conditions.parties, &mut sides, now)?;
-            self.check_authority(trade, &claims, &conditions)?;
+            self.check_authority(trade, &claims, &conditions, now)?;
             self.check_accounts(trade)?;
         }
         if self.must_postpone_batch(&batch.trades, &sides, &opened.needs, now)? {

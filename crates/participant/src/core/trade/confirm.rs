@@ -250,7 +250,7 @@ impl Step<'_> {
         }
         let claims = self.take_id(trade, &conditions.parties, request)?;
         trade.meets_instruction = claims.is_open;
-        let consent = match self.check_authority(trade, &claims, conditions) {
+        let consent = match self.check_authority(trade, &claims, conditions, request.timestamp) {
             Err(CheckError::Store(error)) => return Err(error),
             // An attempt that crosses a batch still counts, as it does at any node that has rejected that batch.
             _ if is_held => Err(Reason::Postponed),

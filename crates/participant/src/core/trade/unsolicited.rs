@@ -51,7 +51,10 @@ impl Step<'_> {
         local_verdict: LocalVerdict,
     ) -> Result<bool, StoreError> {
         let LocalVerdict::Rejected(reason) = local_verdict else { return Ok(false) };
-        if matches!(reason, Reason::NoMandate | Reason::InstructionMismatch | Reason::Suspended) {
+        if matches!(
+            reason,
+            Reason::NoMandate | Reason::InstructionMismatch | Reason::Suspended | Reason::Matured
+        ) {
             return Ok(true);
         }
         for account in trade.legs().filter_map(|leg| leg.account(Posting::Debit)) {

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::legacy::v4;
 use crate::state::schema::{
-    BICS, INSTRUMENT_DETAILS, INSTRUMENTS, INSTRUMENTS_BY_ISIN, ISSUERS, PARTIES, PARTIES_BY_BIC,
-    SUMMARY, read_roster,
+    BICS, INSTRUMENT_DETAILS, INSTRUMENTS, INSTRUMENTS_BY_ISIN, ISSUERS, MATURITIES, PARTIES,
+    PARTIES_BY_BIC, SUMMARY, read_roster,
 };
 
 /// The first name of a page. All parties come before the instruments, and each kind is in alphabetical order.
@@ -96,6 +96,7 @@ impl LedgerSnapshot<'_> {
         for (_, name, _) in instruments.held_from(Number(0)) {
             let known = INSTRUMENT_DETAILS.get(self.db, name)?;
             details.instruments.extend(known.map(|it| (name.clone(), it)));
+            details.maturities.extend(MATURITIES.get(self.db, name)?.map(|it| (name.clone(), it)));
         }
         // Before format 5 there are no rows, and the node holds every instrument.
         let listings = self.context.directory.instruments.held_from(Number(0));

@@ -14,7 +14,7 @@ impl LedgerSnapshot<'_> {
         let match_state = MatchState::read(self.db, &(party.clone(), key.clone()))?;
         let match_state =
             match_state.filter(|it| !it.life.is_closure()).ok_or_else(|| unknown(party, key))?;
-        match_state.check_has_no_offer()?;
+        match_state.check_is_the_partys_own()?;
         if !match_state.life.term.retries() {
             let rule = "Only an instruction with a settle-by time can be amended";
             return Err(Problem::new(Code::InvalidRequest, rule).into());

@@ -34,7 +34,7 @@ impl LedgerSnapshot<'_> {
         let Some(match_state) = match_state.filter(|it| !it.life.is_closure()) else {
             return self.closure(party, key).map(Cancelling::Close);
         };
-        match_state.check_has_no_offer()?;
+        match_state.check_is_the_partys_own()?;
         let life = &match_state.life;
         Ok(match self.fate(life)? {
             Some(

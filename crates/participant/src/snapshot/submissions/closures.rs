@@ -28,6 +28,7 @@ impl LedgerSnapshot<'_> {
         // That rules out the party's instruction, and not its coordination.
         let is_refused = REFUSALS.get(self.db, &(case, Role::Side))?.is_some();
         if OfferLink::is_reserved(&key.id)
+            || ledger::PaymentId::is(&key.id)
             || is_taken
             || is_closed
             || is_refused && *party != key.submitter

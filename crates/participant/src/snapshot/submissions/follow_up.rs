@@ -144,7 +144,8 @@ impl LedgerSnapshot<'_> {
     fn allege(&self, side: &Instruction, match_state: &MatchState) -> Answer<Submission> {
         let life = &match_state.life;
         let timing = Timing::of(life.controls(), self.offset);
-        let notices = self.open_record(side, match_state, life.term, timing)?;
+        let record = self.open_record(side, match_state, life.term, timing)?;
+        let notices = self.payment_notice(side)?.into_iter().chain(record);
         let subject = ("allegement", &side.key, &side.party, life.alleged_at);
         Ok(self.notices(notices, &subject, life.term.end())?)
     }

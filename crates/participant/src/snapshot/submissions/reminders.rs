@@ -70,6 +70,7 @@ impl LedgerSnapshot<'_> {
             }
         }
         reminders.extend(self.next_page_of_review()?);
+        reminders.extend(self.tell_events()?);
         for (member, rows) in self.first_rows(&UNTOLD_STATES, MAX_STATES.get())? {
             for (holding, ()) in rows {
                 reminders.extend(self.tell_state(member, holding)?);

@@ -21,6 +21,7 @@ impl LedgerSnapshot<'_> {
             Some(life)
                 if life.side.is_some() == (*role == Role::Side)
                     && life.is_waiting(self.offset)
+                    && crate::events::payment(self.db, case)?.is_none()
                     && freeze::has_instruction(self.db, self.context, case, &life)? =>
             {
                 self.thaw(party, Thawed::Instruction(key.clone()), holds).map(Some)

@@ -373,6 +373,10 @@ impl LedgerSnapshot<'_> {
             DedupStatus::Barred(problem) if !is_on_its_way => return Err(problem.into()),
             DedupStatus::Barred(_) | DedupStatus::Absent => {}
         }
+        if ledger::PaymentId::is(&trade_command.key.id) {
+            let what = "An id with `event-` and 24 hexadecimal digits is kept for events, so choose another";
+            return Err(Problem::new(Code::InvalidRequest, what).into());
+        }
         if OfferLink::is_reserved(&trade_command.key.id) {
             let what = "An id with `offer-` and 24 hexadecimal digits is kept for offers, so choose another";
             return Err(Problem::new(Code::InvalidRequest, what).into());

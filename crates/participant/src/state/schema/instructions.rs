@@ -34,6 +34,8 @@ pub enum Timer {
     HeldCoordination,
     Offer(Serial),
     AllegedOffer(Serial),
+    /// An instrument of the case's party matures.
+    Maturity,
 }
 
 impl Key for Timer {
@@ -45,6 +47,7 @@ impl Key for Timer {
             Self::HeldCoordination => 3u8.write(bytes),
             Self::Offer(serial) => (4u8, *serial).write(bytes),
             Self::AllegedOffer(serial) => (5u8, *serial).write(bytes),
+            Self::Maturity => 6u8.write(bytes),
         }
     }
 
@@ -56,6 +59,7 @@ impl Key for Timer {
             3 => Some(Self::HeldCoordination),
             4 => Serial::read(bytes).map(Self::Offer),
             5 => Serial::read(bytes).map(Self::AllegedOffer),
+            6 => Some(Self::Maturity),
             _ => None,
         }
     }

@@ -24,7 +24,7 @@ pub fn name<T: std::str::FromStr<Err = Problem>>(text: &str) -> T {
     text.parse().expect("it is well spelt")
 }
 
-fn leg(from: AccountName, to: AccountName, instrument: &str, units: u64) -> Leg {
+pub fn leg(from: AccountName, to: AccountName, instrument: &str, units: u64) -> Leg {
     Leg::between(from, to, name(instrument), Amount::new(units).expect("it is in range"))
 }
 
@@ -38,7 +38,7 @@ impl Keeper {
         name(&format!("{}/{kind}-vault-{}-for-{}", self.party(), self.0, peer.0))
     }
 
-    fn any_account(self, env: &mut Environment, peer: Self) -> AccountName {
+    pub(super) fn any_account(self, env: &mut Environment, peer: Self) -> AccountName {
         let kind =
             env.dice.pick(&[Some(FULL), Some(FULL), Some(FULL), Some(BARE), Some(BARE), None]);
         let kind = if env.dice.chance(5) { Some(GHOST) } else { kind };
@@ -46,7 +46,7 @@ impl Keeper {
     }
 
     /// They stand in a circle, and each trades with those beside it.
-    fn next(self, env: &Environment) -> Self {
+    pub(super) fn next(self, env: &Environment) -> Self {
         Self((self.0 + 1) % Self::all(env.scenario).len())
     }
 
@@ -59,6 +59,9 @@ impl Keeper {
 impl Custodians {
     /// None sets its main account or an instrument, so a disaster may take the very first freeze of one.
     pub fn open_and_fund(&mut self, env: &mut Environment) {
+        if env.scenario.event_count > 0 {
+            self.prepare_events(env);
+        }
         for keeper in Keeper::all(env.scenario) {
             let mut scopes = Vec::new();
             for peer in keeper.peers(env) {
@@ -105,6 +108,7 @@ impl Custodians {
             let account =
                 if env.dice.chance(70) { keeper.account(FULL, peer) } else { keeper.main() };
             self.set_something(env, keeper, account, false);
+            self.cancel_something(env);
         }
     }
 
@@ -151,7 +155,7 @@ impl Custodians {
         }
     }
 
-    fn issue(
+    pub(super) fn issue(
         &mut self,
         env: &mut Environment,
         owner: Keeper,
@@ -252,7 +256,7 @@ impl Custodians {
     }
 
     /// The first of the `sides` coordinates.
-    fn instruct(
+    pub(super) fn instruct(
         &mut self,
         env: &mut Environment,
         sides: [Keeper; 2],
@@ -283,7 +287,7 @@ impl Custodians {
 }
 
 /// Most are short enough for a setting to cross a match or an attempt.
-fn some_pause(env: &mut Environment) -> Duration {
+pub fn some_pause(env: &mut Environment) -> Duration {
     let round_trip = 4 * (env.scenario.network_delay + env.scenario.disk_delay);
     let longest = if env.dice.chance(30) { millis(2_500) } else { 3 * round_trip + micros(10) };
     env.dice.up_to(longest)

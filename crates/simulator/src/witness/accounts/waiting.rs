@@ -20,7 +20,7 @@ pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<O
     let mut awaits_issuer = false;
     for keeper in Keeper::all(env.scenario) {
         let (party, node) = (keeper.party(), replicas(env, nodes, keeper)[0]);
-        balances.extend(held(node, &party)?);
+        balances.extend(held(node, &party, false)?);
         awaits_issuer |= !answer(node, |it| it.awaiting_issuer(&party))?.is_empty();
         let query = InstructionQuery {
             party,
@@ -35,8 +35,13 @@ pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<O
     }
     trades.retain(|key, _| key.submitter != HostileNode::party() && !awaits_issuer);
     let states = States::read(env, nodes, record)?;
+    let mut matured = BTreeMap::new();
+    if env.scenario.event_count > 0 {
+        matured = env.registry().directory.details.maturities;
+        matured.retain(|_, it| it.at <= env.witness.log.head().offset);
+    }
     let found = trades.values().find_map(|sides| {
-        let fault = fault_of(sides, &states, &balances)?;
+        let fault = fault_of(sides, &states, &balances, &matured)?;
         Some(format!("{fault}: {sides:?}"))
     });
     Ok(found)
@@ -46,6 +51,7 @@ fn fault_of(
     sides: &[InstructionStatus],
     states: &States,
     balances: &BTreeMap<Account, i128>,
+    matured: &BTreeMap<ledger::Instrument, ledger::Maturity>,
 ) -> Option<&'static str> {
     let mut may_wait = false;
     for side in sides {
@@ -54,6 +60,7 @@ fn fault_of(
             let Some(account) = leg.account_of(&side.party, posting) else { continue };
             barred.extend(states.bars(&account, posting, Offset::MAX).then(|| account.clone()));
             *needs.entry(account).or_default() += match posting {
+                _ if leg.lot.is_some() => 0,
                 Posting::Debit => i128::from(leg.amount.get()),
                 Posting::Credit => {
                     -i128::from(leg.amount.get()) * i128::from(side.controls.net_funding)
@@ -65,7 +72,16 @@ fn fault_of(
             _ => None,
         }));
         let is_stopped = side.controls.is_held || side.waiting_for.contains(&Obstacle::Frozen);
+        let has_matured = side
+            .legs
+            .iter()
+            .any(|it| it.kind != ledger::LegKind::Redeem && matured.contains_key(&it.instrument));
+        let shows_maturity = side.waiting_for.iter().any(|it| matches!(it, Obstacle::Matured(_)));
+        may_wait |= has_matured;
         match side.state {
+            State::Pending | State::Unmatched if has_matured != shows_maturity => {
+                return Some("a maturity to be shown");
+            }
             State::InFlight => return Some("an attempt"),
             State::Failed(_) if states.resumptions.is_empty() => {
                 return Some("a reason for a failure");

@@ -6,10 +6,13 @@ import harbourline.v1.LedgerOuterClass.AmendInstructionRequest;
 import harbourline.v1.LedgerOuterClass.AmendOfferRequest;
 import harbourline.v1.LedgerOuterClass.AnnounceEntryRequest;
 import harbourline.v1.LedgerOuterClass.AnnounceEntryResponse;
+import harbourline.v1.LedgerOuterClass.AnnounceEventRequest;
 import harbourline.v1.LedgerOuterClass.Calendar;
+import harbourline.v1.LedgerOuterClass.CancelEventRequest;
 import harbourline.v1.LedgerOuterClass.CancelInstructionRequest;
 import harbourline.v1.LedgerOuterClass.CancelOfferRequest;
 import harbourline.v1.LedgerOuterClass.CoordinateRequest;
+import harbourline.v1.LedgerOuterClass.Event;
 import harbourline.v1.LedgerOuterClass.ExchangeRequest;
 import harbourline.v1.LedgerOuterClass.ExchangeResponse;
 import harbourline.v1.LedgerOuterClass.FollowAllUpdatesRequest;
@@ -38,6 +41,8 @@ import harbourline.v1.LedgerOuterClass.ListAccountsRequest;
 import harbourline.v1.LedgerOuterClass.ListAccountsResponse;
 import harbourline.v1.LedgerOuterClass.ListContractsRequest;
 import harbourline.v1.LedgerOuterClass.ListContractsResponse;
+import harbourline.v1.LedgerOuterClass.ListEventsRequest;
+import harbourline.v1.LedgerOuterClass.ListEventsResponse;
 import harbourline.v1.LedgerOuterClass.ListInstructionsRequest;
 import harbourline.v1.LedgerOuterClass.ListInstructionsResponse;
 import harbourline.v1.LedgerOuterClass.ListMandatesRequest;
@@ -217,6 +222,16 @@ public final class Client implements AutoCloseable {
     return new Change<>(calls, LedgerGrpc.getSetAccountMethod(), request).make();
   }
 
+  /** As an issuer, has the nodes pay a coupon, a cash dividend or a redemption to every holder. */
+  public Event announceEvent(AnnounceEventRequest request) {
+    return new Change<>(calls, LedgerGrpc.getAnnounceEventMethod(), request).make();
+  }
+
+  /** Returns once the event can never pay. It fails with {@code TOO_LATE} once it has begun to. */
+  public Event cancelEvent(CancelEventRequest request) {
+    return new Change<>(calls, LedgerGrpc.getCancelEventMethod(), request).make();
+  }
+
   /**
    * Makes many changes side by side on one stream, and returns their answers in the same order.
    *
@@ -286,6 +301,11 @@ public final class Client implements AutoCloseable {
   /** Returns the pages of the party's accounts, or of those that it has frozen as an issuer. */
   public Stream<ListAccountsResponse> listAccounts(ListAccountsRequest request) {
     return calls.pages(LedgerGrpc.getListAccountsMethod(), request);
+  }
+
+  /** Returns the pages of every issuer's events, with what the party is paid or pays. */
+  public Stream<ListEventsResponse> listEvents(ListEventsRequest request) {
+    return calls.pages(LedgerGrpc.getListEventsMethod(), request);
   }
 
   /** Lists the oldest changes of accounts after an offset. Go on after the answer's own. */

@@ -83,6 +83,7 @@ final class Fields {
   static String subject(Message request) {
     return Stream.of(
             "reference",
+            "event_id",
             "submitter",
             "coordinator",
             "trade_id",

@@ -2,7 +2,7 @@
 
 use client::{Accounts, Client, Holdings};
 use jiff::civil::Date;
-use ledger::{Account, AccountName, Memo, Offset, Reference, TradeKey};
+use ledger::{Account, AccountName, EventId, Memo, Offset, Reference, TradeKey};
 use serde_json::{Value, json};
 
 use crate::calls::dates::exact_time;
@@ -12,7 +12,7 @@ use crate::failure::Failure;
 use crate::output::{JsonLists, Output, print_part_or_end, table};
 
 const ENTRIES_PER_PAGE: usize = 5_000;
-const COLUMNS: [&str; 10] = [
+const COLUMNS: [&str; 11] = [
     "time",
     "account",
     "reference",
@@ -22,6 +22,7 @@ const COLUMNS: [&str; 10] = [
     "submitter",
     "trade_id",
     "memo",
+    "event_id",
     "reason",
 ];
 
@@ -59,6 +60,8 @@ pub struct Entry {
     pub trade: Option<(TradeKey, AccountName, Memo)>,
     /// That of the party's offer, if the trade is one's.
     pub reference: Option<Reference>,
+    /// The submitter's event that the trade pays, if any.
+    pub event: Option<EventId>,
     /// Only a fail has one.
     pub reason: Option<&'static str>,
 }
@@ -85,10 +88,10 @@ pub struct Printer<'a> {
 
 impl Entry {
     pub fn balance(offset: Offset, account: Account, amount: i128) -> Self {
-        Self { offset, account, amount, trade: None, reference: None, reason: None }
+        Self { offset, account, amount, trade: None, reference: None, event: None, reason: None }
     }
 
-    fn cells(&self, quantities: &Quantities) -> [String; 10] {
+    fn cells(&self, quantities: &Quantities) -> [String; 11] {
         let [counterparty, submitter, id, memo] =
             self.trade.as_ref().map_or_else(Default::default, |(key, other, memo)| {
                 [&other.to_string(), key.submitter.as_str(), key.id.as_str(), memo.as_str()]
@@ -99,12 +102,25 @@ impl Entry {
         let reference = self.reference.as_ref().map(Reference::to_string).unwrap_or_default();
         let amount = quantities.text(self.amount, &self.account.instrument);
         let reason = self.reason.unwrap_or_default().to_owned();
+        let event = self.event.as_ref().map(EventId::to_string).unwrap_or_default();
         let instrument = self.account.instrument.to_string();
-        [time, account, reference, instrument, amount, counterparty, submitter, id, memo, reason]
+        [
+            time,
+            account,
+            reference,
+            instrument,
+            amount,
+            counterparty,
+            submitter,
+            id,
+            memo,
+            event,
+            reason,
+        ]
     }
 
     fn json(&self, quantities: &Quantities) -> Value {
-        let Self { offset, account, amount, trade, reference, reason } = self;
+        let Self { offset, account, amount, trade, reference, event, reason } = self;
         let mut json = json!({
             "offset": offset, "account": account.name().to_string(), "instrument": account.instrument,
             "amount": amount, "quantity": quantities.text(*amount, &account.instrument),
@@ -114,6 +130,7 @@ impl Entry {
             (json["submitter"], json["trade_id"]) = (json!(key.submitter), json!(key.id));
             (json["counterparty"], json["memo"]) = (json!(counterparty.to_string()), json!(memo));
         }
+        event.iter().for_each(|event| json["event_id"] = json!(event));
         reason.iter().for_each(|reason| json["reason"] = json!(reason));
         json
     }
@@ -135,7 +152,7 @@ impl<'a> Printer<'a> {
                 let mut heading = format!("\u{feff}section,{}\n", COLUMNS.join(","));
                 if !is_final {
                     heading +=
-                        &format!("interim,{},,,,,,,,,{}\n", exact_time(closing), so_far.trim());
+                        &format!("interim,{},,,,,,,,,,{}\n", exact_time(closing), so_far.trim());
                 }
                 (Form::Csv, heading)
             }
@@ -216,7 +233,7 @@ impl<'a> Printer<'a> {
     }
 }
 
-fn csv_of(section: &str, rows: impl Iterator<Item = [String; 10]>) -> String {
+fn csv_of(section: &str, rows: impl Iterator<Item = [String; 11]>) -> String {
     let mut writer = csv::Writer::from_writer(Vec::new());
     for row in rows {
         let cells = row

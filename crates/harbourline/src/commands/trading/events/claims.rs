@@ -1,0 +1,174 @@
+//! Market claims: a seller that had not delivered by an event's `record_at` is paid for what it had sold, and owes that on.
+//!
+//! **Invariant:** the list goes by the rule for a statement's `UNSETTLED`, and so only by what had happened by `record_at`.
+//! So both sides of a trade get the same line, whenever they ask.
+
+use std::collections::{BTreeMap, HashSet};
+use std::pin::pin;
+
+use client::{Client, Show};
+use futures::TryStreamExt;
+use ledger::{
+    Code, Event, EventId, EventKey, EventStatus, InstructionState, InstructionStatus, Leg, LegKind,
+    Offset, Party, Posting, Problem, TradeKey,
+};
+use serde_json::json;
+
+use crate::calls::Connection;
+use crate::calls::quantities::Quantities;
+use crate::calls::render::align_right;
+use crate::failure::Failure;
+use crate::output::{Output, table};
+
+pub async fn report(
+    connection: &Connection,
+    id: EventId,
+    issuer: Option<Party>,
+    output: Output,
+) -> Result<(), Failure> {
+    let (client, party) = (&connection.client, connection.party()?);
+    let EventStatus { event, offset, cancelled_at, .. } = find(client, party, id, issuer).await?;
+    let Event { key, instrument, payout, .. } = &event;
+    if cancelled_at.is_some() {
+        let message =
+            format!("The event {} has been cancelled, so nothing can be claimed.", key.id);
+        return Err(Problem { message, ..Code::Cancelled.into() }.into());
+    }
+    if offset < payout.record_at {
+        let what = format!(
+            "Claims are known from the record time on, which is offset {}",
+            payout.record_at
+        );
+        return Err(Problem::new(Code::InvalidRequest, what).into());
+    }
+    let quantities = Quantities::of(client, [instrument, &payout.currency]).await;
+    let mut rows =
+        table(["coordinator", "trade", "reference", "seller", "buyer", "quantity", "cash"]);
+    let mut claims = Vec::new();
+    for status in unsettled(connection, &event).await? {
+        let mut legs =
+            Vec::from_iter(status.instructed_legs().iter().filter(|it| is_sale(it, &event)));
+        legs.sort();
+        for leg in legs {
+            let ([seller, buyer], quantity) =
+                (Posting::BOTH.map(|it| leg.account_name(it)), leg.amount.get());
+            let (cash, reference) = (payout.rate.of(quantity), &status.obligation.offer_reference);
+            rows.add_row([
+                status.key.submitter.to_string(),
+                status.key.id.to_string(),
+                reference.iter().map(ToString::to_string).collect(),
+                seller.to_string(),
+                buyer.to_string(),
+                quantities.text(quantity, instrument),
+                quantities.text(cash.cast_signed(), &payout.currency),
+            ]);
+            claims.push(json!({
+                "coordinator": status.key.submitter, "trade_id": status.key.id, "reference": reference,
+                "seller": seller, "buyer": buyer, "quantity": quantity, "cash": u64::try_from(cash).unwrap_or(u64::MAX),
+            }));
+        }
+    }
+    let text = format!(
+        "{}\nClaims: {}. Each seller owes that much {}, which it pays by an ordinary instruction.",
+        align_right(rows, [5, 6]),
+        claims.len(),
+        payout.currency
+    );
+    let json = json!({
+        "issuer": key.issuer, "event_id": key.id, "instrument": instrument, "currency": payout.currency,
+        "record_at": payout.record_at, "claims": claims,
+    });
+    output.print(text, json)
+}
+
+fn is_sale(leg: &Leg, event: &Event) -> bool {
+    leg.instrument == event.instrument && leg.kind != LegKind::Redeem && leg.sender != leg.receiver
+}
+
+async fn find(
+    client: &Client,
+    party: &Party,
+    id: EventId,
+    issuer: Option<Party>,
+) -> Result<EventStatus, Problem> {
+    if let Some(issuer) = issuer {
+        return client.event(party, &EventKey { issuer, id }).await;
+    }
+    let (mut pages, mut found) = (client.events(party, Offset::ZERO), Vec::new());
+    while let Some(page) = pages.try_next().await? {
+        found.extend(page.value.into_iter().filter(|it| it.event.key.id == id));
+    }
+    match (found.pop(), found.is_empty()) {
+        (Some(only), true) => Ok(only),
+        (Some(_), false) => Err(Problem::new(
+            Code::InvalidRequest,
+            format!("Several issuers have an event {id}, so the command needs --issuer"),
+        )),
+        (None, _) => Err(Problem::new(Code::UnknownEvent, format!("There is no event {id}"))),
+    }
+}
+
+/// The party's sales and purchases that were matched, due and open at `record_at`. Each is open still, or has ended since.
+async fn unsettled(
+    connection: &Connection,
+    event: &Event,
+) -> Result<Vec<InstructionStatus>, Problem> {
+    let (client, party, at) = (&connection.client, connection.party()?, event.payout.record_at);
+    let has_sale = |legs: &[Leg]| legs.iter().any(|it| is_sale(it, event));
+    let is_late = |it: &InstructionStatus| {
+        has_sale(it.instructed_legs()) && it.was_owed(at) && it.was_due(at) && at < it.deadline()
+    };
+    let (mut pages, mut listed_at) = (client.instruction_pages(party, Show::OpenOrEnding), at);
+    let mut late = BTreeMap::new();
+    while let Some(page) = pages.try_next().await? {
+        listed_at = page.offset;
+        late.extend(page.value.into_iter().filter(is_late).map(|it| (it.key.clone(), it)));
+    }
+    let mut batches = pin!(connection.batches(party, client.offset_at(at).await?, listed_at));
+    while let Some(batch) = batches.try_next().await? {
+        let others = batch.updates.iter().filter(|it| !it.legs.is_empty() && !has_sale(&it.legs));
+        let others = HashSet::<_>::from_iter(others.map(|it| (&it.submitter, &it.trade_id)));
+        for it in batch.instructions.iter().filter(|it| it.state.is_final() && at < it.offset) {
+            if !others.contains(&(&it.key.submitter, &it.key.id)) {
+                let status = client.instruction(party, &it.key).await?;
+                late.extend(Some(status).filter(is_late).map(|it| (it.key.clone(), it)));
+            }
+        }
+    }
+    let unmatched = unmatched(connection, &late, at).await?;
+    Ok(late.into_values().filter(|it| !unmatched.contains(&it.key)).collect())
+}
+
+/// An offer's instruction says when it matched. For any other, its last change up to that offset does.
+async fn unmatched(
+    connection: &Connection,
+    late: &BTreeMap<TradeKey, InstructionStatus>,
+    at: Offset,
+) -> Result<Vec<TradeKey>, Problem> {
+    let plain = late.values().filter(|it| it.obligation.unmatched_until.is_none());
+    let Some(first) = plain.clone().filter_map(|it| it.filed_at).min() else {
+        return Ok(Vec::new());
+    };
+    // One that has not changed since the history begins is as it is now.
+    let mut states = BTreeMap::from_iter(plain.map(|it| (it.key.clone(), it.state)));
+    let mut after = connection.client.offset_at(Offset(first.0 - 1)).await?;
+    let mut batches = Box::pin(connection.batches(connection.party()?, after, at));
+    loop {
+        match batches.try_next().await {
+            Ok(Some(batch)) => {
+                for change in batch.instructions.into_iter().filter(|it| it.offset <= at) {
+                    states.entry(change.key).and_modify(|it| *it = change.state);
+                }
+            }
+            Ok(None) => break,
+            Err(Problem { code: Code::HistoryPruned, earliest_offset: Some(it), .. })
+                if after < it =>
+            {
+                (after, batches) = (it, Box::pin(connection.batches(connection.party()?, it, at)));
+            }
+            Err(problem) => return Err(problem),
+        }
+    }
+    states.retain(|_, it| matches!(it, InstructionState::Unmatched | InstructionState::Mismatched));
+    Ok(states.into_keys().collect())
+}

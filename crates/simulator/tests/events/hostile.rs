@@ -1,0 +1,76 @@
+//! An issuer's node can send a holder's any payment. `mallory` issues `TRASH`, of which `a` holds 100.
+
+use ledger::{Entitlement, Event, EventKind, PaymentId, Payout, TradeKey};
+use participant::{EventNotice, Notice};
+
+use super::*;
+
+fn stage() -> (Stage, Offset) {
+    let mut stage = holders();
+    stage.list_bond("TRASH", "mallory");
+    stage.fund("a", "100 TRASH");
+    let at = stage.now().plus(SECOND);
+    stage.set_maturity("TRASH", at, "2").unwrap();
+    (stage, at)
+}
+
+fn event(name: &str, kind: EventKind, instrument: &str, payout: (&str, &str, Offset)) -> Event {
+    let (currency, rate, at) = (payout.0.parse().unwrap(), payout.1.parse().unwrap(), payout.2);
+    let NewEvent { key, instrument, .. } = redemption(name, instrument);
+    Event { key, kind, instrument, payout: Payout { currency, rate, record_at: at, pay_from: at } }
+}
+
+fn tell(stage: &mut Stage, to: &str, notice: EventNotice) {
+    let once = stream::DedupKey((stage.log.len() as u128).to_be_bytes());
+    let keyring = stage.keyring(member("mallory"));
+    let sent = Notice::submission([(member(to), notice.into())], once, Offset::MAX, &keyring);
+    stage.send(member("mallory"), sent.unwrap()).unwrap();
+}
+
+/// Whether the holder's node has filed its side.
+fn is_accepted(stage: &mut Stage, event: Event, holder: &str) -> bool {
+    let id = PaymentId::of([stage.log.len() as u8; 12], 1);
+    let key = TradeKey { submitter: event.key.issuer.clone(), id };
+    let line = Entitlement { holder: party(holder), sub_account: None, quantity: 100, lot: None };
+    tell(stage, holder, EventNotice::Payment { event, key: key.clone(), payer: None, line });
+    open(stage, holder).iter().any(|it| it.key == key)
+}
+
+#[test]
+fn a_holder_gives_up_nothing_before_the_maturity_or_for_other_terms_than_are_listed() {
+    let (mut stage, at) = stage();
+    let redeem = |name, payout| event(name, EventKind::Redemption, "TRASH", payout);
+    let early = stage.now();
+    assert!(!is_accepted(&mut stage, redeem("mallory/r1", ("EUR", "2", at)), "a"));
+    assert!(!is_accepted(&mut stage, redeem("mallory/r2", ("EUR", "2", early)), "a"));
+    pass(&mut stage);
+    assert!(!is_accepted(&mut stage, redeem("mallory/r3", ("EUR", "1/1000", at)), "a"));
+    assert!(!is_accepted(&mut stage, redeem("mallory/r4", ("JUNK", "2", at)), "a"));
+    assert!(is_accepted(&mut stage, redeem("mallory/r5", ("EUR", "2", at)), "a"));
+}
+
+#[test]
+fn a_coupon_is_taken_only_from_the_issuer_of_what_the_account_has_held_and_only_credits_it() {
+    let (mut stage, _) = stage();
+    let now = stage.now();
+    let pay = |name, instrument, currency| {
+        event(name, EventKind::Coupon, instrument, (currency, "1", now))
+    };
+    assert!(!is_accepted(&mut stage, pay("mallory/c1", "TRASH", "JUNK"), "b"));
+    assert!(!is_accepted(&mut stage, pay("mallory/c2", "GILT", "JUNK"), "a"));
+    assert!(!is_accepted(&mut stage, pay("registrar/c3", "GILT", "JUNK"), "a"));
+    assert!(!is_accepted(&mut stage, pay("mallory/c4", "TRASH", "TRASH"), "a"));
+    assert!(is_accepted(&mut stage, pay("mallory/c5", "TRASH", "JUNK"), "a"));
+    assert!(open(&stage, "a")[0].legs.iter().all(|it| it.receiver == party("a")));
+}
+
+#[test]
+fn only_an_issuers_node_announces_or_cancels_its_events() {
+    let (mut stage, now) = stage();
+    stage.announce(&tenth(&stage)).unwrap();
+    let own = stage.event("a", "registrar/c1").unwrap().event;
+    let other = event("mallory/c2", EventKind::Coupon, "GILT", ("EUR", "1", now));
+    tell(&mut stage, "a", EventNotice::Announced(vec![(own, true), (other, false)]));
+    assert_eq!(stage.event("a", "registrar/c1").unwrap().cancelled_at, None);
+    assert_eq!(stage.event("a", "mallory/c2").unwrap_err().code, Code::UnknownEvent);
+}
