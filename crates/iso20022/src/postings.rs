@@ -86,6 +86,7 @@ impl Session {
                 TradeKey { submitter: update.submitter.clone(), id: update.trade_id.clone() };
             let (offer, movements) =
                 (settled.get(&trade), self.movements(party, &update.legs).await?);
+            let event = self.event_paid(party, update).await?;
             // An offer may be paid for with any instrument.
             let currency = offer.and_then(|it| it.terms.currency());
             let price = movements.iter().find(|it| Some(&it.leg.instrument) == currency);
@@ -109,6 +110,7 @@ impl Session {
                         || movements.iter().any(|other| other.is_against(it)),
                     kind: it.leg.kind,
                     memo: it.leg.memo.clone(),
+                    event: event.clone(),
                 });
             }
         }

@@ -3,6 +3,7 @@
 //! **Invariant: each change in the stream is reported once.** Its messages are queued in the transaction that
 //! moves the gateway's offset past it. A confirmation comes only from the stream, for the quantity that has committed.
 
+mod events;
 mod gaps;
 mod latecomers;
 
@@ -239,6 +240,11 @@ impl Session {
             self.gather(&mut news, &party, batch, &calendar).await?;
             parties.push(party);
         }
+        let events = self.changed_events(place.offset).await?;
+        if !events.is_empty() {
+            self.gather_events(&mut news, &self.parties().await?, &events, (place.offset, through))
+                .await?;
+        }
         let closes = closes_to_state(&place, &calendar, through)?;
         for (date, _) in &closes {
             let readable = self.parties().await?;
@@ -267,6 +273,7 @@ impl Session {
         calendar: &Arc<Calendar>,
     ) -> Result<(), Problem> {
         let postings = self.postings(party, &batch, calendar).await?;
+        self.gather_payments(news, &postings).await?;
         for it in &postings {
             let is_cash = it.asset.kind == InstrumentKind::Cash;
             // An offer's securities are confirmed with its change.

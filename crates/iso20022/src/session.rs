@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use client::{Client, ConsortiumKeys, Holdings, Profile, ReadAt};
 use futures::TryStreamExt;
-use ledger::{AccountName, Calendar, Code, OfferStatus, Offset, Party, Problem};
+use ledger::{AccountName, Calendar, Code, Event, EventKey, OfferStatus, Offset, Party, Problem};
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use tokio::sync::watch;
 
 use crate::branch::Branch;
@@ -24,6 +25,8 @@ pub const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// Beyond so many tasks that have not been begun, files stay in the inbox and calls are refused. A hold may be
 /// among those files, so this is as many as memory allows.
 pub const MAX_BACKLOG: u64 = 1 << 20;
+
+const CACHED_EVENTS: usize = 1024;
 
 pub struct Session {
     pub gateway: Arc<Gateway>,
@@ -44,6 +47,8 @@ pub struct Session {
     pub begun: watch::Sender<u64>,
     /// The parties that may have open offers.
     pub active: Mutex<BTreeSet<Party>>,
+    /// The terms of events that have paid lately.
+    pub events: Cache<EventKey, Event>,
     /// The parties that were served when the node was last asked.
     served: Mutex<BTreeSet<Party>>,
     is_delayed: AtomicBool,
@@ -95,6 +100,7 @@ impl Session {
             state: state.clone(),
             first_new_order: state.place().next_order,
             active: Mutex::default(),
+            events: Cache::new(CACHED_EVENTS),
             served: Mutex::default(),
             begun: watch::Sender::new(state.place().next_task),
             is_delayed: false.into(),
@@ -202,6 +208,15 @@ impl Session {
             Some(party) => Ok(vec![party.clone()]),
             None => Ok(self.persist(|| self.client.access()).await?.read.into_iter().collect()),
         }
+    }
+
+    /// For a question that has one answer for all of them.
+    pub async fn any_party(&self) -> Result<Option<Party>, Problem> {
+        if self.served.lock().is_empty() {
+            let parties = self.parties().await?;
+            self.served.lock().extend(parties);
+        }
+        Ok(self.served.lock().first().cloned())
     }
 
     /// Whether the party's offers are reported. Governance may have added it since the session began.

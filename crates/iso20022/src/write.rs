@@ -1,6 +1,7 @@
 //! The messages that the gateway sends. Nothing here asks the ledger or touches a disk.
 
 pub mod answers;
+pub mod events;
 pub mod offers;
 pub mod statements;
 pub mod xml;

@@ -7,6 +7,7 @@ mod accounts;
 mod bank;
 mod calendar;
 mod decimals;
+mod events;
 mod faults;
 mod folders;
 mod https;

@@ -61,6 +61,7 @@ impl Session {
         }
         let (calendar, mut batches) =
             (self.calendar().await?, self.client.follow_offers(&party, after));
+        let events = self.changed_events(after).await?;
         while after < end {
             let reached = match batches.next().await.expect("the stream ends only with a problem") {
                 Ok(mut batch) => {
@@ -83,6 +84,8 @@ impl Session {
                 }
                 Err(problem) => return Err(problem.into()),
             };
+            self.gather_events(&mut news, std::slice::from_ref(&party), &events, (after, reached))
+                .await?;
             for date in calendar.dates_closing(after.max(stated_after), reached) {
                 news.add_close(&calendar, date, vec![party.clone()])?;
             }

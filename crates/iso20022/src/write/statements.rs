@@ -1,8 +1,11 @@
 //! The pages of statements, and the messages about one movement.
 
+use std::sync::Arc;
+
 use jiff::civil::Date;
 use ledger::{LegKind, Memo, Offset, Reference, TradeKey};
 
+use super::events::CorporateAction;
 use super::xml::{Xml, decimal, time};
 use super::{Document, MessageId};
 use crate::directory::{Asset, Holder};
@@ -31,6 +34,8 @@ pub struct Posting {
     pub is_settlement: bool,
     pub kind: LegKind,
     pub memo: Memo,
+    /// The event that the trade pays.
+    pub event: Option<Arc<CorporateAction>>,
 }
 
 pub struct Page<'a> {
@@ -199,6 +204,7 @@ impl Posting {
                 x.id("AcctOwnrTxId", self.reference());
                 x.id("MktInfrstrctrTxId", self.trade.id.as_str());
                 x.movement(!self.is_credit, self.payment.is_some());
+                self.name_event(x);
             });
             x.leaf("TradDtls/FctvSttlmDt/Dt/Dt", self.date);
             x.security(&self.asset);
@@ -219,10 +225,11 @@ impl Posting {
         x.leaf("Sts/Cd", "BOOK");
         x.leaf("BookgDt/DtTm", time(self.at));
         x.leaf("ValDt/Dt", self.date);
-        let [domain, family, kind] = match (self.is_settlement, self.is_credit) {
-            (true, _) => ["SECU", "SETT", "TRAD"],
-            (false, true) => ["PMNT", "RCDT", "BOOK"],
-            (false, false) => ["PMNT", "ICDT", "BOOK"],
+        let [domain, family, kind] = match (&self.event, self.is_settlement, self.is_credit) {
+            (Some(event), ..) => ["SECU", "CUST", event.code()],
+            (_, true, _) => ["SECU", "SETT", "TRAD"],
+            (_, false, true) => ["PMNT", "RCDT", "BOOK"],
+            (_, false, false) => ["PMNT", "ICDT", "BOOK"],
         };
         x.group("BkTxCd/Domn", |x| {
             x.leaf("Cd", domain);
@@ -245,7 +252,17 @@ impl Posting {
                     memo.chunks(140).for_each(|it| x.leaf("Ustrd", String::from_iter(it)))
                 });
             }
+            if let Some(event) = &self.event {
+                x.group("CorpActn", |x| {
+                    x.leaf("EvtTp", event.code());
+                    x.id("EvtId", event.id());
+                });
+            }
         });
+    }
+
+    fn name_event(&self, x: &mut Xml) {
+        self.event.as_ref().inspect(|it| x.id("CorpActnEvtId", it.id()));
     }
 
     fn reference(&self) -> &str {
@@ -255,8 +272,9 @@ impl Posting {
     fn transaction(&self, x: &mut Xml) {
         x.id("AcctOwnrTxId", self.reference());
         x.id("MktInfrstrctrTxId", self.trade.id.as_str());
+        self.name_event(x);
         x.group("TxDtls", |x| {
-            x.leaf("TxActvty/Cd", "SETT");
+            x.leaf("TxActvty/Cd", if self.event.is_some() { "CORP" } else { "SETT" });
             x.movement(!self.is_credit, self.payment.is_some());
             x.quantity("PstngQty/Qty", &self.asset, self.asset.usual_form(), self.units);
             if let Some((currency, units)) = &self.payment

@@ -134,15 +134,34 @@ impl Xml {
 
     /// Writes `Amt`, and then its sign in an element with the name `sign`.
     pub fn money(&mut self, currency: &Asset, units: impl Into<u128>, sign: &str, is_credit: bool) {
-        let (units, name) = (units.into(), currency.instrument.as_str());
+        self.amount("Amt", currency, units);
+        self.leaf(sign, if is_credit { "CRDT" } else { "DBIT" });
+    }
+
+    pub fn amount(&mut self, name: &str, currency: &Asset, units: impl Into<u128>) {
+        let units = units.into();
         match decimal(currency, units, 5).filter(|_| currency.is_currency()) {
-            Some(number) => self.text.extend(["<Amt Ccy=\"", name, "\">", &number, "</Amt>"]),
+            Some(number) => self.in_currency(name, currency, &number),
             None => {
-                self.unfit =
-                    Some(format!("{} {name}", currency.decimals.format(units.cast_signed())))
+                let number = currency.decimals.format(units.cast_signed());
+                self.unfit = Some(format!("{number} {}", currency.instrument))
             }
         }
-        self.leaf(sign, if is_credit { "CRDT" } else { "DBIT" });
+    }
+
+    pub fn in_currency(&mut self, name: &str, currency: &Asset, number: &str) {
+        let code = currency.instrument.as_str();
+        self.text.extend(["<", name, " Ccy=\"", code, "\">", number, "</", name, ">"]);
+    }
+
+    pub fn party(&mut self, holder: &Holder) {
+        match &holder.bic {
+            Some(bic) => self.leaf("AnyBIC", bic),
+            None => self.group("PrtryId", |x| {
+                x.id("Id", holder.party.as_str());
+                x.leaf("Issr", ISSUER);
+            }),
+        }
     }
 
     pub fn movement(&mut self, delivers: bool, is_against_payment: bool) {
@@ -166,13 +185,7 @@ impl Xml {
         for (path, holder) in ["DlvrgSttlmPties/Pty1", "RcvgSttlmPties/Pty1"].into_iter().zip(sides)
         {
             self.group(path, |x| {
-                match &holder.bic {
-                    Some(bic) => x.leaf("Id/AnyBIC", bic),
-                    None => x.group("Id/PrtryId", |x| {
-                        x.id("Id", holder.party.as_str());
-                        x.leaf("Issr", ISSUER);
-                    }),
-                }
+                x.group("Id", |x| x.party(holder));
                 x.account(holder);
             });
         }
