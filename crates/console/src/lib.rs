@@ -40,6 +40,7 @@ const FILES: &[File] = files![
     "pages/accounts.js",
     "pages/cautions.js",
     "pages/duplicates.js",
+    "pages/events.js",
     "pages/holdings.js",
     "pages/instruct.js",
     "pages/instructions.js",

@@ -4,6 +4,7 @@ import { useHistory, useLag } from "./feed.js";
 import { FIRST_PAGE } from "./directory.js";
 import * as format from "./format.js";
 import { Accounts } from "./pages/accounts.js";
+import { EventPage, Events } from "./pages/events.js";
 import { Holdings } from "./pages/holdings.js";
 import { Instruct } from "./pages/instruct.js";
 import { Instructions } from "./pages/instructions.js";
@@ -36,6 +37,7 @@ const PAGES = [
     Page: Instructions,
     Detail: (props) => html`<${Trade} ...${props} isInstruction />`,
   },
+  { path: "events", title: "Events", Page: Events, Detail: EventPage },
   { path: "mandates", title: "Mandates", Page: Mandates },
   { path: "offer", title: "New offer", Page: NewOffer },
   { path: "instruct", title: "New trade", Page: Instruct },

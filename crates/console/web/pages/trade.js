@@ -253,7 +253,7 @@ export function Trade({ api, party, mayAct, history, lag, extras, isInstruction,
   const cancelling = useSend(api, "cancel-instruction", ["TOO_LATE"]);
   const { instruction, trade } = result.data ?? {};
   const status = instruction?.state ?? trade?.status;
-  const mayChange = mayAct && instruction && !instruction.offer_reference;
+  const mayChange = mayAct && instruction && !instruction.offer_reference && !instruction.event_id;
   const mayCancel = mayChange && isOpen(instruction) && status !== "STATE_ALLEGED";
   const show = (data) =>
     status === NO_TRADE.status

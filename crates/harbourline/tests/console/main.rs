@@ -13,6 +13,7 @@ mod decimals;
 mod demo;
 mod doors;
 mod entering;
+mod events;
 mod exploring;
 mod finding;
 mod mandates;

@@ -1,5 +1,6 @@
 //! `harbourline demo`: a small consortium with some traffic, and a console that shows who holds what.
 
+mod coupon;
 mod evidence;
 mod forward;
 mod powers;
@@ -50,12 +51,20 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             story::grant_mandates(&cluster).await?;
             let ring = ring::settle(&cluster).await?;
             let settled = story::settle(&cluster).await?;
+            let coupon = coupon::pay(&cluster).await?;
             evidence::wait_until_all_have_read(&cluster, settled.update.offset).await?;
             let of_ring = ring.payments.iter().map(|it| evidence::gather(&cluster, &it.key));
             let ring = (&ring, &of_ring.collect::<Result<Vec<_>, _>>()?[..]);
             let evidence = evidence::gather(&cluster, &settled.trade.key)?;
-            let text =
-                report::text(&cluster, &settled, &evidence, ring, &binary, dir, &console.address);
+            let text = report::text(
+                &cluster,
+                (&settled, &coupon),
+                &evidence,
+                ring,
+                &binary,
+                dir,
+                &console.address,
+            );
             powers.first_trade.get_or_init(|| settled.trade.key.clone());
             console.open();
             output.print_or_end(text, report::json(&console.address, &settled, &evidence, ring))?;

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use cluster::{Cluster, Role};
 use comfy_table::{Cell, Color, Table, presets};
-use ledger::Leg;
+use ledger::{EventStatus, Leg};
 use serde_json::{Value, json};
 
 use super::evidence::{Evidence, Holds, MemoSearch, Part};
@@ -25,7 +25,7 @@ pub fn welcome(address: &str) -> String {
 
 pub fn text(
     cluster: &Cluster,
-    settled: &Settled,
+    (settled, coupon): (&Settled, &EventStatus),
     evidence: &Evidence,
     ring: (&Ring, &[Evidence]),
     binary: &Path,
@@ -48,12 +48,16 @@ pub fn text(
          {}\n\n\
          {OUTSIDER} keeps {CLIENT_BONDS} {BOND} for a client in the account {CLIENT_ACCOUNT}, which it has frozen.\n\
          Only it and the {REGISTRAR} know of that account, and nothing leaves it until {OUTSIDER} opens it.\n\n\
+         The {REGISTRAR} has announced a coupon on {BOND}, and the nodes have paid {} {CASH} into {} accounts, the\n\
+         frozen one too. No holder had to instruct anything.\n\n\
          A few trades a second now run by themselves. In the console you can see any of them in this\n\
          way, and pause or kill a node.\n\n\
          Your turn, in another terminal:\n\n{}\n\
          Ctrl-C stops the consortium. Until then its console is at {console}",
         holdings(evidence),
         ring_text(ring),
+        coupon.sums.paid,
+        coupon.sums.payments,
         suggestions(cluster, settled, binary, dir),
     )
 }
@@ -152,6 +156,7 @@ fn suggestions(cluster: &Cluster, settled: &Settled, binary: &Path, dir: &Path) 
         format!("harbourline trade {id} --submitter {BUYER} --as {REGISTRAR}"),
         format!("harbourline trade {id} --submitter {BUYER} --as {OUTSIDER}"),
         format!("harbourline balances --all-accounts --as {OUTSIDER}"),
+        format!("harbourline events list --as {OUTSIDER}"),
         format!("harbourline accounts open {CLIENT_ACCOUNT} --as {OUTSIDER}"),
         format!(
             "harbourline submit --as {OUTSIDER} '10 {BOND} from {CLIENT_ACCOUNT} to {OUTSIDER}'"

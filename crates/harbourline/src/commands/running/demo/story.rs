@@ -157,7 +157,7 @@ async fn offer(cluster: &Cluster) -> Result<(), Problem> {
 
 /// A machine that stalls for two seconds times a trade out. That is final, so the next try takes a
 /// new id, as any client's would.
-async fn commit(
+pub async fn commit(
     cluster: &Cluster,
     submitter: &str,
     id: &str,
