@@ -22,13 +22,14 @@ const SCHEMA_VERSION: i32 = 1;
 /// It keeps two feeds from creating the tables, or from taking a party on, at once.
 const LOCK: &str = "SELECT pg_advisory_xact_lock(hashtext('harbourline feed'))";
 /// The tables that grow with the party's history.
-const HISTORY: [&str; 8] = [
+const HISTORY: [&str; 9] = [
     "trades",
     "legs",
     "receipts",
     "instruction_changes",
     "offer_changes",
     "account_changes",
+    "event_changes",
     "movements",
     "gaps",
 ];
@@ -36,8 +37,8 @@ const HISTORY: [&str; 8] = [
 const KEYED: [&str; 7] =
     ["progress", "trades", "legs", "receipts", "instruction_changes", "movements", "balances"];
 /// These have one too, and are missing from what an earlier release has made.
-const KEYED_LATER: [&str; 4] =
-    ["offer_changes", "offer_progress", "shared_feeds", "account_changes"];
+const KEYED_LATER: [&str; 5] =
+    ["offer_changes", "offer_progress", "shared_feeds", "account_changes", "event_changes"];
 const BATCHES_NEED: &str = "a netting batch needs harbourline.trades.trade_number in the primary keys (drop any \
     foreign key or view of yours that depends on those, and run the feed once as the owner of the tables)";
 const MEND_GAPS_EVERY: Duration = Duration::from_secs(3);
@@ -181,9 +182,8 @@ impl Database {
         }
         self.move_to(through, &parties, async |transaction, parties| {
             for (table, rows) in tables {
-                let insert = format!(
-                    "INSERT INTO {table} SELECT * FROM json_populate_recordset(NULL::{table}, $1)"
-                );
+                let repeats = if table == "event_changes" { " ON CONFLICT DO NOTHING" } else { "" };
+let insert = format!( "INSERT INTO {table} SELECT * FROM json_populate_recordset(NULL::{table}, $1){repeats}" );
                 transaction.execute_typed(&insert, &[(&Value::from(rows), Type::JSON)]).await?;
             }
             add_to_balances(transaction, parties, after, 1).await
@@ -391,6 +391,7 @@ async fn prepare_tables(
             "account_changes",
             concat!(include_str!("accounts.sql"), include_str!("latest_offers.sql")),
         ),
+        ("event_changes", include_str!("events.sql")),
     ] {
         if !tables.contains(&table) {
             transaction.batch_execute(script).await.map_err(|it| cannot_create(table, it))?;

@@ -9,6 +9,7 @@
 mod connection;
 mod conninfo;
 mod database;
+mod events;
 mod failures;
 mod missed_offers;
 mod offers;
@@ -297,7 +298,7 @@ impl Source<'_> {
             .try_buffered(CONCURRENT_BATCHES)
             .for_each(async |batch| _ = queue.send(batch).await);
         let write = async {
-            let mut waiting = Vec::new();
+            let (mut waiting, mut events_after) = (Vec::new(), Offset::ZERO);
             loop {
                 queued.recv_many(&mut waiting, QUEUED_BATCHES).await;
                 let (mut rows, mut through) = (BTreeMap::<_, Rows>::new(), database.offset());
@@ -312,6 +313,10 @@ impl Source<'_> {
                     Ok::<_, Problem>(())
                 });
                 let gets_further = through > database.offset();
+                if gets_further {
+                    self.add_events(&mut rows, database, (events_after, through)).await?;
+                    events_after = through;
+                }
                 patience.wait_for(database.append(rows, through)).await?;
                 if gets_further {
                     *patience = Patience::default();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use client::UpdateBatch;
 use ledger::{
     AccountChange, AccountName, InstructionChange, InstructionState, Instrument, LegKind, Offset,
-    Outcome, Posting, Update,
+    Outcome, PaymentId, Posting, Update,
 };
 use serde_json::{Value, json};
 
@@ -18,6 +18,7 @@ pub struct Rows {
     instruction_changes: Vec<Value>,
     offer_changes: Vec<Value>,
     account_changes: Vec<Value>,
+    pub event_changes: Vec<Value>,
     movements: BTreeMap<(Offset, AccountName, Instrument), Movement>,
 }
 
@@ -56,6 +57,7 @@ impl Rows {
         self.trades.push(row(json!({
             "submitter": update.submitter,
             "trade_id": update.trade_id,
+            "event_id": PaymentId::event(&update.trade_id, &update.legs),
             "status": status,
             "code": code,
         })));
@@ -107,6 +109,7 @@ impl Rows {
             ("instruction_changes", self.instruction_changes),
             ("offer_changes", self.offer_changes),
             ("account_changes", self.account_changes),
+            ("event_changes", self.event_changes),
             ("movements", movements.collect()),
         ];
         tables.into_iter().filter(|(_, rows)| !rows.is_empty())

@@ -12,7 +12,7 @@ const CHANGES: &str =
     "SELECT party, account, instrument, state FROM account_changes ORDER BY party, ledger_offset";
 
 /// A part in quotes is one argument. Returns the offset of a trade's outcome, or else that of the answer.
-fn run(office: &BackOffice, words: &str) -> Offset {
+pub fn run(office: &BackOffice, words: &str) -> Offset {
     let parts = words.split('\'').enumerate();
     let arguments = parts
         .flat_map(|(at, it)| if at % 2 == 1 { vec![it] } else { it.split_whitespace().collect() });

@@ -3,6 +3,7 @@
 
 mod accounts;
 mod connecting;
+mod events;
 mod postgres;
 mod recovering;
 #[path = "../support/mod.rs"]
