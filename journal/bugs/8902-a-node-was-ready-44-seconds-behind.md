@@ -6,4 +6,4 @@
 
 **The fix.** It answers from there as before. It is ready only within a second of the head, until it has once been there with a whole store.
 
-**Which test shows it.** The script of 5002 fails if the node is ready while 3 s behind.
+**Which test shows it.** The script of 5002 fails if the node is ready while 3 s behind. It has yet to be run with the fix.
