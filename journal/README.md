@@ -293,7 +293,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | Recovery | [where the ways of recovering meet](reviews/attacking-recovery.md), [the quorum rule](reviews/review-the-quorum-rule.md), [the sequencers' recovery](reviews/attacking-the-sequencers-recovery.md), [the last fixes to recovery](reviews/attacking-the-last-fixes-to-recovery.md), [the proofs of the limits](reviews/review-the-proofs-of-the-limits.md), [following the manual under format 7](reviews/following-recovery-under-format-7.md) |
 | Storage | [the store](reviews/attacking-the-store.md), [backups](reviews/attacking-backups.md), [the archive](reviews/attacking-the-archive.md), [pruning by files](reviews/attacking-pruning-by-files.md) |
 | The fixes of format 5 | [keeping data](reviews/review-keeping-data.md), [deadlines and the upgrade](reviews/review-deadlines-and-upgrade.md), [the edges and the console](reviews/review-the-edges.md), [dates and controls](reviews/review-dates-and-controls.md), [offers](reviews/review-offers.md) |
-| Speed | [compact messages and the participant's pipeline](reviews/review-compact-messages-and-the-pipeline.md) |
+| Speed | [compact messages and the participant's pipeline](reviews/review-compact-messages-and-the-pipeline.md), [the scheduler as a stage](reviews/review-the-scheduler-as-a-stage.md) |
 | Code and documents | [one trade](reviews/reading-one-trade.md), [one node](reviews/reading-one-node.md), [SECURITY.md against the code](reviews/reading-the-security-page.md), [advisories of dependencies](reviews/advisories-of-dependencies.md), [the shorter manual](reviews/review-the-shorter-manual.md) |
 | Second readings of fixes | [a wide registry](reviews/review-a-wide-registry.md), [admission and the API](reviews/review-admission-and-api.md), [clients and small fixes](reviews/review-clients-and-small-fixes.md), [ISO 20022 gateway](reviews/review-iso-20022-gateway.md), [levels and marks](reviews/review-levels-and-marks.md), [marking out](reviews/review-marking-out.md), [netting cutoffs](reviews/review-netting-cutoffs.md), [netting safety](reviews/review-netting-safety.md), [speculation and threads](reviews/review-speculation-and-threads.md), [the store and amendments](reviews/review-the-store-and-amendments.md), [time doubts and handshakes](reviews/review-time-doubts-and-handshakes.md), [twins](reviews/review-twins.md), [where the last changes meet](reviews/review-where-the-last-changes-meet.md), [width](reviews/review-width.md), [renewals and the patrol](reviews/review-renewals-and-the-patrol.md) |
 | The promises | [the runs through format 4](reviews/review-promises-through-format-4.md), [across format 5](reviews/review-promises-across-format-5.md), [with offers and dates](reviews/review-promises-with-offers-and-dates.md), [as format 5 is frozen](reviews/review-promises-at-the-end-of-format-5.md), [under format 7](reviews/review-promises-under-format-7.md), [with fronts and the bookkeeper](reviews/review-promises-with-fronts-and-the-bookkeeper.md), [verdicts on the weakened ones](reviews/verdicts-on-weakened-promises.md) |

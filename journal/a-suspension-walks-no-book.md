@@ -24,7 +24,7 @@ The other direction needs nothing: one that is suspended and not yet reviewed on
 ## What it costs, and what is left
 
 With a million open instructions the review takes 156 s, in which low priorities do not settle. Within one rank, a reinstated instruction has no place among the contenders until it is reviewed.
-A suspension that has stopped very many high priorities still stalls the node when it ends.
+A suspension that has stopped very many high priorities still stalls the node when it ends. `DORMANT` also lists those that a freeze or a maturity has stopped, so any suspension looks at them too.
 
 **Very many expiries at one instant were not mended.** Their bucket lets 50,000 a second through, and a busy core needs 20 µs or more for each. A slower bucket would hold up every later timer,
 and an overload's own expiries could outrun it for ever. It needs a second queue, in which timers that end together wait behind those that are merely due.

@@ -57,7 +57,7 @@ The figures are thousands of instructions a trade. They come from the functions 
 | **Helpers in all** | **256** | **212** |
 | The decider, the bookkeeper and looks in all | 37, 34, 145 | 34, 32, 133 |
 
-The rows had the same hash before and after, in both recordings. A plain coordinator [no longer logs its own contribution](the-scheduler-as-a-stage.md), so the fifth row now holds only for one with controls.
+The rows had the same hash before and after, in both recordings. A plain coordinator [no longer logs its own contribution](the-scheduler-as-a-stage.md), so the fifth row now holds only for one with controls or netting.
 Four later changes were not counted by themselves: no rows for two equal deadlines (3.7 thousand before), slots that hold their names inline, notices that a helper frees at once, and the drafts of aborts.
 
 ## Drafts for contenders
@@ -92,5 +92,6 @@ A profile by time showed where the processor waits, and all of it is for data:
 - **A draft is about ten allocations,** which one processor writes, a second reads and a third frees. One arena for each helper and batch would make those a stream. That is the next thing to try.
 - **Offers cost twice as much,** at 1,018 thousand before these changes. They decoded 15 instructions' records and 9 offers', and an offer that is alleged for a moment enters seven books.
 - Aborts that end a trade, timers, high priorities, and allegements that are charged to an allowance are still the core's alone.
+- The table of names keeps those that are asked for first, up to 8,192 of each kind. In a larger directory, a name that gets busy later goes through the slower cache behind it. That was not timed.
 - No other item is above 3% of the core's work. So profile-guided optimisation, with a profile that the release's build makes afresh, may gain more than any one change. It was not tried.
 - **The seeds never send both roles in one notice,** which is how a counterparty instructs. Only `simulator/tests/both_roles.rs` and `helpers.rs` do.

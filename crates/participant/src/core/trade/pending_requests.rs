@@ -39,7 +39,8 @@ impl PendingRequests {
         self.by_request.get(&requested_at).map(Arc::as_ref)
     }
 
-    /// For a helper. All that it uses of a request stays as it was at first, unless keys have been stolen.
+    /// For a helper. Unless keys have been stolen, only the local verdict can go stale. Only an abort that ends its
+    /// trade reads that, and no draft of one is kept.
     pub fn share(&self, requested_at: Offset) -> Option<Arc<PendingRequest>> {
         self.by_request.get(&requested_at).cloned()
     }
