@@ -40,3 +40,7 @@ The lead was not in the lost site, since it had moved three times by then, for n
 In the counterparty's own profile, helpers had 38% of the time, the API 14, backups 13, the decider 9, the link 7, the core's thread 6, the bookkeeper and the flusher 4 each, and merges 3. No function had over 2.5%.
 
 **The judge was slower than the run.** It took 11 minutes for 3.2 million trades, on a third of a core. Its scratch blocks were dealt out to all three drivers, so two of three cost a round trip at each of many readings. The first 8 GiB now stay at home.
+
+## After the scheduler left the decider, and the log grew calmer
+
+The question is which rate is the first to fail now, and what is full there.
