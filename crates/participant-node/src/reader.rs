@@ -291,7 +291,7 @@ fn scout(serving: &Serving) {
         (&serving.state.scout, || serving.store.is_whole() || serving.stop.is_cancelled());
     while !is_over() {
         // The core meets any damage itself, once the store is whole.
-        let has_failed = scout.read_ahead(&serving.state, is_over).is_err();
+        let has_failed = participant::scouting::read_ahead(&serving.state, is_over).is_err();
         std::thread::sleep(if has_failed { SCOUT_AGAIN_AFTER } else { SCOUT_POLL });
     }
     scout.end();

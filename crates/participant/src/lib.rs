@@ -31,7 +31,7 @@ mod offer_notice;
 mod overload;
 mod reconcile;
 mod scheduler;
-pub mod scout;
+pub mod scouting;
 pub mod snapshot;
 pub mod state;
 mod sweep;

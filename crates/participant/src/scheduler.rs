@@ -58,8 +58,8 @@ use self::parking::Parking;
 use self::waitlists::Waitlists;
 use crate::matching::MatchState;
 use crate::netting::{Netting, Surroundings};
-use crate::scout::Scout;
 use crate::state::schema::{EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, Timer};
+use crate::state::scout::Scout;
 use crate::{CallError, Context, CoordinatorSignal, LedgerSnapshot};
 
 /// Every open instruction has one for its allegement, and a counterparty may have tens of thousands open.

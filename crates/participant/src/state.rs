@@ -25,6 +25,7 @@ pub(crate) mod openings;
 pub(crate) mod pool;
 pub(crate) mod rewind;
 pub mod schema;
+pub(crate) mod scout;
 pub(crate) mod small_map;
 pub(crate) mod standing;
 pub(crate) mod table;
@@ -77,7 +78,7 @@ pub struct State {
     unfinished: Mutex<VecDeque<Arc<Unfinished>>>,
     shown: Arc<Mutex<Shown>>,
     changed_at: AtomicU64,
-    pub scout: Arc<crate::scout::Scout>,
+    pub scout: Arc<scout::Scout>,
 }
 
 /// What every [view](State::view) from now on has at the least. The core's own figures can be batches ahead of these.

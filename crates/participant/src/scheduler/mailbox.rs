@@ -105,7 +105,7 @@ impl Mailbox {
         Ok(this)
     }
 
-    pub fn follow(&self, scout: Arc<crate::scout::Scout>) {
+    pub fn follow(&self, scout: Arc<crate::state::scout::Scout>) {
         self.shared.stage.lock().scheduler.scout = scout;
     }
 

@@ -10,9 +10,7 @@ use std::ops::Range;
 use parking_lot::Mutex;
 use store::{Read, StoreError};
 
-use crate::State;
-use crate::matching::MatchState;
-use crate::state::schema::{EXPIRIES, InstructionKey, POSITION, Timer};
+use crate::state::schema::{EXPIRIES, InstructionKey, Timer};
 
 /// Of the timers. What their instructions read must stay in the cache until the rescan has been there.
 const PAGE: usize = 256;
@@ -31,7 +29,7 @@ enum Errand {
 }
 
 impl Scout {
-    /// From now on the rescan waits for [`Self::read_ahead`], until [`Self::end`].
+    /// From now on the rescan waits for the scout, until [`Self::end`].
     pub fn begin(&self) {
         *self.0.lock() = Errand::Done(Range::default());
     }
@@ -50,16 +48,6 @@ impl Scout {
             errand => *errand = Errand::Wanted(keys.start.clone()),
         }
         None
-    }
-
-    /// Reads what the looks at the wanted page will read, if one is wanted. It gives up once `is_over`.
-    pub fn read_ahead(&self, state: &State, is_over: impl Fn() -> bool) -> Result<(), StoreError> {
-        let (db, context) = state.view();
-        let now = POSITION.get(&*db, &())?.map(|it| it.1.offset).unwrap_or_default();
-        self.visit_page(&*db, |case| {
-            let open = if is_over() { None } else { MatchState::read(&*db, case)? };
-            open.map_or(Ok(()), |it| it.assess(&*db, &context, true, now).map(drop))
-        })
     }
 
     pub(crate) fn visit_page(
