@@ -88,6 +88,8 @@ impl Excerpt {
     }
 
     fn contents(&self) -> Contents<'_> {
+        #[cfg(test)]
+        tests::DECODED.set(tests::DECODED.get() + 1);
         postcard::from_bytes(&self.data).unwrap_or_default()
     }
 }
@@ -333,5 +335,41 @@ impl HintedHandoff {
             && sender >= MemberId::FIRST_PARTICIPANT
             && self.weight_by_sender.get(&sender) > Some(&SENDERS_SHARE)
             && submission.parts.iter().any(|(to, _)| is_behind(*to) && has_no_share(*to))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    thread_local! {
+        pub static DECODED: Cell<usize> = const { Cell::new(0) };
+    }
+
+    /// Bug 8601.
+    #[test]
+    fn an_excerpt_for_a_thousand_members_is_seldom_decoded_and_never_kept_half_unneeded() {
+        let members = || (2..1002).map(MemberId);
+        let envelopes = |member| Envelopes {
+            timestamp: Timestamp(1),
+            sender: member,
+            is_urgent: false,
+            common: &[0; 100],
+            parts: vec![(member, &[0; 200])],
+        };
+        let contents = Contents {
+            previous: members().map(|it| (it, Timestamp::ZERO)).collect(),
+            submissions: members().map(envelopes).collect(),
+        };
+        let mut spare = HintedHandoff::default();
+        spare.insert(Excerpt::new(Position::default(), &contents));
+        for (member, left) in members().zip((0..1000).rev()) {
+            spare.release(member, Timestamp(1));
+            let needed = left * stream::weight(300, 1);
+            assert!((needed..=2 * needed).contains(&spare.weight()), "with {left} left");
+        }
+        assert!(DECODED.get() < 30, "it was decoded {} times", DECODED.get());
     }
 }
