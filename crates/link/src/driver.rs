@@ -172,7 +172,7 @@ impl Driver {
         }
         if let Some((home, request)) = self.subscription.scout(now) {
             self.scout.abort_all();
-            self.scout.spawn(self.link.clone().first_reply(home, request));
+            self.scout.spawn(self.link.clone().scout(home, request));
         }
         let reply = ready!(ready!(self.reading.poll_open(context))?.poll_reply(context, || {
             self.heard_at = now;

@@ -404,8 +404,10 @@ impl Link {
         Ok(connection)
     }
 
-    async fn first_reply(self: Arc<Self>, replica: u8, request: Request) -> io::Result<Reply> {
-        frame::Reader::new(self.ask(replica, request).await?, MAX_REPLY_BYTES).next().await
+    async fn scout(self: Arc<Self>, replica: u8, request: Request) -> io::Result<Reply> {
+        let mut replies = frame::Reader::new(self.ask(replica, request).await?, MAX_REPLY_BYTES);
+        let first = replies.next().await?;
+        if Subscription::precedes_head(&first) { replies.next().await } else { Ok(first) }
     }
 
     async fn read_sent_from(

@@ -125,14 +125,17 @@ impl Subscription {
         Some((replica, self.request()))
     }
 
-    /// The first reply to a scout, whose connection should then be closed. A replica gives a head
+    /// Whether a scout should read on after this reply.
+    pub fn precedes_head(reply: &Reply) -> bool {
+        matches!(reply, Reply::Abandoned(_))
+    }
+
+    /// The first other reply to a scout, whose connection should then be closed. A replica gives a head
     /// only once it has caught up with where the log was when the scout came, and a busy leader first says that it is busy.
     pub fn scouted(&mut self, now: Duration, reply: &Reply) {
-        let is_well = match reply {
-            Reply::Head(head) => self.position.offset.since(*head) <= NEARLY_LEVEL,
-            _ => matches!(reply, Reply::Abandoned(_)),
-        };
-        if is_well && self.head.is_some() {
+        if let (Reply::Head(head), Some(_)) = (reply, self.head)
+            && self.position.offset.since(*head) <= NEARLY_LEVEL
+        {
             self.route.follow_scout(now);
         }
     }

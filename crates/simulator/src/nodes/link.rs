@@ -167,6 +167,11 @@ impl Link {
 
     pub fn receive(&mut self, env: &mut Environment, connection: ConnectionId, packet: Packet) {
         let now = env.schedule.uptime(self.process);
+        if self.scouting == Some(connection)
+            && matches!(&packet, Packet::Reply(reply, _) if Subscription::precedes_head(reply))
+        {
+            return;
+        }
         if self.scouting.take_if(|it| *it == connection).is_some() {
             env.send(connection, End::Member, Packet::Close);
             if let Packet::Reply(reply, _) = packet {
