@@ -9,7 +9,6 @@ A model that had not written them read `2756ce87` to `abe8bec0`, and ran nothing
 | That a hedged stream loses and repeats nothing, and hides no abandoned history | It holds |
 | The tests that changed | They only follow new signatures and fields |
 
-Two small points:
+One small point:
 
-- A rewind's page now trusts that an inserted row was new, and a release build does not check that. A wrong insertion would have the rewind delete the row.
 - A hedged stream's first half goes on from its own last offset, and not from what has been handed on. After a stall it reads again all that the second brought, and its failure ends both.
