@@ -128,11 +128,15 @@ impl Run {
     }
 
     fn check_target(&self, fault: &Struck) {
-        let led = |node: &String| {
+        let claim = |node: &String| {
             let last_word = self.log(node, fault).0.into_iter().rfind(|it| it.contains("leader="));
-            last_word.is_some_and(|line| line.contains("leader=true"))
+            last_word.filter(|line| line.contains("leader=true"))
         };
-        let (leaders, followers) = self.named("sequencer-").into_iter().partition(led);
+        let (mut leaders, mut followers) = (self.named("sequencer-"), self.named("sequencer-"));
+        leaders.retain(|node| claim(node).is_some());
+        // A leader that was held up, and has been replaced meanwhile, has yet to say so.
+        let latest = leaders.iter().max_by_key(|node| claim(node));
+        followers.retain(|node| Some(node) != latest);
         let one_of = |nodes: Vec<String>| fault.nodes.len() == 1 && nodes.contains(&fault.nodes[0]);
         let all_of = |prefix| {
             let nodes = self.named(prefix);
