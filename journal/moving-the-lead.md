@@ -61,6 +61,16 @@ The later build also lacks [the first of the stalls](the-log-at-twice-the-target
 
 The host held processors back during the earlier build's last four rows. `wheel`'s members outlive their site, and need two silences of 0.4 s to leave it.
 
+## On machines again
+
+Twenty-three other machines ran `ef0ec919` for about four minutes, offered 8,000 to 20,000 trades a second, while their hosts took up to 67% of single ones. Replicas raised five alarms, for 99 to 347 ms.
+The lead moved once, from a machine that lost 31% to one that lost 6%. The machines and the load differ from the first run's, so that compares only roughly with its 21.
+
+## Not built
+
+The members of a front that dies still go to the next replica by number, which is in another site. Each replica could name its neighbour when it admits a reader. A member that outlives its site would then sit out
+the neighbour's silence too, and its second reports last for only two silences.
+
 ## A wrong guess
 
 We took the seconds that 1,000 members needed after an election for a storm of handshakes. The followers' loops were [standing still](the-log-at-twice-the-target.md#the-stalls), with or without an election, and those stalls were what moved the lead.

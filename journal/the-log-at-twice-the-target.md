@@ -96,6 +96,19 @@ With connections always on the loop the log collapsed, and sending three copies 
 
 We had suspected the gap that grows with the members' queues. Those were 3 to 6 ms, and it begins at 10. TLS reads 4 KiB in a system call, but those calls were under a tenth of the pool's samples, so we built no buffer for it.
 
+## A site that comes back
+
+Each of its two replicas must be sent the log faster than it grows, so at the target the leader would send some 280 MB/s in place of 110. On machines, its tunnel had been 71% busy at 115.
+
+| option | | |
+| --- | --- | --- |
+| One replica after the other | argued | It halves the extra, and doubles the time |
+| Both in step, with one relaying to the other | argued | It halves the extra too. But a replica that catches up often limps, and is then no relay |
+| A window that shrinks as the link gets late | argued | On machines that lose time to their hosts it would stay below the log's own rate |
+| **The leader sends the append without its entries to a follower that has them,** which fills them in and passes it on | built, for a heavy log | Raft and the returning replica see no difference. `consensus/referrals.rs` has the invariant |
+
+In simulated time the leader then sends under three copies until the site is level. It sends directly whatever no follower still holds, and whenever nothing has been gained in 0.2 s. The simulator's logs are never heavy, so only the sequencer's own tests cover this.
+
 ## Many trades in one record: not built
 
 The trial's gain came from what it left out. Real trades need a tag each, or twins could not lose to each other, and a timestamp, a place in each reader's window and a slot in the index. A profile of the loop with 10,000 trades a second gave these shares:
