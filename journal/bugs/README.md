@@ -629,7 +629,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7500: a closed day was given other hours, and the command succeeded](7500-a-closed-day-was-given-other-hours-without-a-word.md)
 - [7501: a first calendar was refused for a false reason](7501-a-first-calendar-was-refused-for-a-false-reason.md)
 
-## Priorities and netting (35)
+## Priorities and netting (36)
 
 - [215: a larger instruction took new funds ahead of smaller ones](215-larger-instruction-jumps-the-queue.md)
 - [991: a batch with time to spare starved the trades that had none](991-a-burst-starves-other-trades.md) **(open)**
@@ -666,6 +666,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4205: low payments win when hundreds fall due at once](4205-at-a-busy-opening-low-payments-take-half-of-the-cash.md)
 - [4303: a low payment overtakes while a high one is in flight](4303-a-low-payment-overtakes-while-a-high-one-is-in-flight.md)
 - [5103: a restored trade was never netted](5103-a-restored-trade-is-never-netted.md)
+- [8401: rings stayed open for minutes after links had failed](8401-rings-stayed-open-after-links-had-failed.md)
 
 ## Repeats and changes (79)
 

@@ -56,7 +56,7 @@ const MAX_SLOWDOWN: u32 = 3;
 pub struct Netting {
     pub book: Book,
     agent: Agent,
-    defaulters: Defaulters,
+    pub defaulters: Defaulters,
     unread: BTreeMap<MemberId, VecDeque<(Offset, MemberId, NettingNotice)>>,
     unsent: Unsent,
     /// The last message was of this offset. It is in the questions' tag, since one may be asked again.

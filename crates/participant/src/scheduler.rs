@@ -198,6 +198,7 @@ impl Scheduler {
                 }
             }
         }
+        self.netting.defaulters.excuse_the_silent(congestion);
         self.congestion.clone_from(congestion);
         if self.is_standby() {
             self.stood_by_at = now;

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use commit::Message;
+use commit::codec::decode;
 use harbourline_simulator::stage::{NODES, Stage, key, legs, member, offer, party};
 use ledger::InstructionState::{self, InFlight, Pending, Settled};
 use ledger::{
@@ -765,4 +767,35 @@ fn a_ring_settles_although_the_quota_turns_each_message_of_the_search_away_at_fi
         });
         assert!(has_settled, "{tight}");
     }
+}
+
+/// Lets every node but the `absent` one read a tick's worth of the log, and returns whether a batch has been sequenced.
+fn tick_without(stage: &mut Stage, absent: Option<&str>) -> bool {
+    let (through, read) = (stage.now(), stage.log.len());
+    stage.pass_to(through.plus(SECOND / 10));
+    NODES.into_iter().filter(|it| Some(*it) != absent).for_each(|it| stage.read(it, through));
+    let is_request = |common: &[u8]| matches!(decode(common), Ok(Message::Request));
+    stage.log[read..].iter().any(|it| is_request(&it.submission.common))
+}
+
+/// Bug 8401.
+#[test]
+fn a_member_whose_link_has_failed_during_batch_after_batch_is_netted_once_it_is_back() {
+    let mut stage = market("mint");
+    agree(&mut stage, &RING);
+    NODES.iter().for_each(|it| stage.pause(it));
+    for _ in 0..4 {
+        assert!((0..1000).any(|_| tick_without(&mut stage, None)));
+        for tick in 0..30 {
+            stage.silence("c", tick >= 15);
+            tick_without(&mut stage, Some("c"));
+        }
+        stage.silence("c", false);
+    }
+    assert_eq!(state(&stage, "a/1"), Pending);
+    let has_settled = (0..200).any(|_| {
+        tick_without(&mut stage, None);
+        ring(&stage) == [Settled; 3]
+    });
+    assert!(has_settled);
 }

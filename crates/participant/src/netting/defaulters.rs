@@ -2,12 +2,15 @@
 //!
 //! A batch has one verdict, so such a member would abort the trades of others again. For a while its own are
 //! therefore proposed only with each other. The while grows faster than the rest that each abort costs those others.
+//!
+//! That is for a member that is in touch and does not vote. One that falls silent has lost its link, and is left out
+//! for just as long as that lasts.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledger::Offset;
-use stream::MemberId;
+use stream::{Congestion, MemberId};
 
 /// The first, and the longest. A member that has kept voting for as long as the second starts afresh.
 const LEFT_OUT_FOR: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(256));
@@ -28,6 +31,10 @@ impl Defaulters {
             _ => LEFT_OUT_FOR.0,
         };
         self.0.insert(member, (now, span));
+    }
+
+    pub fn excuse_the_silent(&mut self, congestion: &Congestion) {
+        self.0.retain(|member, _| !congestion.is_silent(*member));
     }
 
     pub fn at(&self, now: Offset) -> Vec<MemberId> {
