@@ -61,11 +61,12 @@ pub use self::trade::backlog::Unbooked;
 pub use self::trade::look_ahead::LookAhead;
 use self::trade::look_ahead::Results;
 use crate::legacy::missed::{Journal, Retraction};
+use crate::overload::Reporter;
 use crate::scheduler::{FollowUps, Mailbox, Present, SOON, checked};
 use crate::state::directory::StoredDirectory;
 use crate::state::schema::{HIGH_NEEDS, LAST_THEFT, OfferKey, POSITION, read_roster};
 use crate::state::unfinished::LATE_TABLES;
-use crate::{Context, Pruning, State, Statement, Topic};
+use crate::{CallError, Context, LedgerSnapshot, Pruning, State, Statement, Topic};
 
 /// After any of these, the [`Participant`] must be dropped. Its state is as of the last whole batch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -492,7 +493,7 @@ impl Participant {
         // An overloaded node may be seconds behind the head, and its report cannot wait for that.
         let may_report = self.has_caught_up && context.protocol().is_current();
         if may_report && self.instructions.reporter.is_due() {
-            self.instructions.reporter.report(&*self.state.snapshot(), &self.context, &mut send)?;
+            report_overload(&mut self.instructions.reporter, &self.state, context, &mut send)?;
         }
         let is_current = self.is_current();
         if is_current && self.instructions.reminders.is_due(now) {
@@ -532,4 +533,20 @@ impl Participant {
         });
         Vote::seal_all(votes, &self.context.keyring).unwrap_or_default()
     }
+}
+
+fn report_overload(
+    reporter: &mut Reporter,
+    state: &State,
+    context: &Context,
+    send: impl FnOnce(Submission, Work) -> Result<(), AdmissionError>,
+) -> Result<(), StoreError> {
+    let (db, reports, seen_at) =
+        (state.snapshot(), reporter.reports(), reporter.congestion.through);
+    match LedgerSnapshot::new(&*db, context).and_then(|it| it.report_overload(reports, seen_at)) {
+        Ok(report) => send(report, Work::Unpaced).iter().for_each(|()| reporter.were_sent()),
+        Err(CallError::Problem(_)) => {}
+        Err(CallError::Store(error)) => return Err(error),
+    }
+    Ok(())
 }

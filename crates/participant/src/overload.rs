@@ -20,12 +20,11 @@ use ledger::{Code, InstructionState, Obstacle, Offset, Outcome, TradeState};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError, Transaction};
 use stream::{
-    AdmissionError, Congestion, LASTING_OVERLOAD, LONGEST_AFTER_A_SIGN, MarkedOverload, MemberId,
-    OverloadMark, Submission, Work,
+    Congestion, LASTING_OVERLOAD, LONGEST_AFTER_A_SIGN, MarkedOverload, MemberId, OverloadMark,
 };
 
+use crate::Context;
 use crate::state::schema::{Bottleneck, Episode, InstructionRecord, OVERLOADS, PAST_OVERLOADS};
-use crate::{CallError, Context, LedgerSnapshot};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// How late a report may be. So it speaks for this long after it, and the first for as long before.
@@ -89,26 +88,14 @@ impl Reporter {
         self.next_at <= self.congestion.through && self.heartbeats.values().any(Heartbeat::is_due)
     }
 
-    /// It sends all of them, whichever is due, so that they go on travelling together.
-    pub fn report(
-        &mut self,
-        db: &dyn Read,
-        context: &Context,
-        send: impl FnOnce(Submission, Work) -> Result<(), AdmissionError>,
-    ) -> Result<(), StoreError> {
-        let reports = self.heartbeats.iter().filter_map(|(it, beat)| Some((*it, beat.report()?)));
-        let (reports, seen_at) = (reports.collect(), self.congestion.through);
-        match LedgerSnapshot::new(db, context).and_then(|it| it.report_overload(reports, seen_at)) {
-            Ok(report) => {
-                if send(report, Work::Unpaced).is_ok() {
-                    self.heartbeats.values_mut().for_each(Heartbeat::was_sent);
-                    self.next_at = seen_at.plus(REPORTS_APART);
-                }
-            }
-            Err(CallError::Problem(_)) => {}
-            Err(CallError::Store(error)) => return Err(error),
-        }
-        Ok(())
+    /// All of them, whichever is due, so that they go on travelling together.
+    pub fn reports(&self) -> Reports {
+        self.heartbeats.iter().filter_map(|(it, beat)| Some((*it, beat.report()?))).collect()
+    }
+
+    pub fn were_sent(&mut self) {
+        self.heartbeats.values_mut().for_each(Heartbeat::was_sent);
+        self.next_at = self.congestion.through.plus(REPORTS_APART);
     }
 }
 
