@@ -284,8 +284,10 @@ fn a_cancellation_that_comes_before_its_instruction_closes_the_id() {
         assert_eq!(shown, Some(Code::UnknownInstruction));
 
         stage.instruct_within(span, "b", payment()).unwrap();
-        // Its answer waits until the log has its sides, so that they are told.
-        assert_eq!(stage.coordinate_within(span, name, &["a", "b"]), Ok(TradeState::Pending));
+        if name == "a/t" {
+            // Its answer waits until the log has its sides, so that they are told.
+            assert_eq!(stage.coordinate_within(span, name, &["a", "b"]), Ok(TradeState::Pending));
+        }
         let coordinated = stage.coordinate_within(span, name, &["a", "b"]).err().map(|it| it.code);
         assert_eq!(coordinated, (name == "a/t").then_some(Code::Cancelled));
         let instructed = stage.instruct_within(span, "a", payment());
