@@ -13,3 +13,12 @@
 **What it cost.** Up to 2,048 more looks in a round. A round is still bounded, since it runs on the thread that votes, so in a long backlog a second try can come later than 16 s.
 
 **What is left.** A node makes at most 128 suggestions a second, so more than 2,048 candidates that each have a link cannot all be tried within 16 s, in any order. A test with 400 such fails and a paced agent did not show the delay, so there is no expected failure yet.
+
+**A trial that lost.** `6b950a96` made a candidate new again once its releases had gone out, so that a lost batch would not send it to the back. We had the leader pass over every batch of one ring for a while, on the stage and with no backlog.
+
+| batches are lost for, s | 3 | 6 | 8 | 14 | 25 | 40 | 70 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| it settled at, before | 3.6 | 7.6 | 15.6 | 15.6 | 31.6 | 63.6 | 111.6 |
+| with the trial | 5.0 | 9.2 | 9.2 | 17.4 | 33.6 | 65.8 | 98.0 |
+
+The trade's own rest decides, and the trial only shifts its phase. We showed no gain behind a backlog either, so it was taken out again.

@@ -13,3 +13,6 @@ With an honest agent the others are delayed and not stopped, since hosts try the
 **The fix.** [The mediator tells the agent who did not vote](../a-batch-names-its-absentees.md), and the agent keeps that member's trades apart.
 
 **Which test shows it.** `a_member_that_never_votes_holds_up_no_trade_of_others` and `only_the_agent_is_told_whose_vote_a_batch_lacked`. The earlier test had a hostile agent that sent one batch and no other, so no fix could have passed it.
+
+**What is left.** Such a member aborts one batch each time that its pause ends. Only a batch can show whether it votes again, and only the others' trades can make that batch, so some trial is unavoidable.
+What it costs them is their rest. A side that is short has nothing to lose from a batch, so the rest could be kept for sides that have become funded. That changes what a host promises against a hostile agent, and was not tried.

@@ -353,16 +353,11 @@ impl Book {
         }
     }
 
-    /// The entry rests after a release, so that the agent cannot keep it in one batch after another. Its ring
-    /// has closed, so if the batch is lost it is then tried as a new one is, however long the backlog.
+    /// The entry rests after a release, so that the agent cannot keep it in one batch after another.
     pub(super) fn note_release(&mut self, serial: Serial, now: Offset) {
         if let Some(entry) = self.entries.get_mut(&serial) {
             entry.releases = entry.releases.saturating_add(1);
             entry.rest(now);
-            if entry.lack.is_some() {
-                self.candidates.remove(serial);
-                self.candidates.insert(serial, entry.size, entry.rests_until);
-            }
         }
     }
 
