@@ -39,3 +39,18 @@ After a request or a verdict, the core reserves or moves funds before the offers
 | The offset as its key, and a table of numbers | One more row for ever, and the renumbering after format 5 and the rewinding of a store would each need a rule for it |
 | Reviewing offers inside the first draft | An offer would follow its instruction before the funds had moved, which changes what a remainder sees |
 | Young offers, in one row | It would also save the helpers' time, above all the seven books of an offer that is alleged for a few milliseconds. But every read of an offer would need a second form. It is the next step if the node as a whole is the limit |
+
+## A count of what is left
+
+A replay of 708 trades at `c3f41562` took 1,018 thousand instructions for each at the counterparty, where an instructed trade took 670. The profile is flat.
+
+| thousands | what | what became of it |
+| --- | --- | --- |
+| 80 | on the decider, judging attempts again and reviewing their offers, since their drafts had read the contenders | Helpers now leave those rows to the core |
+| 146 | 5.5 reviews of an offer | One that has just followed its instruction gets none |
+| 53 | filing an alleged offer in seven books, and taking it out a moment later | Left. Six serve only to show near misses, and could be filled after half a second |
+| 39 | working out the trade's id, eleven times | It no longer formats |
+| 29 | filing a receiver's coordination after its instruction | They are filed together, and assessed once |
+| 25 | decoding the offer twice for each attempt | It is decoded once |
+
+The changes in the second and the last two rows were not measured afterwards.
