@@ -311,14 +311,17 @@ class Client:
         """
         now = cache(lambda: int(self.call("/v1/offset")["now"]))
         calls = [{"make_offer": it.to_json() | self._deadline(it.settle_by, now) | {"party": self.party}} for it in offers]
-        return [it if isinstance(it, Problem) else parse(Offer, it) for it in self.exchange(calls)]
+        return self._exchange(calls, lambda answer: parse(Offer, answer))
 
     def exchange(self, calls: Iterable[Json]) -> list[Json | Problem]:
         """As `call`, for many changes side by side, each such as `{"cancel_offer": {...}}`. They take effect in any order.
 
         Returns the answer or the problem of each, in the same order. `patience` counts from the last call that has ended.
         """
-        exchange = Exchange(self._transport, list(calls), self._seen)
+        return self._exchange(list(calls), lambda answer: answer)
+
+    def _exchange(self, calls: Sequence[Json], read: Callable[[Json], T]) -> list[T | Problem]:
+        exchange = Exchange(self._transport, calls, read, self._seen)
         try:
             return exchange.run(self.patience)
         finally:

@@ -126,7 +126,8 @@ class Transport:
     def lines(self, path: str, request: Json | bytes) -> Generator[Json, None, None]:
         """Yields each line of the answer. A call has one, and a stream has no last one.
 
-        An exchange, whose `request` is its encoded lines, has one for each of those.
+        An exchange, whose `request` is its encoded lines, has one for each of those. Before them it
+        yields an empty one once it has been sent, so that the node can begin while the caller does something else.
         """
         replica, body = self._selection.replica, request if isinstance(request, bytes) else encode(request)
         host, headers = self._hosts[replica], self._headers_for(request)
@@ -135,13 +136,16 @@ class Transport:
             if not path.endswith(("/stream", "/exchange")):
                 yield self._receive(replica, link)
                 return
-            with closing(link), link.getresponse() as response:
-                while True:
-                    line = _read_line(response)
-                    self._selection.note_use()
-                    yield line
-                    if self._selection.replica != replica:
-                        raise unavailable(f"The client has left {host}")
+            with closing(link):
+                if path.endswith("/exchange"):
+                    yield {}
+                with link.getresponse() as response:
+                    while True:
+                        line = _read_line(response)
+                        self._selection.note_use()
+                        yield line
+                        if self._selection.replica != replica:
+                            raise unavailable(f"The client has left {host}")
         except ssl.SSLCertVerificationError as error:
             what = f"{host} is not vouched for by the authority given ({error.verify_message})."
             if error.verify_code == _NAME_MISMATCH:

@@ -28,6 +28,7 @@ def breaking_off(after, then):
             tries.append(request)
             if len(tries) == 1:
                 answers = real(transport, path, request)
+                yield next(answers)
                 yield from [next(answers) for _ in range(request.count(b"\n"))][:after]
                 raise unavailable("The answer broke off")
             if then:
