@@ -58,3 +58,4 @@ An earlier renewal that still held at a later order's offset is renewed too, sin
 
 **What is left** is what the quorum has signed. While a real order holds, a hostile sequencer can order a proposal that has lapsed since the order's offset. `void-proposals` stops that.
 If the order was approved by a council that only a cut-off tail had, it renews nothing, and lapsed changes stay lost. That is argued, and not tested.
+[A second reading](reviews/review-renewals-and-the-patrol.md) adds two cases: an order that is given just before it lapses renews for as short a time, and one that was signed and never obeyed renews too.
