@@ -1,7 +1,7 @@
 # Making the ordinary path cheap
 
 **Decision:** [young trades](young-trades.md) stay out. Every instruction keeps its one set of rows, and the work on them was trimmed where a count showed waste.
-Helpers now also work on instructions that have had to wait, and on aborted attempts. **The helpers run 17% fewer instructions, but take only 7% less time, where the aim was half.**
+Helpers now also work on instructions that have had to wait, and on aborted attempts. **The helpers run 17% fewer instructions, but take only 7 to 16% less time, where the aim was half.**
 
 ## The problem, and how we knew
 
@@ -70,14 +70,14 @@ The rule also no longer counts an attempt's own need among the others', which ha
 
 | replay | drafts adopted | decider, µs |
 | --- | --- | --- |
-| offers, 17,545 envelopes | 13,935 before, 17,251 after | 101 before, 73 after |
+| offers, 17,545 envelopes | 13,935 before, 17,251 after | 101 before and 73 after in one run. 65 and 56 as medians of six |
 | instructed trades, 28,302 envelopes | 27,305 before, 28,186 after | no change that could be told |
 
-Those times are of one run each, with both builds at once on one processor of a starved machine.
+The one run had both builds at once on one processor of a starved machine.
 
 ## The wrong guess
 
-**That time follows instructions.** The helpers went from 95.3 µs to 88.5, as medians of twelve replays, and from 85.9 to 77.9 at best. That is under one instruction a cycle, on a host that stole half of the machine.
+**That time follows instructions.** The helpers went from 95.3 µs to 88.5, as medians of twelve replays, and from 85.9 to 77.9 at best. A later nine gave 101.4 and 84.9. That is under one instruction a cycle, on a host that stole half of the machine.
 A profile by time showed where the processor waits, and all of it is for data:
 
 | of the helpers' 88 µs | µs | what was done |
@@ -86,6 +86,20 @@ A profile by time showed where the processor waits, and all of it is for data:
 | freeing the last batch's results | 8 | Notices are freed at once, and the rest is fetched ahead |
 | the directory's slots | 6 | One pointer fewer |
 | copying | 5 | |
+
+## Where it stands
+
+The same recording was replayed at `1615bbef`, which also has the store's filters and the scheduler as a stage. It still has coordinators' own contributions, so it understates that build.
+The times are medians of nine replays on the starved machine, whose runs differ by 15%.
+
+| for one trade | thousand instructions, before | after | µs, before | after |
+| --- | --- | --- | --- | --- |
+| helpers open and draft | 256 | 206 | 101 | 84 |
+| decider | 37 | 24 | 33 | 24 |
+| bookkeeper | 34 | 32 | 16 | 17 |
+| all stages | 523 | 424 | | |
+
+**No live gain was shown for these changes alone.** Twelve alternate runs at 4,000 trades a second and at 2,500 by offers say nothing: the host stole half of the processors, and neither build kept up.
 
 ## What is left
 
