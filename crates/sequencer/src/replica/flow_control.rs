@@ -18,7 +18,7 @@
 //!
 //! On a slow machine, a full allowance of requests is more work than a reader can do before it passes
 //! for silent. So that allowance is a delay-based congestion window: it shrinks for a sender that
-//! uses it while the reader lags, and grows back once the reader has caught up.
+//! uses it while the reader lags, to no less than a share of what that has earned, and grows back once the reader has caught up.
 //!
 //! A sender has one queue for all of its readers. So one whose window at a lagging reader holds only a
 //! few of its envelopes is given a [rate limit](SenderLimit) for that reader, which keeps it within the window.
@@ -72,6 +72,9 @@ pub const PATIENCE: Duration = Duration::from_secs(1);
 /// keep to their paces. It grows while the reader is less than half as far behind.
 const SLOW_LAG: Duration = Duration::from_millis(400);
 const MIN_WINDOW: u16 = 16;
+/// No window is less than one of so many shares of what its reader has earned. A fast reader that lags has had a hiccup,
+/// and would be left without work once it had caught up.
+const SHARES_OF_EARNED: u16 = 4;
 /// A sender's limit aims to use this much of its window, which leaves room for a burst.
 const SHARE_OF_WINDOW: f64 = 0.6;
 /// An envelope that has been read stays in its window until the next report.
@@ -191,23 +194,18 @@ impl Reader {
     }
 
     fn allowance(&self, kind: Kind, sender: MemberId) -> u16 {
-        match kind {
-            Kind::Request if let Some(window) = self.windows.get(&sender) => *window,
-            Kind::Request
-                if Some(sender) == self.member || self.large_senders.contains_key(&sender) =>
-            {
-                self.full_window(sender)
-            }
-            Kind::Request => {
-                let Line { oldest_first, by_sender } = &self.lines[kind as usize];
-                let own = by_sender.get(&sender).map_or(0, |share| share.count);
-                let ahead = oldest_first.len() - usize::from(own)
-                    + usize::from(MAX_UNREAD[kind as usize])
-                    + self.on_the_way;
-                ahead.min(self.full_window(sender).into()) as u16
-            }
-            Kind::Vote => MAX_UNREAD[kind as usize],
+        let Kind::Request = kind else { return MAX_UNREAD[kind as usize] };
+        let mut usual = self.full_window(sender);
+        if Some(sender) != self.member && !self.large_senders.contains_key(&sender) {
+            let Line { oldest_first, by_sender } = &self.lines[kind as usize];
+            let own = by_sender.get(&sender).map_or(0, |share| share.count);
+            let ahead = oldest_first.len() - usize::from(own)
+                + usize::from(MAX_UNREAD[kind as usize])
+                + self.on_the_way;
+            usual = ahead.min(usual.into()) as u16;
         }
+        let least = usual.min(self.earned_window / SHARES_OF_EARNED);
+        self.windows.get(&sender).map_or(usual, |window| least.max(*window))
     }
 
     /// The reader has just reported, and its furthest replica is `lag` behind the head.
@@ -215,7 +213,8 @@ impl Reader {
         if lag >= SLOW_LAG {
             for (sender, share) in &self.lines[Kind::Request as usize].by_sender {
                 let half = self.allowance(Kind::Request, *sender) / 2;
-                if share.fills(Kind::Request, half) {
+                // What a member sends itself can delay only the trades that need it.
+                if share.fills(Kind::Request, half) && Some(*sender) != self.member {
                     self.windows.insert(*sender, half.max(MIN_WINDOW));
                 }
             }
@@ -549,6 +548,28 @@ mod tests {
             count
         });
         assert_eq!(admitted, [32, 1]);
+    }
+
+    #[test]
+    fn a_fast_reader_that_catches_up_after_a_hiccup_leaves_its_senders_their_windows() {
+        let (mut unread, reader, mut time) = (FlowControl::default(), MemberId(3), START);
+        let step = Duration::from_millis(25);
+        for now in (1..=40).map(|it| it * step) {
+            time = time.plus(step);
+            assert_eq!(admitted(&mut unread, time, SENDER, &[3]), MAX_UNREAD);
+            let head = time.plus(if now > 30 * step { SLOW_LAG + step } else { step });
+            unread.has_read(now, head, reader, time.plus(step / 2));
+            assert_eq!(unread.limits(now, SENDER).count(), 0);
+        }
+    }
+
+    #[test]
+    fn a_reader_that_lags_keeps_its_window_for_what_it_sends_itself() {
+        let mut unread = FlowControl::default();
+        for time in [START, START.plus(PATIENCE * 2)] {
+            assert_eq!(admitted(&mut unread, time, SENDER, &[SENDER.0, 3]), MAX_UNREAD);
+            unread.has_read(Duration::ZERO, time, SENDER, time.minus(SLOW_LAG));
+        }
     }
 
     #[test]

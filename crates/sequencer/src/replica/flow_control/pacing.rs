@@ -10,6 +10,10 @@ use std::time::Duration;
 const JUDGE_EVERY: Duration = Duration::from_millis(75);
 /// A trade passes each reader twice, so a ledger that keeps its p99 under 250 ms never gets here.
 const PACE_FROM: Duration = Duration::from_millis(300);
+/// A reader that has not been judged for this long has stood still. It then seems slow, and has a line to match.
+const STILL_FROM: Duration = Duration::from_millis(200);
+/// So it may first work on that line for this long.
+const WAKES_WITHIN: Duration = Duration::from_millis(400);
 /// A shorter line that is slow to move is one expensive envelope, and no overload.
 pub const PACE_FROM_UNREAD: usize = 128;
 /// So many are taken to be on their way. Otherwise a reader that is merely far off would seem to have
@@ -47,6 +51,9 @@ pub struct Gauge {
     /// Since it was last but one judged. The average is slow to show what a reader can do once it has to.
     pub latest_per_s: f64,
     busy_at: Duration,
+    /// For how long the reader has worked on a line that calls for a pace.
+    stood_for: Duration,
+    waking_until: Duration,
     per_sender_per_s: Option<f64>,
     is_swamped: bool,
     /// The speed that would show it to have recovered, and its fastest since its pace began.
@@ -83,6 +90,9 @@ impl Gauge {
         if elapsed < JUDGE_EVERY {
             return;
         }
+        if elapsed >= STILL_FROM {
+            self.waking_until = now + WAKES_WITHIN;
+        }
         let (sent, read) = (std::mem::take(&mut self.sent), std::mem::take(&mut self.read));
         // A reader reports between batches, so one that reports and has not moved is waiting for its
         // stream. A pace would not help it, and would put trades off for longer than the hiccup did.
@@ -107,10 +117,13 @@ impl Gauge {
         }
         self.is_swamped = wait_s >= SWAMPED_FROM.as_secs_f64();
         self.latest_per_s = read as f64 / elapsed.as_secs_f64();
-        let is_overloaded = unread >= PACE_FROM_UNREAD
+        let is_long = unread >= PACE_FROM_UNREAD
             && now >= self.excused_until
             && lag >= 2 * IDLE_BELOW
             && queued as f64 >= self.read_within(PACE_FROM);
+        let worked_for = elapsed.min(2 * JUDGE_EVERY);
+        self.stood_for = if is_long { self.stood_for + worked_for } else { Duration::ZERO };
+        let is_overloaded = is_long && (now >= self.waking_until || self.stood_for >= WAKES_WITHIN);
         let speed_per_s = self.latest_per_s;
         self.fastest_per_s = self.fastest_per_s.max(speed_per_s);
         if self.per_sender_per_s.is_none() {
@@ -162,4 +175,39 @@ fn level(mut demands: Vec<usize>, mut total: f64) -> f64 {
         demands.pop();
     }
     total / demands.len() as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    const READS_PER_MS: usize = 10;
+
+    /// When a reader first has a pace, if it stands still for these milliseconds.
+    fn paced_at_ms(sent_per_ms: usize, frozen_ms: Range<u64>) -> Option<u64> {
+        let (mut gauge, mut unread) = (Gauge::default(), 0);
+        (0..4000).find(|now_ms| {
+            let now = Duration::from_millis(*now_ms);
+            (unread, gauge.sent) = (unread + sent_per_ms, gauge.sent + sent_per_ms);
+            if !frozen_ms.contains(now_ms) {
+                let read = unread.min(READS_PER_MS);
+                (unread, gauge.read, gauge.has_moved) = (unread - read, gauge.read + read, true);
+                let lag = Duration::from_millis((unread / sent_per_ms) as u64);
+                gauge.judge(now, (unread, lag), || vec![unread]);
+            }
+            gauge.pace(now).is_some()
+        })
+    }
+
+    #[test]
+    fn a_pause_of_half_a_second_at_seven_tenths_of_capacity_brings_no_pace() {
+        assert_eq!(paced_at_ms(7, 2000..2500), None);
+    }
+
+    #[test]
+    fn twice_a_readers_capacity_brings_a_pace_within_half_a_second() {
+        assert!(matches!(paced_at_ms(20, 0..0), Some(..500)));
+    }
 }
