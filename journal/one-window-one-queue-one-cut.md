@@ -1,6 +1,7 @@
 # One window, one queue, one cut
 
-**This is a trial, and is not in the product.** [Its patch](one-window-one-queue-one-cut.patch) applies to `c955bc9b`, and includes the manual's pages. Three of its tests fail, and no run on real nodes has shown a gain.
+**This is a trial, and is not in the product.** [Its patch](one-window-one-queue-one-cut.patch) applies to `08da22fd`. On real nodes it rides out a pause, but it is worse for the usual mix, and slow to begin a cut.
+The sections up to [On real nodes](#on-real-nodes) describe its first form. Its pages of the manual are still that form's.
 
 Overload control is six mechanisms: paces for readers, a sender's own pace, limits for single senders, admission levels, deferral, and the client's throttle.
 Each was added to mend the one before. In the trial, calls wait in one queue, behind a window for each member that they need, and only a lasting excess is refused.
@@ -77,30 +78,50 @@ A rate that rose slowly past capacity got no cut at all on real nodes, and 12,90
 
 **The memory of refusals stays,** although the study would delete it. Retries come back for up to 16 s, about as fast as they were refused, and have the lowest ranks. Without it they prolong the cut by that long.
 
+## On real nodes
+
+All runs had 20 participants, six sequencers in three sites, 100,000 contracts and a flat rate, with the nodes on six cores of a quiet machine. Three or four clusters ran side by side.
+A counterparty's trades had 3 s, and its capacity there is about 5,500 a second, by the commits after a pause. Runs that should be alike differ by a third and more.
+
+**The first form against `22a5a70c`,** in three alternate runs of 13 s. Goodput is from the fifth second on.
+
+| load | the product | the trial |
+| --- | --- | --- |
+| a counterparty at 15,000/s: goodput | 652, 3,680, 1,202 | 876, 4,131, 3,995 |
+| the usual mix at 17,000/s: goodput | 5,618, 6,645, 8,013 | 4,174, 6,334, 6,233 |
+| a counterparty at 5,000/s that pauses for 1 s: trades that ended with a code of overload, which some unfunded ones get too | 24,784, 8,296, 77 | 410, 368, 202 |
+
+The product's level swings, and the trial's cut is steady once it has begun. But that took 5 to 10 s, in which hardly a trade was on time. For the mix, the product has a level for the whole ledger and the client's throttle, and the trial has neither. We did not find which matters.
+
+**Then we tried to make asking simpler.** Each row is six runs with different constants, with a surge from 3,000 to 11,000 a second for 8 s.
+
+| a node asks for a cut | what happened |
+| --- | --- |
+| if a line holds 1.25 s of *work* at its best rate, and that grows. A pause leaves less, so no stall needs an excuse | **A cut came after 7 s or never, and commits fell to nothing.** The driver keeps at most 8,000 calls open on a connection, so the node's queue stops growing, and the rest ages in the client. Calls then arrive with too little time, go in, and expire. In simulated time, which has no such bound, three more tests failed |
+| on a sudden excess, or once a tenth of its calls run out of time: 1.2 s before their deadline, or after 2 s. **This is the patch** | The host disturbed three runs. In the others a cut began after 1.5, 5.5 and 6.5 s, and goodput reached 3,200 a second only in the first. A pause of 1 s at 4,000/s lost no fundable trade in any of the three |
+
+What these runs taught:
+
+- **A real client hides an overload.** Any rule that looks at the length of a node's queue, or at its offered rate, can be blinded by a bound on open calls. The deadline is the one signal that survives. The simulated markets need such a bound.
+- **A slot that returns with the notice overstates capacity.** Notices are cheap, and a trade's dear passes come later. So in a surge's first half second a window learns a peak well above what can settle, and then keeps 500 to 900 ms in the stream, whatever its aim.
+  The same peak probably makes an overloaded line look stalled, which is what delays the cut. With `STALLED_BELOW` at 0.7 no simulated overload had any goodput.
+- **After its own pause, a counterparty crowds out the banks.** Its window opens wide, and theirs close on the delay that it makes. A small bank then sees an excess, and asks for a cut. The rule for a line that has slowed, `SLOWED`, did that in the test of pauses. Without it that test refuses nothing, and the test of sudden overloads still passes.
+- **Goodput under a cut was poor even with an empty stream,** where the counterparty had one core to itself: about half of what it had committed just before. We suspect what a refusal costs, which is a parse, a look into the store and a formatted message for each of two calls. It was not profiled.
+
 ## Where it stands
 
-On the log with fronts and windows by quota, 169 of 180 chosen tests of the sequencer and the outbox passed. Seven failures were one overflow, and one was a test that lacked a setting. Those are mended. These are not:
+The patch still has `SLOWED` at 1 s, and aims at 160 ms. These figures are with `SLOWED` out of reach, which is the next change to make.
 
-| test | what happens | what is known |
-| --- | --- | --- |
-| `at_seven_tenths_of_capacity_a_swing_and_a_pause_of_any_node_lose_no_trade` | 180 refusals after the counterparty's pause, and a second more without commits | It passed before the rebase, and before a cut took all that had waited 0.5 s. A silent member has no delay, so its own window is open as it wakes. Giving that line the node's own lag made it 8,424. Shrinking its own allowance changes nothing |
-| `no_trade_is_held_or_far_overtaken_in_a_flood_of_starts` | One of the flooder's two links gets 649 in, and the other 33,979, so the test finds that the flood has stopped | Probably the earlier credits, since twins share one queue at the leader |
-| `no_window_holds_back_a_swing_of_up_to_thirty_thousand_a_second_across_sites` | The longest wait is 263 ms, against a bound of 250. Nothing is refused | It passed before the rebase |
+| test | what happens |
+| --- | --- |
+| `at_seven_tenths_of_capacity_a_swing_and_a_pause_of_any_node_lose_no_trade` | Nothing is refused. After the log's pause at the top of the swing, the longest wait is 3,006 ms, against a bound of 3,000 |
+| `no_window_holds_back_a_swing_of_up_to_thirty_thousand_a_second_across_sites` | 263 ms against 250, whatever the windows' aim. So it is probably the log's gap between entries |
+| `no_trade_is_held_or_far_overtaken_in_a_flood_of_starts` | The patch has a fix, `has_rival`, which was not run |
 
-**Not run on the final form:** the simulator's tests and seeds, the node's and the client's tests, every test on real processes, and the scripts 990 and 991. Format 7's declarations need blessing.
-The one comparison of a form with the changes for jitter on real nodes was at a load average of 300, where old and new both settled nothing in time.
+**Never run on any form:** the simulator's tests and seeds, the node's and the client's tests, the tests on real processes, and the scripts 990 and 991. Format 7's declarations need blessing.
 
-**What to do first.** Time it against its base on a quiet machine, with a counterparty at twice capacity, the usual mix at twice, and a pause at 70%. Only then mend the tests.
-`run.py` is the study's script, in `shared/design/log`. It flattens the swing, and gives the nodes six cores. Run this for each build's binary `B`, alternately, three times:
-
-```sh
-export QUIET=1 NODES=0,1,2,3,4,5 DRIVER=6,7,8,9
-C="--counterparty --counterparty-cash --settle-within-ms 3000"
-r() { f=$1; shift; FLAT=$f python3 run.py $B none --participants 20 --contracts 100000 --rate $((f*11/10)) --seconds 13 --seed 7 "$@" -- --sequencers 6 --sites 3; }
-r 13000 $C; r 15000; r 4300 $C --fault 6000:pause:ccp:1000
-```
-
-The patch is also less simple than was hoped: asking for a cut has three rules, and that is where the old excuses have gone.
+**What to try next.** Keep the product's levels, which begin within a second and see the whole ledger, and let the window and the queue replace only paces, limits and deferral. Those are what [hiccups set off](bugs/8700-a-reader-that-was-catching-up-got-a-pace.md).
+Return a slot when its trade's request has been read, or charge a notice for all of its passes. And profile a refusal first, since it bounds goodput under any control.
 
 ## What it would leave
 
