@@ -397,6 +397,12 @@ async fn prepare_tables(
             transaction.batch_execute(script).await.map_err(|it| cannot_create(table, it))?;
         }
     }
+    // Only its owner can add a column. Until then, the rows go in without it.
+    let lacks_events = "SELECT FROM pg_class WHERE oid = 'trades'::regclass AND pg_has_role(relowner, 'USAGE')
+        AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND attname = 'event_id')";
+    if !transaction.query_typed(lacks_events, &[]).await?.is_empty() {
+        transaction.batch_execute("ALTER TABLE trades ADD event_id text").await?;
+    }
     // A published table without a key allows no DELETE, unless its whole row is its identity.
     let lacks_identity = "SELECT FROM pg_class
         WHERE oid = 'gaps'::regclass AND relreplident = 'd' AND pg_has_role(relowner, 'USAGE')";

@@ -20,6 +20,3 @@ CREATE TABLE event_changes (
 CREATE OR REPLACE VIEW events AS
 SELECT DISTINCT ON (party, issuer, event_id) * FROM event_changes
 ORDER BY party, issuer, event_id, state = 'cancelled' DESC;
-
--- The event of its submitter that the trade pays.
-ALTER TABLE trades ADD IF NOT EXISTS event_id text;
