@@ -252,6 +252,8 @@ mod tests {
 
     use super::*;
 
+    const PAYMENT: &str = "event-0123456789abcdef01234567";
+
     /// No field has its default, and no two of one message have the same value.
     fn update(memo: &str) -> ledger::Update {
         let (owner, instrument) = ("b".parse().unwrap(), "EUR".parse().unwrap());
@@ -273,7 +275,7 @@ mod tests {
             offset: Offset(300),
             requested_at: Offset(200),
             submitter: "s".parse().unwrap(),
-            trade_id: "t".parse().unwrap(),
+            trade_id: PAYMENT.parse().unwrap(),
             outcome: Outcome::Aborted(Code::Contended),
             consumed: vec![run(8)],
             created: vec![run(9)],
@@ -289,7 +291,9 @@ mod tests {
         for memo in (1..200).chain([4096]).map(|length| "m".repeat(length)) {
             let encoded = Update::from(update(&memo)).encode_to_vec();
             let message = DynamicMessage::decode(definition.clone(), &encoded[..]).unwrap();
-            assert!(definition.fields().all(|field| message.has_field(&field)));
+            // A payment's memo is the id of its event, which has at most 64 letters.
+            let is_due = |name: &str| name != "event_id" || memo.len() <= 64;
+            assert!(definition.fields().all(|it| message.has_field(&it) == is_due(it.name())));
             let id = |serial| json!({"offset": "4", "leg": 5, "serial": serial});
             let run = |amount| {
                 json!([{"owner": "b", "instrument": "EUR", "first": id(6), "last": id(7),
@@ -297,13 +301,16 @@ mod tests {
             };
             let mut shown = serde_json::to_value(&message).unwrap();
             assert_eq!(shown["problem"].take()["code"], "CONTENDED");
-            let expected = json!({
-                "offset": "300", "requestedAt": "200", "submitter": "s", "tradeId": "t",
+            let mut expected = json!({
+                "offset": "300", "requestedAt": "200", "submitter": "s", "tradeId": PAYMENT,
                 "status": "STATUS_ABORTED", "problem": null, "pruned": true,
                 "legs": [{"kind": "KIND_ISSUE", "sender": "a", "receiver": "b", "instrument": "EUR",
                           "amount": i64::MAX.to_string(), "lot": "L7@1", "contracts": 3, "memo": memo}],
                 "consumed": run("8"), "created": run("9"),
             });
+            if is_due("event_id") {
+                expected["eventId"] = memo.as_str().into();
+            }
             assert_eq!(shown, expected);
             let again = Update::decode(&message.encode_to_vec()[..]).unwrap();
             assert_eq!(again.try_into(), Ok(update(&memo)));
@@ -312,14 +319,14 @@ mod tests {
 
     #[test]
     fn a_field_of_a_later_release_is_passed_over_and_a_damaged_update_never_panics() {
-        let encoded = Update::from(update("m")).0;
+        let encoded = Update::from(update("m m")).0;
         let extended = [&encoded[..], &[15 << 3, 1, 14 << 3 | 5, 0, 0, 0, 0]].concat();
-        assert_eq!(read_update(&extended), Some(update("m")));
+        assert_eq!(read_update(&extended), Some(update("m m")));
         for (place, byte) in (0..encoded.len()).flat_map(|it| [(it, 0), (it, 0x7f), (it, 0xff)]) {
             let mut damaged = encoded.clone();
             damaged[place] = byte;
             read_update(&damaged);
-            assert_ne!(read_update(&encoded[..place]), Some(update("m")));
+            assert_ne!(read_update(&encoded[..place]), Some(update("m m")));
         }
     }
 }
