@@ -32,3 +32,47 @@ the issuer and of each holder file one ordinary dated instruction for each row. 
 - The issuer of an instrument that an account has once held can send it coupons, which cost its node some quota.
 - Announcements are in no party's stream, since each would then be stored once for each party. The gateway and the feed ask for those that
   changed in each stretch of the stream, with one call for all of their parties.
+
+## What it costs
+
+Each figure is from a quiet machine of 32 cores, with the profile `quick`, four sequencers and data in memory. The register has 100,000 accounts
+at six members, of which the one with 1,000 is down. Meanwhile another member makes one plain trade after another.
+
+| the issuer | 99,000 accounts are paid after | other trades' p50 and p99, against 6 ms when quiet |
+| --- | --- | --- |
+| keeps its disk, one run | 13.3 s | 15 and 49 ms |
+
+The last 1,000 followed 1.2 s after their node was back, and every account had its cash exactly once. The issuer's node took 0.25 ms of CPU for a payment,
+of which its decider had 0.05. The test `a_coupon_reaches_each_account_once_...` does the same with fewer members, at any size. On a machine with twice as much
+work as cores, the rate fell to about 900 a second, since payments give way.
+
+**A wrong guess.** At first a payment's allegement waited for a burst to end, as any other does. But the payments were the burst, and no holder
+instructs until it is told. On a busy machine they went in fits, 64 at a time, and 20,000 took over 30 s. They now wait only for the node's window, and took 19 s there.
+
+**A plain trade** meets one comparison of offsets and a few of an id's first letters. Three alternate runs of `bench --counterparty` at 6,000 a second gave 1.36 to 1.40 ms of CPU for
+a trade before, and 1.42 to 1.46 ms after. The participants' share rose by 5%, but that of the sequencers and the mediators rose by 2%, whose work is unchanged. So up to about
+3% is unexplained, and has not been profiled.
+
+## Whether the checks would catch a fault
+
+Each was taken out in turn, and then the tests of `simulator/tests/events` and 14 or 30 of `EVENT_SEEDS` ran. A seed that fails with every check in is not counted.
+
+| invariant | the fault | tests that fail, of 23 | seeds that fail |
+| --- | --- | --- | --- |
+| at most once | a payment that has settled is filed again | 8 | 13 of 14 |
+| no holder delays another | a page waits until the earlier ones are paid | 4 | 7 of 14 |
+| a holding only after maturity, for its price | a redemption lacks its cash | not run | 15 of 30 |
+| | a holder takes the issuer's word for the terms | 1 | 0 of 14 |
+| | a matured instrument can be transferred | 2 | 9 of 14 |
+| | a redemption waits for no earlier trade | 1 | 0 of 30 |
+| a coupon debits no holder | it takes a unit back | not run | 16 of 30 |
+| | a holder takes a coupon on what it never held | 1 | 0 of 14 |
+| the register | it is read as of now | 3 | 10 of 14 |
+| | the issuer's own holdings count | not run | 21 of 30 |
+| | the sweep does not spare it | not run | 5 of 30 |
+| | a page may have any number | 0, so one was added | 0 of 30 |
+| a cancellation meets no payment | it is taken after `pay_from` | 3 | 8 of 14 |
+| a resumption freezes an event | it does not | 2 | 1 of 14 |
+| a maturity ends the collecting of cash | it has no timer | not run | 0 of 30 |
+
+No seed has a hostile issuer, so only the tests cover what a holder checks.
