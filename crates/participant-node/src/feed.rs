@@ -107,7 +107,7 @@ impl Feed {
                 .set_saturated(is_saturated | self.shared.workers.take_full_exchange());
         }
         let _applied = self.take_back(context)?;
-        self.read(context);
+        self.read(context, now);
         let Some(applier) = self.applier.take() else {
             self.loan.iter_mut().for_each(|it| it.send(&mut self.driver, context, now));
             return Ok(());
@@ -139,11 +139,11 @@ impl Feed {
         Ok(Some(batch))
     }
 
-    fn read(&mut self, context: &mut Context) {
+    fn read(&mut self, context: &mut Context, now: Instant) {
         let (room, mut batch) = (MAX_MERGED_DELIVERIES.saturating_sub(self.inbox.size()), None);
         if self.event.is_none() && room > 0 {
             self.event = self.driver.poll_into(context, &mut batch, room);
-            batch.into_iter().for_each(|it| self.inbox.add(it));
+            batch.into_iter().for_each(|it| self.inbox.add(it, now));
         } else if self.applier.is_some() {
             ask_for_a_turn(context);
         }
@@ -154,16 +154,17 @@ impl Feed {
         if self.is_ahead {
             self.check_told(&applier, context)?;
         }
-        if let Some(batch) = self.inbox.take() {
+        if let Some((batch, read_at)) = self.inbox.take() {
             if self.place == Place::OwnThread
                 && batch.deliveries.len() >= WORTH_A_THREAD
                 && applier.core.has_caught_up()
             {
-                self.loan = Some(Loan::begin(applier, batch, self.inbox.clone(), &self.decider));
+                self.loan =
+                    Some(Loan::begin(applier, (batch, read_at), self.inbox.clone(), &self.decider));
                 ask_for_a_turn(context);
                 return Ok(());
             }
-            let rewinds = applier.on_batch(&batch, self.place)?;
+            let rewinds = applier.on_batch(&batch, read_at, self.place)?;
             self.note_applied(&applier, rewinds, context);
         }
         if let Some(event) = self.event.take() {

@@ -30,6 +30,10 @@ pub struct Metrics {
     refused: Labelled<Counter>,
     stopped: Labelled<Counter>,
     pub backup: Histogram,
+    /// These three are of a busy node's batches.
+    pub queueing: Histogram,
+    pub deciding: Histogram,
+    pub booking: Histogram,
     pub quota_bytes: Counter,
     pub core_has_own_thread: Gauge,
     pub api_uses_workers: Gauge,
@@ -45,6 +49,9 @@ impl Metrics {
             stopped: Labelled::new("admission_stops", "Calls held or refused, at each try", "code"),
             quota_bytes: metrics::counter("quota_bytes", "What it has sent against its quota"),
             backup: metrics::histogram("backup_step_seconds", "To store one part of a backup"),
+            queueing: metrics::histogram("batch_queueing_seconds", "From read to begun"),
+            deciding: metrics::histogram("batch_deciding_seconds", "From begun to decided"),
+            booking: metrics::histogram("batch_booking_seconds", "From decided to shown"),
             api_uses_workers: metrics::gauge("api_uses_workers", "1 while its API is busy"),
             core_has_own_thread: metrics::gauge("core_has_own_thread", "1 while it is busy"),
         };

@@ -2,7 +2,7 @@
 //! wakes the calls and streams that have news.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use backup::Need;
 use futures::FutureExt;
@@ -108,7 +108,12 @@ impl Applier {
     }
 
     /// Returns whether the stream must begin again at the core's position.
-    pub fn on_batch(&mut self, batch: &Batch, place: Place) -> Result<bool, Stop> {
+    pub fn on_batch(
+        &mut self,
+        batch: &Batch,
+        read_at: Instant,
+        place: Place,
+    ) -> Result<bool, Stop> {
         let Self { core, serving, .. } = self;
         let is_governed = batch.is_governed();
         let key_epoch = is_governed.then(|| core.context().keyring.key_epoch());
@@ -116,7 +121,7 @@ impl Applier {
             core.on_keys(keys)?;
         }
         let is_busy = place == Place::OwnThread && batch.deliveries.len() >= WORTH_LOOKING_AHEAD;
-        let threads = is_busy.then_some(&self.threads);
+        let (threads, began) = (is_busy.then_some(&self.threads), is_busy.then(Instant::now));
         if let Some(Threads { helpers, .. }) = threads {
             let work = core.look_ahead(batch);
             let wanted = batch.deliveries.len().div_ceil(DELIVERIES_PER_OPENER).min(MAX_OPENERS);
@@ -128,6 +133,10 @@ impl Applier {
         let later = (threads, &self.announcements);
         let own_votes = |after, through| read_own_votes(after, through, serving, place);
         let rewinds = apply(core, batch, &own_votes, serving, &self.shared, later)?;
+        if let Some(began) = began {
+            METRICS.queueing.observe((began - read_at).as_secs_f64());
+            METRICS.deciding.observe(began.elapsed().as_secs_f64());
+        }
         serving.flusher.keep_up(&serving.state, &serving.link, &self.threads.helpers)?;
         if is_governed {
             serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
@@ -288,7 +297,7 @@ fn apply(
     }
     let (listeners, mut touched, through) =
         (shared.clone(), effects.touched, core.position().offset);
-    let unbooked = effects.unbooked;
+    let (unbooked, decided_at) = (effects.unbooked, threads.map(|_| Instant::now()));
     announcements.push(threads.map(|it| &it.bookkeeper), move || {
         // The core meets a failure with its next batch.
         let Ok(booked) = unbooked.map_or(Ok(Vec::new()), Unbooked::finish) else { return };
@@ -297,6 +306,7 @@ fn apply(
         touched.dedup();
         listeners.signals.raise(&touched, through);
         listeners.note_reached(through);
+        decided_at.inspect(|it| METRICS.booking.observe(it.elapsed().as_secs_f64()));
     });
     // What it reads again after a start has been counted before.
     if had_caught_up {

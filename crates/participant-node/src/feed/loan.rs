@@ -32,7 +32,8 @@ const HELD_UP_AFTER: Duration = Duration::from_millis(50);
 /// Where the loop leaves what it has read, for itself or for the decider.
 #[derive(Default)]
 pub struct Inbox {
-    next: Mutex<Option<Batch>>,
+    /// With when its first part was read.
+    next: Mutex<Option<(Batch, Instant)>>,
     /// These are freed by the thread that has made them.
     applied: Mutex<Vec<Batch>>,
     reader: AtomicWaker,
@@ -40,20 +41,20 @@ pub struct Inbox {
 
 impl Inbox {
     pub fn size(&self) -> usize {
-        self.next.lock().as_ref().map_or(0, Batch::size)
+        self.next.lock().as_ref().map_or(0, |(batch, _)| batch.size())
     }
 
-    pub fn add(&self, mut more: Batch) {
+    pub fn add(&self, mut more: Batch, now: Instant) {
         match &mut *self.next.lock() {
-            Some(next) => {
+            Some((next, _)) => {
                 next.deliveries.append(&mut more.deliveries);
                 next.through = more.through;
             }
-            empty => *empty = Some(more),
+            empty => *empty = Some((more, now)),
         }
     }
 
-    pub fn take(&self) -> Option<Batch> {
+    pub fn take(&self) -> Option<(Batch, Instant)> {
         self.next.lock().take()
     }
 }
@@ -73,20 +74,21 @@ impl Loan {
     /// The core must have caught up. Only the loop may make the node serve, since it may be stopping.
     pub fn begin(
         mut applier: Box<Applier>,
-        mut batch: Batch,
+        (mut batch, mut read_at): (Batch, Instant),
         inbox: Arc<Inbox>,
         decider: &Handle,
     ) -> Self {
         let (began, own) = (Instant::now(), inbox.clone());
         let deciding = decider.spawn_blocking(move || {
             loop {
-                let rewinds = applier.on_batch(&batch, Place::OwnThread);
+                let rewinds = applier.on_batch(&batch, read_at, Place::OwnThread);
                 let may_go_on = matches!(rewinds, Ok(false))
                     && applier.core.has_caught_up()
                     && began.elapsed() < LONGEST;
-                let Some(next) = may_go_on.then(|| own.take()).flatten() else {
+                let Some((next, next_read_at)) = may_go_on.then(|| own.take()).flatten() else {
                     return ((applier, rewinds), batch);
                 };
+                read_at = next_read_at;
                 own.applied.lock().push(std::mem::replace(&mut batch, next));
                 own.reader.wake();
             }
