@@ -165,6 +165,8 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [A suspension walks no book](a-suspension-walks-no-book.md) | One page is reviewed at once, and the rest follows. Stopped high priorities are listed, and low ones wait. | current |
 | [The bookkeeper](the-bookkeeper.md) | The core keeps only balances and reservations, and a second stage writes contracts and updates a batch behind it. | current |
 | [The scheduler as a stage](the-scheduler-as-a-stage.md) | The core only posts the scheduler news, and helpers give the turns and make the attempts. | current |
+| [Waits inside a busy node](waits-inside-a-busy-node.md) | The decider goes from batch to batch while the link sends, a busy stream of calls hardly rests, and updates can be read from both twins. | current |
+| [Filters for staged layers](filters-for-staged-layers.md) | All layers share one filter, in which a trade's rows share a line. It gained little. | current |
 | [Twins that cost no capacity](twins-that-cost-no-capacity.md) | The quicker twin sends the attempts, the other stands by, and one that lags has no trade refused. | current |
 | [A twin comes back](a-twin-comes-back.md) | A store that is being restored keeps its filters and its bookkeeper, a scout reads ahead of the rescan, and backups store several tables at once. | current |
 | [The full width](the-full-width.md) | A million instruments cost a trade little once cold rows are cheap to find. A governor skims the directory, and sequencers store it in pieces. | current |
@@ -294,7 +296,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | Recovery | [where the ways of recovering meet](reviews/attacking-recovery.md), [the quorum rule](reviews/review-the-quorum-rule.md), [the sequencers' recovery](reviews/attacking-the-sequencers-recovery.md), [the last fixes to recovery](reviews/attacking-the-last-fixes-to-recovery.md), [the proofs of the limits](reviews/review-the-proofs-of-the-limits.md), [following the manual under format 7](reviews/following-recovery-under-format-7.md) |
 | Storage | [the store](reviews/attacking-the-store.md), [backups](reviews/attacking-backups.md), [the archive](reviews/attacking-the-archive.md), [pruning by files](reviews/attacking-pruning-by-files.md) |
 | The fixes of format 5 | [keeping data](reviews/review-keeping-data.md), [deadlines and the upgrade](reviews/review-deadlines-and-upgrade.md), [the edges and the console](reviews/review-the-edges.md), [dates and controls](reviews/review-dates-and-controls.md), [offers](reviews/review-offers.md) |
-| Speed | [compact messages and the participant's pipeline](reviews/review-compact-messages-and-the-pipeline.md), [the scheduler as a stage](reviews/review-the-scheduler-as-a-stage.md) |
+| Speed | [compact messages and the participant's pipeline](reviews/review-compact-messages-and-the-pipeline.md), [the scheduler as a stage](reviews/review-the-scheduler-as-a-stage.md), [hand-overs, referrals and tags](reviews/review-hand-overs-referrals-and-tags.md) |
 | Code and documents | [one trade](reviews/reading-one-trade.md), [one node](reviews/reading-one-node.md), [SECURITY.md against the code](reviews/reading-the-security-page.md), [advisories of dependencies](reviews/advisories-of-dependencies.md), [the shorter manual](reviews/review-the-shorter-manual.md) |
 | Second readings of fixes | [ciphers, aborts and deadlines](reviews/review-ciphers-aborts-and-deadlines.md), [a wide registry](reviews/review-a-wide-registry.md), [admission and the API](reviews/review-admission-and-api.md), [clients and small fixes](reviews/review-clients-and-small-fixes.md), [ISO 20022 gateway](reviews/review-iso-20022-gateway.md), [levels and marks](reviews/review-levels-and-marks.md), [marking out](reviews/review-marking-out.md), [netting cutoffs](reviews/review-netting-cutoffs.md), [netting safety](reviews/review-netting-safety.md), [speculation and threads](reviews/review-speculation-and-threads.md), [the store and amendments](reviews/review-the-store-and-amendments.md), [time doubts and handshakes](reviews/review-time-doubts-and-handshakes.md), [twins](reviews/review-twins.md), [where the last changes meet](reviews/review-where-the-last-changes-meet.md), [width](reviews/review-width.md), [renewals and the patrol](reviews/review-renewals-and-the-patrol.md) |
 | The promises | [the runs through format 4](reviews/review-promises-through-format-4.md), [across format 5](reviews/review-promises-across-format-5.md), [with offers and dates](reviews/review-promises-with-offers-and-dates.md), [as format 5 is frozen](reviews/review-promises-at-the-end-of-format-5.md), [under format 7](reviews/review-promises-under-format-7.md), [with fronts and the bookkeeper](reviews/review-promises-with-fronts-and-the-bookkeeper.md), [verdicts on the weakened ones](reviews/verdicts-on-weakened-promises.md) |
