@@ -23,3 +23,5 @@ Those are the runs at 11,000 a second of [the waits](waits-inside-a-busy-node.md
 
 - **That the filters would save a tenth.** The whole change left the node's CPU as it was, within a spread of 5%. Probably the processor had been overlapping the probes of the layers, so that seven cost little more than one.
 - **That the flusher had become dearer.** A long flush used to start a thread of its own, which ended before the tools that sum threads saw it. So earlier figures for a busy node are a few µs too low, and their `flusher` is mostly the merging of layers.
+
+**The filters' gain is unproved.** [Switched off in the same binary](waits-inside-a-busy-node.md#each-part-by-itself), the node took 268, 270 and 269 µs a trade, against 288, 263 and 255 with them, and its tail was shorter.

@@ -44,3 +44,29 @@ So each batch says where the log was last resumed, and the client opens both str
 | 8,000/s, `--sequencers 6 --sites 3 --replicas 2`: p50 | 260, 210, 215 | 261, 197, 188 |
 | p99 | 435, 336, 356 | 451, 329, 321 |
 | both twins' CPU | 689, 571, 607 | 724, 593, 576 |
+
+## Each part by itself
+
+A later trial switched parts off in one binary, from shortly before `649884c7`. The bench was the same, with four sequencers and 9 seconds, and each counterparty's node was pinned to 8 cores of its own once the clock had started.
+The first of the three runs in the first row was the first on its machine, and is dearer in every thread.
+
+| 14,000/s | p50, ms | p99 | the counterparty's CPU, µs a trade |
+| --- | --- | --- | --- |
+| As built | 55, 48, 45 | 247, 161, 106 | 288, 263, 255 |
+| The decider gives the core back after each batch, and the link writes only then | 47, 46, 48 | 127, 81, 140 | 270, 268, 266 |
+| No filters | 47, 46, 47 | 90, not recorded, 71 | 268, 270, 269 |
+| Fewer threads: an opener for each 128 deliveries, 3 openers, 2 senders, 2 API workers | 50, 48, 49 | 128, 107, 112 | 263, 245, 246 |
+
+- **Neither the decider's going on nor the filters show a gain here.** The tail is no worse without them, and may be better. So the gain in the first table probably comes from the shorter rest of the calls, or appears only when batches are long. Neither was tried by itself. If a longer trial agrees, take both out.
+- **Fewer threads save about 7%** and add about 2 ms to the median. The constants are unchanged, since nobody has tried the lower ones near the node's limit.
+- **A batch hardly waits inside the node.** As built it is queued for 0.3 to 0.6 ms on average, decided in 1.7 to 1.9, and booked in 1.3 to 1.6. In 99% of batches the three stages are under 5, 5 to 10, and 10 ms. These are the histograms `batch_*_seconds`. They count batches, not trades, and leave out the API and the client.
+- **With `--offers`, at 8,000/s,** the node takes 548, 509 and 555 µs a trade, of which helpers have 274 to 305, the API's workers 64 to 68, the core's thread 57 and the decider 52 to 61.
+
+For hedging, the twins took turns to be squeezed onto one core for 300 ms of each second:
+
+| 8,000/s, `--replicas 2` | p50, ms | p99 | the driver's CPU, µs a trade |
+| --- | --- | --- | --- |
+| Following one twin | 37, 36, 38 | 223, 215, 249 | 140, 133, 140 |
+| Following both | 39, 33, 37 | 185, 160, 140 | 155, 134, 148 |
+
+How fast a backlog drains after a hiccup was not measured.
