@@ -43,8 +43,10 @@ at six members, of which the one with 1,000 is down. Meanwhile another member ma
 | keeps its disk, one run | 13.3 s | 15 and 49 ms |
 
 The last 1,000 followed 1.2 s after their node was back, and every account had its cash exactly once. The issuer's node took 0.25 ms of CPU for a payment,
-of which its decider had 0.05. The test `a_coupon_reaches_each_account_once_...` does the same with fewer members, at any size. On a machine with twice as much
-work as cores, the rate fell to about 900 a second, since payments give way.
+of which its decider had 0.05. The test `a_coupon_reaches_each_account_once_...` does the same with fewer members, at any size, and wipes the issuer.
+
+**The aim of 30 s with an issuer that loses its disk is not shown.** That part of the quiet runs failed for a slip in their script. On a machine with twice as much
+work as cores, the wiped issuer was paying again within 7 s, but only 45,400 accounts had been paid after 50 s. The rate there was no better than 1,500 a second before the loss either.
 
 **A wrong guess.** At first a payment's allegement waited for a burst to end, as any other does. But the payments were the burst, and no holder
 instructs until it is told. On a busy machine they went in fits, 64 at a time, and 20,000 took over 30 s. They now wait only for the node's window, and took 19 s there.
@@ -55,7 +57,7 @@ a trade before, and 1.42 to 1.46 ms after. The participants' share rose by 5%, b
 
 ## Whether the checks would catch a fault
 
-Each was taken out in turn, and then the tests of `simulator/tests/events` and 14 or 30 of `EVENT_SEEDS` ran. A seed that fails with every check in is not counted.
+Each was taken out in turn, and then the tests of `simulator/tests/events` and 14 or 30 of `EVENT_SEEDS` ran. Those of 30 had [the patch](#open) applied. A seed that fails with every check in is not counted.
 
 | invariant | the fault | tests that fail, of 23 | seeds that fail |
 | --- | --- | --- | --- |
@@ -70,9 +72,24 @@ Each was taken out in turn, and then the tests of `simulator/tests/events` and 1
 | the register | it is read as of now | 3 | 10 of 14 |
 | | the issuer's own holdings count | not run | 21 of 30 |
 | | the sweep does not spare it | not run | 5 of 30 |
-| | a page may have any number | 0, so one was added | 0 of 30 |
+| | a page may have any number | 0 | 0 of 30 |
 | a cancellation meets no payment | it is taken after `pay_from` | 3 | 8 of 14 |
 | a resumption freezes an event | it does not | 2 | 1 of 14 |
 | a maturity ends the collecting of cash | it has no timer | not run | 0 of 30 |
 
 No seed has a hostile issuer, so only the tests cover what a holder checks.
+
+## Open
+
+`EVENT_SEEDS` draw events with accounts, offers, netting, governance and disasters, but not with all that a combined run draws. Few of them have an event
+that is still to pay when the log is resumed: 5 payments in 80 seeds. [A patch](coupons-and-maturity.patch) makes every third seed a combined one, lets coupons
+pay later, and adds a test of a page's number, which has not been run. With it 40 seeds had 20 such payments.
+
+It is not applied, because 5 of its 80 combined seeds fail, while all 160 others pass. Each still waits long after the last fault, and no cause has been traced.
+
+| seed, at `ef0ec919` with the patch | waits for |
+| --- | --- |
+| 79000000017 | the outcome of a plain trade |
+| 79000000119 | the answer to a desk's instruction |
+| 79000000158, 79000000191 | a custodian's trade to settle |
+| 79000000188 | a change of mandates |
