@@ -37,7 +37,7 @@ One round trip is out of reach for an ordinary election: it would need stamps be
 | the welcome, and the submissions | 2 | 2 |
 | the first lease, beside the trunk | 2 more than the election's entry | none. It is asked for with that entry |
 
-In simulated time with 10 ms a crossing, the longest wait of a member rose by 100 to 132 ms, and now rises by at most 80. These were not timed by themselves:
+In simulated time with 10 ms a crossing, the longest wait of a member rose by 100 to 132 ms, and now rises by 62 to 75. These were not timed by themselves:
 
 - A front's window outlasts its trunk. It began again at 512 KiB, just when it had a backlog.
 - A follower that answered a new leader later than the majority got the narrow window of one that is far behind.

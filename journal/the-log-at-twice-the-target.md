@@ -107,7 +107,7 @@ Each of its two replicas must be sent the log faster than it grows, so at the ta
 | A window that shrinks as the link gets late | argued | On machines that lose time to their hosts it would stay below the log's own rate |
 | **The leader sends the append without its entries to a follower that has them,** which fills them in and passes it on | built, for a heavy log | Raft and the returning replica see no difference. `consensus/referrals.rs` has the invariant |
 
-In simulated time the leader then sends under three copies until the site is level. It sends directly whatever no follower still holds, and whenever nothing has been gained in 0.2 s. The simulator's logs are never heavy, so only the sequencer's own tests cover this.
+In simulated time the leader then sends under three copies until the site is level, and 6.1 without. It sends directly whatever no follower still holds, and whenever nothing has been gained in 0.2 s. The simulator's logs are never heavy, so only the sequencer's own tests cover this.
 
 ## Many trades in one record: not built
 

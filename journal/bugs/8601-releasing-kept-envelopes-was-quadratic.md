@@ -8,4 +8,5 @@ The next gossip then released each member in turn, and each release decoded ever
 The members of a lost site would have cost the same on their return. This is from reading the code, and the stalls went with the fix. No profile caught one.
 
 **The fix.** An excerpt knows how much of it can be released before half might be needed by nobody, and is decoded only then. A replica that has room waits up to 3 s to hear of the members' disks, and copies out of one segment in a turn.
+Its test has one excerpt for a thousand members, which was decoded 1,001 times and now is under 30.
 The longest turn at those loads is now under 30 ms, apart from [the index of tags](../the-log-at-twice-the-target.md#the-stalls).
