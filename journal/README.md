@@ -108,7 +108,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Fronts](fronts.md) | Across sites, a participant sends through the sequencer that it reads from, stays connected through an election, and reports through a second one. | current |
 | [Moving the lead seldom, and cheaply](moving-the-lead.md) | A burst of lost time is no limp, a hand-over takes seven crossings and not thirteen, and members stay in their site. | current |
 | [One copy for each site](one-copy-for-each-site.md) | Four to six replicas keep the followers' shortcut, and one replica of a site passes the log on to the other. | current |
-| [The log at twice the target](the-log-at-twice-the-target.md) | Windows by quota, cheaper tags, two copies, a beat and a budget for the archive. Once two stalls were found, the log held 40,000 trades a second. One trial is in [a patch](sockets-that-follow-their-task.patch). | current |
+| [The log at twice the target](the-log-at-twice-the-target.md) | Windows by quota, cheaper tags, two copies, a beat and a budget for the archive. Once two stalls were found, the log held 40,000 trades a second in three runs of five. One trial is in [a patch](sockets-that-follow-their-task.patch). | current |
 | [One mediator sends](one-mediator-sends.md) | The primary logs how far it has sent, and a standby sends only the verdicts that no such note covers. | current |
 
 ### Sequencers that lose or forget their disks

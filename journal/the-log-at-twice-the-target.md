@@ -3,7 +3,7 @@
 **The problem.** The target is 20,000 instructed trades a second over three sites, and its swing reaches 30,000. The participants cannot yet offer that, so nothing showed whether the log could carry it.
 The example `wheel` runs real sequencers, disks and archive under members that only read and answer. The goal was 40,000 a second for 500 members at a p99 of 250 ms, with the leader's loop under half busy.
 
-**The goal was missed at first,** and [the rate was reached later](#the-stalls), but not the loop's share. With fronts the log held 30,000 a second for 150 members, with the loop about 60% busy. These runs were on 32 quiet cores, with all files in memory, three alternate runs each.
+**The goal was missed at first,** and [the rate was later reached in most runs](#where-it-stands), but not the loop's share. With fronts the log held 30,000 a second for 150 members, with the loop about 60% busy. These runs were on 32 quiet cores, with all files in memory, three alternate runs each.
 
 | trades/s, members | build | the leader's loop, % | its MB/s out | p50 and p99, ms |
 | --- | --- | --- | --- | --- |
@@ -68,7 +68,7 @@ Windows for everybody, eight times as wide, were the study's trial. They would l
 
 ## The stalls
 
-A trial build printed each turn of a loop that took over 30 ms. There were two kinds, and page faults were neither.
+A trial build printed each turn of a loop that took over 30 ms. There were two kinds.
 
 | who stalled | for | the cause | the fix |
 | --- | --- | --- | --- |
@@ -108,6 +108,26 @@ Each of its two replicas must be sent the log faster than it grows, so at the ta
 | **The leader sends the append without its entries to a follower that has them,** which fills them in and passes it on | built, for a heavy log | Raft and the returning replica see no difference. `consensus/referrals.rs` has the invariant |
 
 In simulated time the leader then sends under three copies until the site is level, and 6.1 without. It sends directly whatever no follower still holds, and whenever nothing has been gained in 0.2 s. The simulator's logs are never heavy, so only the sequencer's own tests cover this.
+
+## Where it stands
+
+`wheel` at `416c8713` on 32 quiet cores, with files in memory and `--archive-ms 3000`. The first three rows ran in turn, for 6 or 7 s each. The first run of each was on a machine that had just been started.
+
+| trades/s, members | p50 and p99 of each run, ms | the leader's cores | its loop, % |
+| --- | --- | --- | --- |
+| 20,000, 150 | **117, 250;** 104, 123; 103, 121 | 1.43, 1.20, 1.18 | 53, 48, 46 |
+| 20,000, 1,000 | 107, 128; 107, 126; 106, 125 | 1.46, 1.41, 1.43 | 64, 61, 62 |
+| 40,000, 500 | **241, 1,689;** 127, 153; 126, 147 | 2.10, 1.79, 1.78 | 87, 80, 77 |
+
+So 40,000 held in two runs of three, and in one of two earlier ones. Every trade ended in all five. In both bad runs the leader sent nearer three copies than two, so some relays were off, and its backlog took 4 to 5 s.
+**Its loop is not under half busy,** and has too little to spare at that rate. Its profile is flat, with 14% in copying, 12% in tags and 5% in hashing. By the medians, 1,000 members cost the leader 1.19 times what 150 do.
+
+The first run of all still had one turn of 57 to 91 ms at every replica, when the larger index of tags is first touched. No later run had it, so that much is fresh memory after all.
+
+With 1,000 members at 20,000 a second, the leader's site was lost for 8 s, twice. The p99 of the first two seconds was 787 to 938 ms, and then under 200. After the return it stayed under 230, but for one second of 316 and 331 ms
+in which the members went home. The leader sent 121 MB/s over those runs.
+
+With three members that took no backups and a budget of 1.5 GB, the archive had 314 to 813 MB in six samples over 61 s at 20,000 a second, and the p99 was 121 ms. **The 40 minutes that were asked for were not run,** nor was a budget that fills.
 
 ## Many trades in one record: not built
 
