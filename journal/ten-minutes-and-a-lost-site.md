@@ -14,7 +14,7 @@ That is 23 machines with 176 cores, and `--twins 50`. The builds lack link-time 
 ## The first runs
 
 These are of `22a5a70c`. **The hosts were far busier than before.** Most machines lost 10 to 30% of their time over nine minutes, and no second had a median under 142 ms, where 127 had been the whole run's.
-A machine's loss in one run said little about the next, so choosing among machines would not have helped. Every guarantee held in both runs.
+A machine's loss in one run said little about the next, so we did not choose among machines. Every guarantee held in both runs.
 
 | load | goodput | wait, ms | what the machines did | why the last were last |
 | --- | --- | --- | --- | --- |
@@ -44,3 +44,13 @@ In the counterparty's own profile, helpers had 38% of the time, the API 14, back
 ## After the scheduler left the decider, and the log grew calmer
 
 The question is which rate is the first to fail now, and what is full there.
+
+These are of `ef0ec919`, on 23 other machines, for 40 s each. This time the losses stayed with their machines: one of banks lost 58 to 67% in all three runs and was full, and the second twin's lost 33 to 42%. Every guarantee held. No canaries were audited.
+
+| counterparty | goodput | wait | the limit | until the verdict | to the first party | to the last | what the machines did | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8,000/s | 7,759 | 206, 886 | 77 | 131, 619 | 52, 119 | 17, 179 | They waited. The primary twin's machine was idle for 55%, and its decider 22% busy. No fundable trade was refused | Two thirds were due in the second second, as a sequencer's disk took 158 ms to sync |
+| 12,000/s | 11,468 | 274, infinite | 77 | 175, 434 | 71, 138 | 23, 254 | The decider was 32% busy, and 59% at most, where it had 53 and 89. 1.5% were refused, all **at the bottom of the swing** | A slower machine: 73% were last at the one that its host had starved |
+| 20,000/s | 7,853 | infinite | 77 | 299, 2,623 | 69, 228 | 52, 687 | The primary twin's machine computed for 62% and idled for 29%. Its decider reached 94% and its flusher 80%. 53% were refused, and the first cut lasted 13 s | The lead moved in the second second, and all then waited for the counterparty |
+
+Sequencers called themselves slow five times in four minutes, where they had done so 25 times in under five, and the lead moved once.
