@@ -54,3 +54,7 @@ These are of `ef0ec919`, on 23 other machines, for 40 s each. This time the loss
 | 20,000/s | 7,853 | infinite | 77 | 299, 2,623 | 69, 228 | 52, 687 | The primary twin's machine computed for 62% and idled for 29%. Its decider reached 94% and its flusher 80%. 53% were refused, and the first cut lasted 13 s | The lead moved in the second second, and all then waited for the counterparty |
 
 Sequencers called themselves slow five times in four minutes, where they had done so 25 times in under five, and the lead moved once.
+
+## On machines that their hosts leave alone
+
+One starved machine had made the tail of each of those runs. The question is which rate holds for ten minutes without one, and what the loss of a site then costs.
