@@ -58,3 +58,47 @@ Sequencers called themselves slow five times in four minutes, where they had don
 ## On machines that their hosts leave alone
 
 One starved machine had made the tail of each of those runs. The question is which rate holds for ten minutes without one, and what the loss of a site then costs.
+
+**We did not get such machines.** We took 38, had each spin in short bursts for 20 s, and kept the 27 that lost least, at most 18%. Under the real load, four of them lost 57 to 69%, and two of those had lost nothing in the trial.
+So the first guess was right: choosing does not help. Our own machines may share hosts. No run of ten minutes was made, since none could have held.
+
+These are of `d4dbe9be`, with five machines of participants in each site, and three object servers. Every guarantee held in both.
+
+| counterparty | goodput | wait | the limit | until the verdict | to the first party | to the last | what the machines did | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 12,000/s for 40 s | 9,855 | 290, infinite | 77 | 172, 664 | 58, 142 | 20, 583 | They waited. The counterparty's machine was idle for 60%, and its decider 23% busy | Starved machines of banks. A stall in the first second was followed by eight of refusals, and then by none |
+| 6,000/s for 360 s, with four faults | 5,529 | 265, infinite | 77 | 172, 1,451 | 57, 269 | 20, 266 | They waited, but for three in one site that lost 49 to 71% to their hosts | The faults. Before them nothing fundable was refused, and each second's median was 120 to 448 ms |
+
+| second | fault | the trades that could do without the site | at `22a5a70c` |
+| --- | --- | --- | --- |
+| 140 | **The leader's site** is cut off and loses power, with both primary twins. The counterparty's node was only killed | A new leader after 1.0 s. Medians of 2,436, 1,586, 879 and 874 ms, and none of the sample refused | Refusals in two seconds, although the leader was elsewhere |
+| 145 to 187 | None | Medians of 280 to 850 ms. All four sequencers were now needed, and one lost 56% to its host | Stalls of 2 to 3 s, with refusals |
+| 190 | A surviving sequencer is killed and started | No leader for 2.6 s, and refusals in six seconds. Four more had some from second 203 | Refusals in three seconds |
+| 230 | The site returns | **Refusals in eight seconds,** of which two came before it, and the lead moved | Two slow seconds, and no refusal |
+| 295 | The second twin is wiped | It was ready after 14 s, from a backup that was 15 s old. Nothing was refused, and no median rose above 225 ms meanwhile | 48 s, and refusals in three seconds |
+
+One run of each, on different machines, cannot say whether the build or the hosts made the return worse.
+
+## What stands in the way
+
+1. **These machines cannot show a p99 of 250 ms.** A trade needs the slowest of about 15 processes, and some machines stand still for hundreds of milliseconds at a time. On one quiet machine, in one site, the same build has 161 to 275 ms at 14,000 a second.
+2. **Overload control.** Any stall of a second is followed by several of refusals, and a lasting excess of a third lost over half of the trades. [Its replacement](one-window-one-queue-one-cut.md) has not beaten it.
+3. **The counterparty's whole node,** at 280 to 310 µs a trade. The target's swing then needs nine cores, and these machines have eight. [Its profile is flat](making-the-ordinary-path-cheap.md).
+
+The decider and the log are no longer in the way.
+
+## On one machine
+
+Three alternate runs on 32 quiet cores, without link-time optimisation, with four sequencers, 150 participants and 2 million contracts. Every guarantee held in each.
+
+| load | `1d234e7d` | `d4dbe9be` |
+| --- | --- | --- |
+| the peak, 10 s: median, ms | 15.3, 15.3, 15.6 | 18.0, 17.8, 16.6 |
+| its p99, ms | 37, 30, 30 | 36, 39, 40 |
+| its CPU a trade, ms | 3.10, 3.25, 3.14 | 3.27, 3.23, 3.18 |
+| counterparty, 14,000/s for 20 s: goodput | 7,221, 6,988, 6,794 | 13,766, 13,722, 13,731 |
+| its p99, ms | infinite in each | 275, 208, 161 |
+| its deliveries' p99, ms | infinite | 507, 372, 273 |
+| with `--offers`, 8,000/s for 15 s: p99, ms | not run | 206, 195, 222 |
+
+**The peak is slower than in format 6,** by 2 ms at the median and about 8 at the p99. We have not found why.

@@ -128,7 +128,9 @@ These are the machines at 20,000 a second.
 
 CPU, µs for each trade offered: other participants 481, ccp 326, sequencer 198, driver 130, p001 75, objects 43, mediator 28.
 
-## What stands in the way now
+## What stood in the way then
+
+[Later runs](ten-minutes-and-a-lost-site.md) have their own tables.
 
 1. **Overload control.** Offered 20,000 a second, the ledger commits 12,400, although it committed all of 18,000 at the tops of the run before. The deciders idle for nearly half of the time. [Its replacement](one-window-one-queue-one-cut.md) is still a trial.
 2. **The decider,** at 40 to 45 µs a commit where it had 71. That is full near 23,000 a second, and the swing reaches 30,000.
