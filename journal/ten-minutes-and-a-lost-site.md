@@ -62,7 +62,7 @@ One starved machine had made the tail of each of those runs. The question is whi
 **We did not get such machines.** We took 38, had each spin in short bursts for 20 s, and kept the 27 that lost least, at most 18%. Under the real load, four of them lost 57 to 69%, and two of those had lost nothing in the trial.
 So the first guess was right: choosing does not help. Our own machines may share hosts. No run of ten minutes was made, since none could have held.
 
-These are of `d4dbe9be`, with five machines of participants in each site, and three object servers. Every guarantee held in both.
+These are of `d4dbe9be`, with five machines of participants in each site, and three object servers. Every guarantee held in both. The canaries of the second were on none of 20 machines, and the audits of four more, the counterparty's among them, had not finished after 100 s.
 
 | counterparty | goodput | wait | the limit | until the verdict | to the first party | to the last | what the machines did | why the last were last |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
