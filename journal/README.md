@@ -277,6 +277,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 
 - [Ten minutes, and a lost site](ten-minutes-and-a-lost-site.md) has the long runs on separate machines, with a loss of power.
 - [The figures of earlier builds](figures-of-earlier-builds.md) are those that the manual used to give.
+- [What formats 5 and 6 changed](what-formats-5-and-6-changed.md) has the lists that the changelog used to give.
 - [Where the time goes](where-the-time-goes.md) sets each phase of a trade on separate machines beside its limit, after each big change.
 - [Runs on one machine](runs-on-one-machine.md) has the peak, overload and faults, and what the fixes of formats 2 to 4 cost.
 - [Three sites, on separate machines](three-sites-on-machines.md) has format 5 with six sequencers, a counterparty and a lost site.
