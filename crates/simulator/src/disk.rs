@@ -101,9 +101,11 @@ impl Platter {
 
     /// Whether these bytes would survive any loss of power.
     pub fn has_synced(&self, bytes: &[u8]) -> bool {
+        // Only the forward search uses vector instructions.
+        let finder = memchr::memmem::Finder::new(bytes);
         self.synced_names.values().rev().any(|file| {
             let File { synced, clean_bytes, .. } = &self.files[file];
-            memchr::memmem::rfind(&synced[..*clean_bytes], bytes).is_some()
+            finder.find(&synced[..*clean_bytes]).is_some()
         })
     }
 
