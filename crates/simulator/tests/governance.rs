@@ -10,7 +10,7 @@ use ledger::{Amount, Code, InstrumentKind, Offset, Outcome, Revocation, TradeKey
 use participant::{Holdings, LedgerSnapshot, Participant};
 use seal::{Change, Listing, Registry, Sealed, SealingKey, Standing};
 use store::{MemoryStore, Store};
-use stream::{Abandoned, Batch, MemberId, Position, Submission};
+use stream::{Abandoned, Batch, Class, MemberId, Position, Submission};
 
 fn add_party(name: &str, host: &str) -> Change {
     Change::AddParty { party: party(name), host: host.into() }
@@ -493,6 +493,36 @@ fn lose_a_claim(range: fn(Offset, Offset) -> Abandoned) {
     assert_eq!(read(before).expect("it reads").notices.len(), 1);
     let Err(participant::Fault::ReadByAbandonedFate(range)) = read(stage.now()) else { panic!() };
     assert!(range.contains(after));
+}
+
+/// Bug 9400.
+#[test]
+fn a_node_claims_its_new_keys_although_either_of_its_lanes_is_blocked() {
+    for blocked in [Class::Urgent, Class::Completion] {
+        let (mut stage, mint) = (Stage::default(), member("mint"));
+        stage.pause("mint");
+        stage.rotate_keys("mint");
+        let keychain = stage.keyring(mint).keychain().clone();
+        let (governance, disk) = (keys(MemberId::GOVERNANCE).public(), stage.disk("mint"));
+        let mut core = Participant::open(mint, keychain, governance, Arc::new(disk)).unwrap();
+        core.on_head(stage.now());
+        let mut read = core.position().offset;
+        let has_claimed = (0..3).any(|_| {
+            let unread = stage.log.iter().filter(|it| it.timestamp > read);
+            let deliveries =
+                unread.filter_map(|it| it.submission.delivery_to(mint, it.sender, it.timestamp));
+            let through = Position { offset: stage.now(), ..Position::default() };
+            let batch = Batch { deliveries: deliveries.collect(), through };
+            let effects = core.on_batch(&batch, &|_, _| Ok(Vec::new())).unwrap();
+            read = through.offset;
+            for claim in effects.notices.into_iter().filter(|it| it.class != blocked) {
+                stage.send(mint, claim).unwrap();
+            }
+            stage.pass_to(stage.now().plus(Duration::from_millis(250)));
+            effects.rewinds
+        });
+        assert!(has_claimed, "{blocked:?}");
+    }
 }
 
 #[test]

@@ -52,12 +52,16 @@ pub struct FateSearch {
     roster: Roster,
     read_through: Offset,
     claim_at: Offset,
+    /// Claims take these in turn, since the node reports no reading while it searches. An urgent one may then stand
+    /// behind its clients' changes, which wait for that report. The other passes those, but needs spare room and quota.
+    classes: [Class; 2],
 }
 
 impl FateSearch {
     fn new(keys: PublicKeys, announced_at: Offset, roster: Roster) -> Self {
         let (read_through, claim_at) = (announced_at, Offset::ZERO);
-        Self { keys, announced_at, undone: None, roster, read_through, claim_at }
+        let classes = [Class::Urgent, Class::Completion];
+        Self { keys, announced_at, undone: None, roster, read_through, claim_at, classes }
     }
 
     /// For the first rotation in the batch that has none of the `known` fates, if there is one.
@@ -181,8 +185,10 @@ impl FateSearch {
         let held = keyring.keychain().iter().find(|it| it.public() == self.keys);
         let keys = held.filter(|_| head.max(self.claim_at) <= now)?;
         self.claim_at = now.plus(CLAIM_AGAIN_AFTER);
+        let [class, _] = self.classes;
+        self.classes.reverse();
         Some(Submission {
-            class: Class::Urgent,
+            class,
             expires_at: now.plus(CLAIM_LIFETIME),
             once: None,
             common: encode(&Message::KeyClaim).into(),
