@@ -16,3 +16,4 @@ With an honest agent the others are delayed and not stopped, since hosts try the
 
 **What is left.** Such a member aborts one batch each time that its pause ends. Only a batch can show whether it votes again, and only the others' trades can make that batch, so some trial is unavoidable.
 What it costs them is their rest. A side that is short has nothing to lose from a batch, so the rest could be kept for sides that have become funded. That changes what a host promises against a hostile agent, and was not tried.
+`a_member_that_never_votes_aborts_a_trade_of_others_only_once` shows it, and is expected to fail.

@@ -381,7 +381,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [5100: crashed members vouched for old disks](5100-crashed-members-vouched-for-old-disks.md)
 - [6150: a revived tail passes for a lost commit](6150-a-revived-tail-passes-for-a-lost-commit.md)
 
-## Keys, governance and bundles (85)
+## Keys, governance and bundles (86)
 
 - [112: a start with the old seed file restored a forged backup](112-backup-under-retired-keys-restored.md)
 - [114: the folder that `govern` said to copy overwrote a rotated seed](114-the-folder-to-copy.md)
@@ -468,6 +468,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4462: a passing failure of a hardware token was kept until a restart](4462-a-passing-failure-of-a-hardware-token-was-kept-until-a-restart.md)
 - [4489: a payment gets a date that governance passes over](4489-a-payment-gets-a-date-that-governance-passes-over.md)
 - [4491: a sealed trade is dropped after a rotation](4491-a-sealed-trade-is-dropped-after-a-rotation.md)
+- [9400: a claim of keys waited for its own node to read](9400-a-claim-of-keys-waited-for-its-own-node.md)
 
 ## Backups, the archive and the object store (88)
 
@@ -656,7 +657,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [3500: a low payment overtook when its coordinator was back](3500-a-low-payment-overtook-when-its-coordinator-was-back.md)
 - [3501: a side that instructed later saved past the coordinator's deadline](3501-a-side-that-instructed-later-saved-past-the-coordinators-deadline.md)
 - [3660: the netting agent heard of a trade that one side kept from it](3660-the-netting-agent-heard-of-a-trade-that-one-side-kept-from-it.md)
-- [3736: a member that never votes aborts its batches](3736-a-member-that-never-votes-aborts-its-batches.md)
+- [3736: a member that never votes aborts its batches](3736-a-member-that-never-votes-aborts-its-batches.md) **(open)**
 - [3942: a priority undid that of a hold which had passed it](3942-a-hold-with-a-priority-is-undone-by-the-priority-that-it-passed.md)
 - [3944: a priority that two holds had passed was rejected](3944-a-priority-that-two-holds-have-passed-is-rejected.md)
 - [3961: a low payment overtook within 3 s of a postponement](3961-a-low-payment-overtook-within-3-s-of-a-postponement.md)

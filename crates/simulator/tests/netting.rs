@@ -681,6 +681,24 @@ fn a_member_that_never_votes_holds_up_no_trade_of_others() {
     }
 }
 
+/// The first abort shows that the registrar does not vote. Each later one puts `a/there` to rest again.
+#[test]
+#[should_panic(expected = "known issue 3736")]
+fn a_member_that_never_votes_aborts_a_trade_of_others_only_once() {
+    let mut stage = market("mint");
+    stage.fund("a", "1 BOND");
+    stage.pause("registrar");
+    agree(
+        &mut stage,
+        &[("a/sale", "b pays a 900 EUR, a pays b 1 BOND"), ("a/there", "a pays b 900 EUR")],
+    );
+    pass(&mut stage, 60 * SECOND);
+    let messages = stage.log.iter().map(|it| decode(&it.submission.common));
+    let aborts = messages.filter(|it| matches!(it, Ok(Message::Absentees))).count();
+    assert_ne!(aborts, 0);
+    assert!(aborts == 1, "known issue 3736: {aborts} batches were cut off");
+}
+
 #[test]
 fn a_member_that_has_missed_a_vote_is_netted_again() {
     let mut stage = market("mint");
