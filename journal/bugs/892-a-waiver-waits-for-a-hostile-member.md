@@ -13,4 +13,4 @@ So any rule that goes on without the first also gives up a payment that the seco
 
 **A second reading,** by a model that had not written the above, finds that it stands. It tried a waiver that names the members not to wait for. Governance must then still say which one is hostile, and a suspension says that already.
 
-[A later reading](../reviews/review-the-proofs-of-the-limits.md) found that the proof covers only a part. The rest is among the known issues.
+[A later reading](../reviews/review-the-proofs-of-the-limits.md) found that the proof covers only a part. The rest is among the known issues. `a_waiver_waits_for_no_member_that_had_no_part_in_the_trade` shows it, and is expected to fail.

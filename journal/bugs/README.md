@@ -417,7 +417,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [763: a rotation during a restore stranded a node that had no record](763-a-rotation-during-a-restore-strands-a-node.md)
 - [874: `rekey-archive` took a stalled sequencer for stopped](874-a-stalled-sequencer-passed-for-stopped.md)
 - [875: keys that were in force already were reported as new](875-old-keys-were-reported-as-new.md)
-- [892: a waiver does not free a robbed node while a member withholds its answer](892-a-waiver-waits-for-a-hostile-member.md)
+- [892: a waiver does not free a robbed node while a member withholds its answer](892-a-waiver-waits-for-a-hostile-member.md) **(open)**
 - [893: a backup was promised although its voucher had been refused](893-a-backup-without-its-voucher-was-promised.md)
 - [920: a sequencer's key that had been replaced was certified again](920-a-replaced-key-was-certified-again.md)
 - [922: a repeated waiver was reported as made](922-a-repeated-waiver-was-reported-as-made.md)

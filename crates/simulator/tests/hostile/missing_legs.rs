@@ -480,6 +480,21 @@ fn nor_of_one_that_is_itself_held_at_an_earlier_commit() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 892")]
+fn a_waiver_waits_for_no_member_that_had_no_part_in_the_trade() {
+    let stage = &mut junk_and_a_payment().stage;
+    stage.pause("c");
+    stage.wake("a");
+    waive_all(stage);
+    (0..60).for_each(|_| wait(stage, 2));
+    let awaited = stage.core("a").awaited_under_waiver();
+    stage.wake("c");
+    (0..40).for_each(|_| wait(stage, 1));
+    assert_eq!(stage.balance("a", "EUR", "a"), 91);
+    assert!(awaited.iter().all(|it| it != "c"), "known issue 892: it waited for {awaited:?}");
+}
+
+#[test]
 fn the_answer_to_a_thiefs_earlier_survey_does_not_count_for_the_nodes_own() {
     let stage = &mut junk_and_a_payment().stage;
     let held = offsets(stage, "mallory", "mallory/t0");
