@@ -94,7 +94,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         try:
             data = self._file().read_bytes()
         except OSError:
-            return self._answer(404)
+            return self._answer(404, b"<Error><Code>NoSuchKey</Code></Error>")
         pace = self.server.seconds_for(self._file()) / max(1, len(data))
         if not (span := re.fullmatch(r"bytes=(\d+)-(\d*)", self.headers.get("range", ""))):
             return self._answer(200, data, pace)

@@ -3,7 +3,7 @@
 import time
 
 from trading import canary, together
-from world import ISSUER, TRADERS
+from world import DECISION_TIMEOUT_US, HOST, ISSUER, TRADERS
 
 # No other client moves these two parties' cash, or a lot of the fund.
 SPENDER, BUYER = "party-funds", "party-bonds"
@@ -45,7 +45,10 @@ def spend_to_the_last_unit(trading, rng, meanwhile):
 
 
 def bid_behind_a_pauper(trading, rng, meanwhile):
-    """The first bid for a new lot cannot pay. Three that can are sent just after it."""
+    """The first bid for a new lot cannot pay. Three that can are sent as soon as the log has it.
+
+    Returns whether the winner was sequenced while that bid was undecided, and none took long enough to be excused.
+    """
     _issue(trading, rng, BUYER, "CASH", 10)
     lot = _issue(trading, rng, SELLER, "FUND", 5, f"C{rng.randrange(10**9)}")[-1]
 
@@ -55,10 +58,23 @@ def bid_behind_a_pauper(trading, rng, meanwhile):
 
     poor, good = bid(PAUPER, 10**8), [bid(BUYER, price) for price in (1, 2, 3)]
 
-    def send():
-        time.sleep(0.02)
-        trading.send(rng, poor, wait=False)
-        together(*[lambda trade=trade: trading.settle(rng, trade) for trade in good])
+    ends = {}
 
-    together(meanwhile, send)
+    def send(trade):
+        ends[trade["key"]] = trading.insist(lambda: trading.send(rng, trade))["update"]
+
+    def is_unknown():
+        fields = {"party": SELLER, "submitter": SELLER, "trade_id": poor["key"].split("/")[1]}
+        return trading.api.ask(poor["key"], None, HOST[SELLER], SELLER, "GetTrade", **fields)["status"] == "UNKNOWN"
+
+    def outbid():
+        while poor["key"] not in ends and is_unknown():
+            time.sleep(0.005)
+        together(*[lambda trade=trade: send(trade) for trade in good])
+
+    together(meanwhile, lambda: (time.sleep(0.02), send(poor)), outbid)
     trading.record.add("auction", poor=poor["key"], good=[trade["key"] for trade in good])
+    updates, first = list(filter(None, ends.values())), ends.get(poor["key"])
+    if not first or any(u["offset"] - u["requested_at"] >= DECISION_TIMEOUT_US // 2 for u in updates):
+        return False
+    return any(u["status"] == "COMMITTED" and first["requested_at"] < u["requested_at"] < first["offset"] for u in updates)

@@ -364,8 +364,10 @@ def payments_pile_up_on_one_contract_and_the_leader_dies(f):
 
 @episode
 def bids_pile_up_behind_one_that_cannot_pay(f):
-    for _ in range(6):
-        contests.bid_behind_a_pauper(f.trading, f.probe_rng, f.hold_verdicts)
+    """On a busy machine the bids can miss each other, so it goes on until they have met three times."""
+    met = []
+    while len(met) < 6 or (sum(met) < 3 and len(met) < 60):
+        met.append(contests.bid_behind_a_pauper(f.trading, f.probe_rng, f.hold_verdicts))
 
 
 # ---- One participant is silent, and trades that need it must abort

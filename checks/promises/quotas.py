@@ -91,7 +91,8 @@ class _Caller:
         else:
             reply, error = self.api.call(NODE, OWN, "Submit", token=self.token(), **fields)
         context = {"node": NODE, "party": OWN, "method": "Submit", "at_least": 0}
-        self.api.answered(reply, error, bool(stream), False, key=trade["key"], terms=0, began=began, **context)
+        bare = OWN not in self.rights[0]  # A token that may act and not read must be shown no legs or contracts.
+        self.api.answered(reply, error, bool(stream), bare, key=trade["key"], terms=0, began=began, **context)
         self._note(began, error, 4096 * memos)
 
     def until_refused(self, call):
