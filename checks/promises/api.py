@@ -224,6 +224,7 @@ class Api:
             "consumed": runs(update.consumed),
             "created": runs(update.created),
             "pruned": update.pruned,
+            **({"event_id": update.event_id} if update.event_id else {}),
         }
 
     def ask(self, key, terms, node, caller, method, **fields):
@@ -251,6 +252,7 @@ class Api:
         party, trade_id = key.split("/")
         command = [self.cluster.binary, "submit", "--json", "--file", "-", "--dir", self.cluster.dir, "--as", party]
         command += ["--id", trade_id, "--expires-at", str(expires_at), "--timeout", "4s"]
+        command += ["--ticket", self.ticket] if self.ticket else []
         text = json.dumps([{name: value for name, value in leg._asdict().items() if value} for leg in legs])
         began = time.time()
         done = subprocess.run(command, input=text, capture_output=True, text=True)

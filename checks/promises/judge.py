@@ -1,9 +1,13 @@
-"""Holds a record against every promise: `judge.py RECORD`. It needs nothing but Python."""
+"""Holds a record against every promise: `judge.py RECORD...`. It needs nothing but Python."""
 
+import contextlib
 import gc
+import io
 import re
 import sys
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from itertools import chain
 
 import rules_back_office
 import rules_causes  # noqa: F401 (registers its promises)
@@ -11,6 +15,7 @@ import rules_changes  # noqa: F401
 import rules_consent  # noqa: F401
 import rules_contention  # noqa: F401
 import rules_controls
+import rules_custody
 import rules_exactness  # noqa: F401
 import rules_extended  # noqa: F401
 import rules_gateways
@@ -41,7 +46,7 @@ from promises import (
 
 ALL_FORGERIES = FORGERIES | WIDE_FORGERIES | EXACT_FORGERIES | SURVIVAL_FORGERIES | rules_gateways.FORGERIES
 ALL_FORGERIES |= rules_back_office.FORGERIES | rules_controls.FORGERIES | rules_offers.FORGERIES | rules_netting.FORGERIES
-ALL_FORGERIES |= rules_market.FORGERIES
+ALL_FORGERIES |= rules_market.FORGERIES | rules_custody.FORGERIES
 SHOWN = 3
 KEY = re.compile(r"party-[a-z]+/[A-Z2-7]{24}")
 
@@ -116,34 +121,52 @@ def left_out(books):
     }
 
 
-def main(path):
+def try_all(path):
+    """For each promise that the record's form of the check exercises: its cases, its breaches, and the forgeries that it caught."""
     gc.disable()
-    books = Books(load(path))
-    summarise(books)
-    broken = unsure = 0
-    numbers = sorted(PROMISES, key=lambda number: ("CHRIDVGOXJAPEFSQLMN".index(number[0]), int(number[1:])))
-    for reason, some in left_out(books).items():
-        if names := [number for number in numbers if number in some]:
-            print(f"left out {' '.join(names)}, as {reason}")
-        numbers = [number for number in numbers if number not in some]
+    books, found = Books(load(path)), {}
+    with contextlib.redirect_stdout(io.StringIO()) as said:
+        summarise(books)
+        numbers = sorted(PROMISES, key=lambda number: ("CHRIDVGOXJAPEFSQLMN".index(number[0]), int(number[1:])))
+        for reason, some in left_out(books).items():
+            if names := [number for number in numbers if number in some]:
+                print(f"left out {' '.join(names)}, as {reason}")
+            numbers = [number for number in numbers if number not in some]
     for number in numbers:
-        words, rule = PROMISES[number]
+        rule = PROMISES[number][1]
         cases, breaches = examine(rule, books)
-        forgeries = [forge for name, forge in ALL_FORGERIES.items() if name.split()[0] == number]
-        sound = cases and forgeries and all(catches_forgery(forge, rule, books, breaches) for forge in forgeries)
+        caught = {name for name in forgeries_of(number) if cases and catches_forgery(ALL_FORGERIES[name], rule, books, breaches)}
+        plots = [books.deals.get(key[0], {}).get("plot") for breach in breaches if (key := KEY.search(str(breach)))]
+        found[number] = cases, [" ".join(map(str, breach))[:900] for breach in breaches], caught, plots
+    return said.getvalue(), found, [entry["reason"] for entry in books.events["client_died"]]
+
+
+def forgeries_of(number):
+    return {name for name in ALL_FORGERIES if name.split()[0] == number}
+
+
+def main(*paths):
+    """Several records are the shares of one run. A breach in any counts, and each forgery must be caught in one."""
+    with ProcessPoolExecutor(len(paths)) as pool:
+        summaries, findings, deaths = zip(*pool.map(try_all, paths))
+    print(*summaries, sep="", end="")
+    broken = unsure = 0
+    for number in findings[0]:
+        cases, breaches, caught, plots = zip(*(found[number] for found in findings))
+        cases, breaches, plots = sum(cases), list(chain(*breaches)), Counter(chain(*plots))
+        sound = any(caught) and set().union(*caught) == forgeries_of(number)
         verdict = "BREACH" if breaches else "held" if sound else "UNTESTED"
         broken, unsure = broken + bool(breaches), unsure + (verdict == "UNTESTED")
         count = f"{len(breaches):,} of {cases:,}" if breaches else f"{cases:,}"
-        print(f"{verdict:8} {number:3} {words} ({count} cases; forgery {'caught' if sound else 'MISSED'})")
-        plots = Counter(books.deals.get(m[0], {}).get("plot") for b in breaches if (m := KEY.search(str(b))))
+        print(f"{verdict:8} {number:3} {PROMISES[number][0]} ({count} cases; forgery {'caught' if sound else 'MISSED'})")
         if set(plots) - {None}:
             print("            By plot:", dict(plots))
         for breach in breaches[:SHOWN]:
-            print("           ", " ".join(map(str, breach))[:900])
-    for entry in books.events["client_died"]:
-        print("A client of the check itself failed:", entry["reason"])
-    return 1 if broken else 2 if unsure or books.events["client_died"] else 0
+            print("           ", breach)
+    for reason in chain(*deaths):
+        print("A client of the check itself failed:", reason)
+    return 1 if broken else 2 if unsure or any(deaths) else 0
 
 
 if __name__ == "__main__":
-    sys.exit(main(sys.argv[1]))
+    sys.exit(main(*sys.argv[1:]))

@@ -6,10 +6,51 @@ Commits are then lost, as they are in no other run. So these episodes have a run
 import re
 import time
 
-from world import ISSUER, MAJORITY, MEDIATORS, NODES, PARTIES, REPLICAS, SEQUENCERS, nodes_of
+import bystanders
+from trading import canary
+from world import ISSUER, MAJORITY, MEDIATORS, NODES, PARTIES, REPLICAS, SEQUENCERS, Leg, nodes_of
 
 HALTED_S, WAY_ON_S = 6, 60  # This check's own.
 OLD_S = 3  # docs/recovery.md: disks that are only a moment old can pass for the last.
+# These are in no rule's books. The keeper moves the warden's gold between its own accounts, which needs no mandate.
+KEEPER, WARDEN, GOLD = "keeper", "warden", "GOLD"
+VAULT = {KEEPER: "alpha", WARDEN: "beta"}
+
+
+def _outcome(f, party, leg):
+    api = f.trading.api
+    fields = {"submitter": party, "trade_id": canary(f.probe_rng), "legs": api.wire_legs([leg]), "wait": True}
+    reply, error = api.call(VAULT[party], party, "Submit", **fields)
+    return error or reply.problem.code or api.status_name(reply.status)
+
+
+def open_a_vault(f):
+    call = f.trading.api.call
+    bystanders.register(f, VAULT, {GOLD: WARDEN})
+    call(VAULT[KEEPER], KEEPER, "SetAccount", party=KEEPER, account=f"{KEEPER}/safe", state="STATE_OPEN")
+    call(VAULT[KEEPER], KEEPER, "SetMandates", grantor=KEEPER, grant=[{"grantee": WARDEN, "instruments": [GOLD], "limit": 999}])
+    assert _outcome(f, WARDEN, Leg("issue", WARDEN, KEEPER, GOLD, 999, "", "")) == "COMMITTED", "the vault was not filled"
+
+
+def _reopens(f, party, ticket):
+    def reopens():
+        return not f.cluster.command("accounts", "reopen", "--as", party, "--ticket", ticket).returncode
+
+    f.expects("L2", f"{party} reopens its accounts", reopens, WAY_ON_S)
+
+
+def _the_vault_needs_both(f):
+    outcomes = []
+
+    def is_decided():
+        outcomes.append(_outcome(f, KEEPER, Leg("transfer", KEEPER, f"{KEEPER}/safe", GOLD, 1, "", "")))
+        return outcomes[-1] in ("COMMITTED", "INSUFFICIENT_FUNDS")
+
+    for party in f.rng.sample(list(VAULT), 2):
+        f.expects("N208", f"a debit is decided before the {party} reopens", is_decided)
+        f.expects("N208", f"none has committed before the {party} reopens: {outcomes}", lambda: "COMMITTED" not in outcomes, 1)
+        _reopens(f, party, f.trading.api.ticket)
+    f.expects("N208", "a debit commits once both have reopened", lambda: is_decided() and outcomes[-1] == "COMMITTED")
 
 
 def _all_say_why(f):
@@ -60,18 +101,21 @@ def _takes_the_way_on(f, kept, told=None, whole=False):
     through = int((re.search(r"through offset (\d+)", asked.stdout) or named)[1])
     f.record.add("given_up", after=int(named[1]), through=through, kept=kept, told=told, whole=whole)
 
+    tickets = [""]
+
     def goes_on():
         done = _resume_log(f, "--lost-after", named[1])
-        if ticket := re.search(r"the ticket ([0-9a-f]{16})", done.stdout):
-            api.ticket = ticket[1]
+        tickets.extend(re.findall(r"the ticket ([0-9a-f]{16})", done.stdout))
         return not done.returncode
 
     f.expects("L2", "`resume-log` goes on", goes_on, WAY_ON_S)
     f.expects("L2", "every node is ready", lambda: _all_ready(f), WAY_ON_S)
     for party in PARTIES:
-        reopens = lambda party=party: not f.cluster.command("accounts", "reopen", "--as", party, "--ticket", api.ticket).returncode
-        f.expects("L2", f"{party} reopens its accounts", reopens, WAY_ON_S)
+        _reopens(f, party, tickets[-1])
+        api.call(nodes_of(party)[0], party, "ListMandates", grantor=party)  # A grant must have seen the freeze.
+    api.ticket = tickets[-1]  # Only now, since C9 excuses no abort for a frozen account.
     f.trading.grant_standing_mandates(f.probe_rng)
+    _the_vault_needs_both(f)
     for party in PARTIES if told > through else ():
         for node in nodes_of(party):
             calls = {"FollowUpdates": {"after": told}, "GetBalances": {"at": api.pb.ReadAt(exactly=told)}}

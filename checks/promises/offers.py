@@ -36,7 +36,7 @@ def plain(offer: Any) -> dict[str, Any]:
 
 
 class Offers:
-    hosts, issuers, subject = HOST, ISSUER, "offer"
+    hosts, issuers, subject, answers = HOST, ISSUER, "offer", ANSWERS
 
     def __init__(self, api: Api, trading: Trading) -> None:
         self.api, self.record, self.stopping = api, api.record, trading.stopping
@@ -70,7 +70,7 @@ class Offers:
         for _ in self.api.tries(self.stopping):
             node = rng.choice(REPLICAS[self.hosts[caller]])
             reply, error = self.api.call(node, caller, method, **fields)
-            if error in ANSWERS or self.api.stranded:
+            if error in self.answers or self.api.stranded:
                 break
         if method.endswith("Offer"):
             self.record.add(f"{self.subject}_call", method=method, sent=fields, error=error, offer=reply and plain(reply))

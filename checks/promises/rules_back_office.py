@@ -21,7 +21,8 @@ def alike_at_all_stakeholders(books: Books) -> Iterator[tuple]:
     for party, legs in shown.items():
         for leg, times in legs.items():
             *_, sender, receiver, instrument, _ = leg
-            for other in {sender, receiver, books.events["issuers"][0]["of"][instrument]} - {party}:
+            owners = {account.split("/")[0] for account in (sender, receiver)}
+            for other in (owners | {books.events["issuers"][0]["of"][instrument]}) - {party}:
                 yield shown[other][leg] == times, (party, "and", other, "differ about", leg)
 
 

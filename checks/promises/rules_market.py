@@ -124,7 +124,7 @@ def receipts_are_exact(books: Books) -> Iterator[tuple]:
         yield all(code == (change != "nothing") for change, code in receipt["exits"].items()), (receipt,)
 
 
-def _kept_secret(books: Books, number: str) -> Iterator[tuple]:
+def kept_secret(books: Books, number: str) -> Iterator[tuple]:
     hosts = {it["text"]: it["hosts"] for it in books.events["secret"] if it["promise"] == number}
     for search in books.events["search"]:
         for text in hosts.keys() & search["found"]:
@@ -138,8 +138,8 @@ def _probed(books: Books, number: str) -> Iterator[tuple]:
 
 
 for number, words, rule in [
-    ("D5", "An offer's reference is on no other member's disk, and in no other member's memory", _kept_secret),
-    ("I54", "The memo of a netted leg is only on its stakeholders' nodes, and not on the agent's", _kept_secret),
+    ("D5", "An offer's reference is on no other member's disk, and in no other member's memory", kept_secret),
+    ("I54", "The memo of a netted leg is only on its stakeholders' nodes, and not on the agent's", kept_secret),
     ("D6", "The closest amount matches, and then the oldest. Alleged offers, near misses and expiry are right", _probed),
     ("I46", "An amendment with an old `if_revision` changes nothing", _probed),
 ]:
@@ -157,7 +157,7 @@ def _barred(**bounds: int) -> Callable[[Forger], None]:
     return lambda f: f.set(_netted(f)[0], chosen=_netted(f)[1]["reference"], barred=bounds)
 
 
-def _leak(f: Forger, number: str) -> None:
+def leak(f: Forger, number: str) -> None:
     secret = f.first("secret", lambda it: it["promise"] == number and "gamma" not in it["hosts"])
     f.set(f.first("search", lambda it: it["node"] == "gamma"), found=[secret["text"]])
 
@@ -168,12 +168,12 @@ def _spent_twice(f: Forger) -> None:
 
 
 FORGERIES = {
-    "D5": partial(_leak, number="D5"),
+    "D5": partial(leak, number="D5"),
     "D6": lambda f: f.set(f.first("market_probe", lambda it: it["expected"] == "PENDING"), got="UNMATCHED"),
     "D7": lambda f: f.set(_netted(f)[1], cash_amount=1),
     "D7 one side": lambda f: f.set(_netted(f)[3], offset=1),
     "I46": lambda f: f.set(f.first("market_probe", lambda it: it["promise"] == "I46"), got=[None, False]),
-    "I54": partial(_leak, number="I54"),
+    "I54": partial(leak, number="I54"),
     "I55": lambda f: f.set(_netted(f)[1], settle_from=NEVER),
     "I55 hold": _barred(decided_after=1),
     "I55 deadline": _barred(requested_after=1),

@@ -3,6 +3,7 @@
 import os
 import random
 import re
+import signal
 import sys
 import threading
 import time
@@ -42,6 +43,7 @@ from world import BROKER_CLIENTS, ISSUER, NODES, PARTICIPANTS, PARTIES, SEQUENCE
 TRADING_CLIENTS, READING_CLIENTS, LEAST_STORMS = 20, 4, 3
 FORMS = ("extended", "short", "lost", "large", "governance", "harsh")
 ONLY = os.environ.get("PROMISES_EPISODES", "")
+SHARE, SHARES = int(os.environ.get("PROMISES_SHARE", "0")), int(os.environ.get("PROMISES_SHARES", "1"))
 
 
 def chosen(episodes):
@@ -71,7 +73,7 @@ class Check:
         self.faults = Faults(cluster, self.trading, self.consent, self.canaries, self.rng("faults"), self.rng("probes"))
 
     def rng(self, name):
-        return random.Random(f"{self.seed} {name}")
+        return random.Random(f"{self.seed} {name}" + " again" * SHARE)
 
     def client(self, name, job, *arguments):
         thread = threading.Thread(target=job, args=(self.rng(name), *arguments), daemon=True)
@@ -105,6 +107,10 @@ class Check:
             bystanders.register(self.faults, {}, market.CURRENCIES, "cash")
             if self.cluster.has_new_format:
                 rings.name_the_agent(self.faults)
+            if not (self.extended or self.short or self.upgrade):
+                self.wide.custody.prepare(self.faults)
+        if self.lost:
+            lost.open_a_vault(self.faults)
         if self.extended:
             self.history.open(rng)
         self.api.calm = False
@@ -190,12 +196,13 @@ class Check:
             early, late = [], suspending.EPISODES
         elif self.harsh:
             early, late = harsh.EPISODES, []
-        yield from chosen(self.rng("order").sample(early, len(early)) + late)
+        ordered = random.Random(f"{self.seed} order").sample(early, len(early))
+        yield from chosen((ordered + late)[SHARE::SHARES])
         storms = 0
         while storms < (0 if ONLY or self.lost else 1 if self.short else LEAST_STORMS) or time.time() < end:
             storms += 1
             yield storm
-        yield from chosen(harsh.LAST_EPISODES) if self.harsh else ()
+        yield from chosen(harsh.LAST_EPISODES[SHARE::SHARES]) if self.harsh else ()
 
     def close_books(self):
         """Once every trade has expired, reads everything again from every replica."""
@@ -241,6 +248,7 @@ def open_record(folder):
 
 def main(folder, binary, seed, seconds, *modes):
     assert "harsh" not in modes or os.geteuid() == 0, "a harsh run needs root, to mount small disks"
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))  # So that small disks are unmounted.
     folder = Path(folder)
     record = open_record(folder)
     kind = upgrading.OldCluster if "upgrade" in modes else Cluster

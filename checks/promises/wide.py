@@ -4,6 +4,7 @@ import tokens
 from all_parties import AllParties
 from back_office import BackOffice
 from controls import Controls
+from custody import Custody
 from deadlines import Deadlines
 from deals import Deals
 from exactness import Exactness
@@ -33,6 +34,7 @@ class Wide:
         self.offers = Offers(self.api, check.trading)
         self.rings = Rings(self.api, check.trading)
         self.market = Market(self.api, check.trading)
+        self.custody = Custody(self.api, check.trading)
         self.all_parties = AllParties(self.api)
         self.provider = None
 
@@ -55,6 +57,7 @@ class Wide:
             jobs += [] if self.check.extended else self.offers.open(self.check.clients(DEALING_CLIENTS))
             jobs += [] if self.check.extended else self.rings.open()
             jobs += [] if self.check.extended else self.market.open(self.check.clients(len(PAIRS)))
+            jobs += self.custody.jobs()
             jobs += [deadlines.change_on, Exactness(self.check.trading).ask_on]
             jobs += [] if self.check.short else [deadlines.outlast_on, *Refusals(self.check.trading).jobs()]
             if not (self.check.extended or self.check.short):
@@ -72,4 +75,5 @@ class Wide:
         self.offers.close()
         self.rings.close()
         self.market.close()
+        self.custody.close()
         self.all_parties.close(rng)
