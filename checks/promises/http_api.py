@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import os
 import re
 import ssl
 import time
@@ -9,6 +10,9 @@ from urllib.parse import urlencode
 
 import grpc
 from google.protobuf import json_format
+
+# Format 6 has these fields, and `proto/` no longer does. Any other that it lacks is an error.
+DROPPED = {"withheld_at", "former_openings"} if "PROMISES_OLD_BUILD" in os.environ else set()
 
 
 class HttpError(grpc.RpcError):
@@ -61,7 +65,7 @@ class Call:
         except (OSError, http.client.HTTPException) as failure:
             self.cancel()
             raise HttpError("DEADLINE_EXCEEDED" if isinstance(failure, TimeoutError) else "UNAVAILABLE") from failure
-        answer = json.loads(text)
+        answer = json.loads(text, object_hook=lambda it: {name: it[name] for name in it if name not in DROPPED})
         if "error" in answer:
             self.cancel()
             raise HttpError(problem=answer["error"], status=self.response.status if failed else None)
