@@ -8,6 +8,7 @@ import time
 from urllib.parse import parse_qs, unquote, urlsplit
 
 NAME = "ledger"
+PIECE_S = 0.2  # Each piece waits for the interpreter, so many small ones would be far slower than was asked.
 
 
 class SlowBucket(http.server.ThreadingHTTPServer):
@@ -60,8 +61,9 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         for header in headers.items():
             self.send_header(*header)
         self.end_headers()
-        for start in range(0, len(body) if self.command != "HEAD" else 0, 4096):
-            piece = body[start : start + 4096]
+        size = max(4096, int(PIECE_S / seconds_a_byte) if seconds_a_byte else len(body))
+        for start in range(0, len(body) if self.command != "HEAD" else 0, size):
+            piece = body[start : start + size]
             if seconds_a_byte:
                 with self.server.line:
                     time.sleep(len(piece) * seconds_a_byte)

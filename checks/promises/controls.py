@@ -27,13 +27,17 @@ PLOTS = {
 
 
 def _govern(f: Faults, *words: str) -> None:
-    assert any(f.govern(*words)[0] for _ in range(f.trading.api.patience)), f"`govern {words[0]}` failed"
+    for _ in range(f.trading.api.patience):
+        offset, error = f.govern(*words)
+        if offset:
+            return
+    raise AssertionError(f"`govern {words[0]}` failed: {error}")
 
 
-def set_calendar(f: Faults) -> None:
+def set_calendar(f: Faults, year: int = 2031) -> None:
     first, days = in_seconds(0), []
     for number in range(DAYS):
-        opens_at, name = first + number * DAY_US, str(date(2031, 1, 1) + timedelta(number))
+        opens_at, name = first + number * DAY_US, str(date(year, 1, 1) + timedelta(number))
         cash_us, day_us = (CASH_US, DAY_US) if number < DAYS - 1 else (10**12, 10**12)
         ends = {"cash_cut_off": opens_at + cash_us, "closes_at": opens_at + day_us}
         days.append({"date": name, "opens_at": opens_at, **ends})
