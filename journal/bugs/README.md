@@ -669,7 +669,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [5103: a restored trade was never netted](5103-a-restored-trade-is-never-netted.md)
 - [8401: rings stayed open for minutes after links had failed](8401-rings-stayed-open-after-links-had-failed.md)
 
-## Repeats and changes (79)
+## Repeats and changes (80)
 
 - [161: a suspension that the members had denied was never made up](161-a-denied-suspension-was-never-made-up.md)
 - [288: a revocation reported success while its mandates stood](288-a-revocation-crossed-lost-keys.md)
@@ -750,6 +750,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7100: a cancellation was unknown behind a trade that settled](7100-a-cancellation-was-unknown-behind-a-trade-that-settled.md)
 - [7101: a refused instruction kept a cancellation from closing the id](7101-a-refused-instruction-kept-a-cancellation-from-closing-the-id.md)
 - [7300: a cancelled coordination was told of a mismatch](7300-a-cancelled-coordination-was-told-of-a-mismatch.md)
+- [9200: a coordination that had ended its id was told of a conflict](9200-a-coordination-that-had-ended-its-id-was-told-of-a-conflict.md)
 
 ## What sides tell each other (83)
 

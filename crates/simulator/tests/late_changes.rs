@@ -370,6 +370,44 @@ fn a_coordination_whose_only_attempt_its_cancellation_overtakes_is_told_that_it_
     assert_eq!(coordinating.finish_at("c", &mut stage).err(), Some(Code::Cancelled));
 }
 
+/// Bug 9200. The coordinator's node has read neither when it sends the second, and an error would say that nothing was sent.
+#[test]
+fn a_coordination_whose_only_attempt_a_rival_overtakes_gets_that_attempts_outcome() {
+    for (waits, rival_sides) in [(true, &["a", "b"][..]), (false, &["a", "b", "c"])] {
+        let mut stage = Stage::default();
+        stage.fund("a", "1 EUR");
+        for side in ["a", "b"] {
+            stage.instruct(side, trade("c/t", "a pays b 1 EUR")).unwrap();
+        }
+        let of = |sides: &[&str]| ledger::Coordination {
+            key: key("c/t"),
+            sides: sides.iter().copied().map(party).collect(),
+        };
+        stage.pause("c");
+        let end = stage.now().plus(Duration::from_secs(30));
+        let rival_term = if waits { Term::SettleBy } else { Term::Once }(end.plus(MOMENT));
+        stage.coordinate_with(of(rival_sides), rival_term, false).unwrap();
+        let after_the_rival = stage.now();
+        let command = stage.ask(&party("c"), |it| it.coordinate(of(&["a", "b"]), Term::Once(end)));
+        let mut call = Call::begin(&stage, SubmitCommand::new(command.unwrap(), true));
+        let mut is_answered = |stage: &mut Stage| {
+            !matches!(stage.poll_at(member("c"), &mut call.0, Duration::ZERO), Ok(Poll::Pending(_)))
+        };
+        stage.pause("mediator");
+        assert!(!is_answered(&mut stage));
+        stage.stop_reading_at("c", after_the_rival);
+        assert!(stage.instruction("c", "c/t").is_ok());
+        assert!(!is_answered(&mut stage), "its request is on its way");
+        stage.wake("c");
+        assert!(!is_answered(&mut stage), "its request is undecided");
+        stage.wake("mediator");
+        let TradeState::Decided(update) = call.finish_at("c", &mut stage).unwrap().state else {
+            panic!("the call has no outcome");
+        };
+        assert_eq!(Some(update.outcome), stage.outcome("a", "c/t"));
+    }
+}
+
 #[test]
 fn a_coordinator_whose_own_instruction_was_refused_still_closes_the_id() {
     for span in [None, Some(Duration::from_secs(3600))] {

@@ -126,14 +126,19 @@ impl LedgerSnapshot<'_> {
         Ok(given.is_some_and(|it| kept.contains(&it)))
     }
 
-    /// Of one that is to fail at once. The log may have its request, its notice, or both.
-    pub(crate) fn standing_of_brief_coordination(&self, it: &Coordination) -> Answer<DedupStatus> {
+    /// Of one that is to fail at once. The log may have its request, its notice, or both. While the call awaits
+    /// an attempt that it has sent itself, any notice is a rival's.
+    pub(crate) fn standing_of_brief_coordination(
+        &self,
+        it: &Coordination,
+        awaits_attempt: bool,
+    ) -> Answer<DedupStatus> {
         let terms = seal::coordination_terms(it);
         let of_request = self.standing_of_request(&it.key, terms, Authority::Instructions)?;
         let case = (it.key.submitter.clone(), it.key.clone());
         let Some(life) = INSTRUCTION_RECORDS.get(self.db, &case)? else { return Ok(of_request) };
         match &of_request {
-            DedupStatus::Absent => {}
+            DedupStatus::Absent if !awaits_attempt => {}
             // The cancellation came first, so this node has voted the request down.
             DedupStatus::Sequenced(state)
                 if life.state == InstructionState::Cancelled && !has_committed(state) =>

@@ -42,6 +42,8 @@ pub struct TradeCommand {
     rider: Option<Box<Rider>>,
     /// What it last made for the log had the rider.
     has_carried: bool,
+    /// What it last made for the log was a coordination's only attempt.
+    has_attempted: bool,
     /// The caller wants a refusal to hold for any later time too.
     pub(crate) closes_if_refused: bool,
     /// The caller wants the outcome without its legs and contracts.
@@ -168,6 +170,7 @@ impl TradeCommand {
             sent_until: None,
             rider: None,
             has_carried: false,
+            has_attempted: false,
             closes_if_refused: false,
             is_brief: false,
         }
@@ -324,11 +327,18 @@ impl LedgerSnapshot<'_> {
             trade_command.expires_at = term.end();
         }
         let this = Self { is_brief: trade_command.is_brief, ..*self };
+        let is_on_its_way = trade_command.is_on_its_way(self.offset);
+        // A request decides its id even if a rival coordination is sequenced first, so only its outcome can answer the call.
+        let awaits_attempt = trade_command.has_attempted
+            && trade_command.was_sent()
+            && (is_on_its_way || TRADES.get(self.db, &trade_command.key)?.is_some());
         let standing = match &trade_command.task {
             Task::Submit { terms, .. } => {
                 this.standing_of_request(&trade_command.key, *terms, Authority::Mandates)?
             }
-            Task::Coordinate(it, Term::Once(_), _) => this.standing_of_brief_coordination(it)?,
+            Task::Coordinate(it, Term::Once(_), _) => {
+                this.standing_of_brief_coordination(it, awaits_attempt)?
+            }
             Task::Coordinate(it, Term::SettleBy(_), controls) => {
                 this.standing_of_coordination(it, controls.netting)?
             }
@@ -346,12 +356,12 @@ impl LedgerSnapshot<'_> {
             let status = TradeStatus { offset: self.offset, state, in_flight: None };
             Ok(Progress { status, send, awaited: Vec::new(), is_sequenced })
         };
-        let is_on_its_way = trade_command.is_on_its_way(self.offset);
         match standing {
             DedupStatus::Sequenced(state) => {
                 if !state.is_final()
                     && trade_command.is_of_instructions()
                     && !trade_command.has_default_expiry
+                    && !awaits_attempt
                 {
                     let given = (trade_command.controls().until, trade_command.expires_at);
                     self.check_deadline(&trade_command.role(), given)?;
@@ -434,6 +444,7 @@ impl LedgerSnapshot<'_> {
         };
         submission.expires_at = self.send_by(submission.expires_at);
         trade_command.sent_until = Some(submission.expires_at);
+        trade_command.has_attempted = matches!(work, Work::Prepared);
         progress(TradeState::Pending, Some((submission, work)), false)
             .map(|progress| Progress { awaited, ..progress })
     }
