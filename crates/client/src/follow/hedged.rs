@@ -42,7 +42,8 @@ impl Client {
         let (client, request) = (self.clone(), wanted.request());
         merge(after, move |handed_on| {
             let after = Offset(handed_on.load(Relaxed));
-            let first = client.keep_following(Unparsed(request), after);
+            let first =
+                client.keep_following(First { request, handed_on: handed_on.clone() }, after);
             let second = Second { client: client.clone(), request, handed_on, open: None };
             let second = stream::unfold(Box::new(second), |mut it| async move {
                 Some((Ok(it.next().await), it))
@@ -103,19 +104,19 @@ fn cut(batch: &mut UpdateBatch, after: Offset) -> bool {
         > 0
 }
 
-/// For the first stream, which moves and fails as any other does. A batch that the second has overtaken is never parsed.
-struct Unparsed(Request);
+/// The stream that moves and fails as any other does. A batch that the second has overtaken is never parsed.
+struct First {
+    request: Request,
+    handed_on: Arc<AtomicU64>,
+}
 
-impl Follow for Unparsed {
+impl Follow for First {
     type Message = v1::AllUpdatesBatch;
     type Batch = v1::AllUpdatesBatch;
 
-    async fn open(
-        &self,
-        client: &Client,
-        after: Offset,
-    ) -> Result<Streaming<Self::Message>, Problem> {
-        self.0.open(client, after).await
+    /// It skips whatever the second has brought while it stalled.
+    async fn open(&self, client: &Client, _: Offset) -> Result<Streaming<Self::Message>, Problem> {
+        self.request.open(client, Offset(self.handed_on.load(Relaxed))).await
     }
 
     fn parse(all: Self::Message) -> Result<(Offset, Self::Batch), Problem> {

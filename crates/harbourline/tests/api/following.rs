@@ -1,14 +1,19 @@
 //! A party's updates come in order, each once, from wherever the reader left off.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use api::token::{Claims, Parties};
+use api::v1;
 use client::{AllUpdatesBatch, Client, UpdateBatch};
 use futures::future::join_all;
 use futures::stream::{BoxStream, TryStreamExt};
 use ledger::Problem;
+use prost::Message;
 
 use crate::helpers::*;
+use crate::stand_in::stand_in;
 
 pub type Batches = BoxStream<'static, Result<UpdateBatch, Problem>>;
 
@@ -181,4 +186,41 @@ async fn a_hedged_stream_shows_each_update_once_while_either_replica_is_frozen_o
         if is_killed { test.bring_up(away).await } else { test.nodes.resume(away).unwrap() }
     }
     assert_eq!(seen, history(&test, "bank-a", after).await);
+}
+
+/// Bug 9900. The twin ends each stream after one batch, so both halves keep asking it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hedged_stream_does_not_ask_again_for_what_a_twin_has_brought_during_a_stall() {
+    const BROUGHT: u64 = 100;
+    let test = market().await;
+    let (requests, mut asked) = tokio::sync::mpsc::unbounded_channel();
+    let has_news = Arc::new(AtomicBool::new(true));
+    let is_bringing = has_news.clone();
+    let twin = stand_in(&test, move |method, request| {
+        if method != "FollowAllUpdates" {
+            return Vec::new();
+        }
+        let mut offset = v1::FollowAllUpdatesRequest::decode(request).unwrap().after;
+        if is_bringing.load(Relaxed) {
+            offset = BROUGHT
+        } else {
+            _ = requests.send(offset)
+        }
+        v1::AllUpdatesBatch { offset, ..Default::default() }.encode_to_vec()
+    });
+    let mut profile = test.profile("bank-a");
+    profile.endpoints.extend(twin.endpoints);
+    test.nodes.pause("bank-a").unwrap();
+    let reader = Client::connect(&profile).await.unwrap();
+    let mut live = reader.follow_all_hedged(Offset::ZERO, Default::default());
+    read_all_to(&mut live, Offset::ZERO, Offset(BROUGHT)).await;
+    has_news.store(false, Relaxed);
+    test.nodes.kill("bank-a").unwrap();
+    tokio::spawn(async move { while live.try_next().await.unwrap().is_some() {} });
+    let mut starts = Vec::new();
+    while starts.len() < 8 {
+        starts.push(in_time(asked.recv()).await.unwrap());
+    }
+    // Each half may have had a request on its way.
+    assert!(starts.iter().filter(|it| **it < BROUGHT).count() <= 2, "{starts:?}");
 }
