@@ -50,7 +50,7 @@ The scheduler has since moved to the helpers. The scout still keeps the rescan's
 
 ## What is left
 
-- **None of these changes has been timed, and the script of 5002 has been run to its end neither before nor after them.** Unit tests show that the rescan stays behind the scout, that a partial store has filters, and that a step stores several tables.
+- **None of these changes has been timed.** The script of 5002 [was run only later](reviews/review-the-upgrade-and-every-script.md#large-books). Unit tests show that the rescan stays behind the scout, that a partial store has filters, and that a step stores several tables.
 - `checks/twins/run` times a wiped twin, one that is cut off for 25 s, and the loss of the first twin's site. **It has not been run yet,** so whether a twin takes over within 2 s on one machine is not known. On machines, before these changes, the second of the loss had a p99 of 2.5 s, and the two after the next had refusals.
 - A node that starts under a load at which it stays a second behind is never ready, although it votes and answers. While it is being restored, its readiness follows its lag.
 - A restore fetches four parts, installs them, and only then asks for the next. That gave about 45 MB/s.

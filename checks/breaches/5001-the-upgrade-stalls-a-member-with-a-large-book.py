@@ -4,7 +4,8 @@
 A member has 100,000 open offers under format 6. The first upgrade is called off, and the release trades on. At the
 second, a trade that needs that member must commit within 30 s of the stop, and within 3 s of `govern upgrade`.
 
-Needs $FORMAT_6_HARBOURLINE. OFFERS sets another size of the book."""
+Needs $FORMAT_6_HARBOURLINE. OFFERS sets another size of the book.
+This case is fixed."""
 
 import os
 import signal

@@ -10,4 +10,4 @@
 
 **Which test shows it.** Its script, whose offers now give dates, and `a_book_follows_a_moved_day_a_few_rows_at_a_time_and_wholly_before_that_matters`.
 
-**The limit.** If one of the times that have moved comes before the rows have followed, the rest are done at once.
+**The limit.** If one of the times that have moved comes before the rows have followed, the rest are done at once. That is still open, and `a_day_that_is_moved_at_the_last_moment_walks_no_book` is expected to fail.

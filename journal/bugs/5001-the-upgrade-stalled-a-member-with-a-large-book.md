@@ -10,4 +10,4 @@
 
 **What is left.** A ledger that comes straight from format 4 or 5 still takes format 6's steps at that offset, once, within its stop. They define the rows that a log of format 6 must replay to, so spreading them out would need a second copy of each.
 
-**Which test shows it.** Its script, with the release of format 6.
+**Which test shows it.** Its script, with the release of format 6, and `the_upgrade_from_format_6_walks_no_book`. The same test from format 5 is expected to fail.

@@ -6,4 +6,4 @@
 
 **The fix.** A scout reads each page into the cache first, and the rescan goes no further than it has been. [The entry](../a-twin-comes-back.md#open-instructions) has the other options.
 
-**Which tests show it.** `a_rescan_of_a_store_that_is_being_restored_finds_all_but_only_behind_the_scout`. Its script in `checks/breaches` has yet to be run with the fix.
+**Which tests show it.** `a_rescan_of_a_store_that_is_being_restored_finds_all_but_only_behind_the_scout`. Its script in `checks/breaches` [holds too](../reviews/review-the-upgrade-and-every-script.md#large-books).

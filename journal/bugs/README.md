@@ -203,7 +203,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4484: a node of format 5 passes over a library's as_of](4484-a-node-of-format-5-passes-over-a-librarys-as-of.md)
 - [4485: a hold without an id takes no revision before the upgrade](4485-a-hold-without-an-id-takes-no-revision-before-the-upgrade.md)
 - [4486: a restart gives a grant a false conflict before the upgrade](4486-a-restart-gives-a-grant-a-false-conflict-before-the-upgrade.md)
-- [5001: the upgrade stalled a member with a large book](5001-the-upgrade-stalled-a-member-with-a-large-book.md)
+- [5001: the upgrade stalled a member with a large book](5001-the-upgrade-stalled-a-member-with-a-large-book.md) **(open)**
 
 ## Consent after a lost log (40)
 
@@ -561,7 +561,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [8902: a node was ready 44 s behind the log](8902-a-node-was-ready-44-seconds-behind.md)
 - [9100: damage stayed unseen until the backups were lost](9100-damage-stayed-unseen-until-the-backups-were-lost.md)
 
-## Dates, deadlines and statements (66)
+## Dates, deadlines and statements (67)
 
 - [781: a candidate's questions made each of its elections fail](781-a-candidate-voided-its-own-canvass.md)
 - [871: `--settle-by` passed over a time's zone](871-a-time-zone-was-passed-over.md)
@@ -621,7 +621,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4321: a halt over the close makes a fail of two days](4321-a-halt-over-the-close-makes-a-fail-of-two-days.md)
 - [4401: a match just before the close was a fail of the seller alone](4401-a-match-just-before-the-close-was-a-fail-of-the-seller-alone.md)
 - [4494: a cancelled trade is a fail at a replica without its record](4494-a-cancelled-trade-is-a-fail-at-a-replica-without-its-record.md)
-- [5000: moving a day stalled a member with a large book](5000-moving-a-day-stalled-a-member-with-a-large-book.md)
+- [5000: moving a day stalled a member with a large book](5000-moving-a-day-stalled-a-member-with-a-large-book.md) **(open)**
 - [5101: a late holiday gave a payment two value dates](5101-a-late-holiday-gave-a-payment-two-value-dates.md)
 - [6500: two offers for one offset never matched](6500-two-offers-for-one-offset-never-matched.md)
 - [6650: an instruction that comes late shows an opening that had been moved](6650-a-late-instruction-shows-an-opening-that-was-moved.md)
@@ -629,8 +629,9 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7402: a ring's batches never reached the log](7402-a-rings-batches-never-reached-the-log.md)
 - [7500: a closed day was given other hours, and the command succeeded](7500-a-closed-day-was-given-other-hours-without-a-word.md)
 - [7501: a first calendar was refused for a false reason](7501-a-first-calendar-was-refused-for-a-false-reason.md)
+- [9902: deadlines that fall together take the whole core](9902-deadlines-that-fall-together-take-the-whole-core.md) **(open)**
 
-## Priorities and netting (36)
+## Priorities and netting (37)
 
 - [215: a larger instruction took new funds ahead of smaller ones](215-larger-instruction-jumps-the-queue.md)
 - [991: a batch with time to spare starved the trades that had none](991-a-burst-starves-other-trades.md) **(open)**
@@ -668,6 +669,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4303: a low payment overtakes while a high one is in flight](4303-a-low-payment-overtakes-while-a-high-one-is-in-flight.md)
 - [5103: a restored trade was never netted](5103-a-restored-trade-is-never-netted.md)
 - [8401: rings stayed open for minutes after links had failed](8401-rings-stayed-open-after-links-had-failed.md)
+- [9901: the end of a suspension walks all high priorities](9901-the-end-of-a-suspension-walks-all-high-priorities.md) **(open)**
 
 ## Repeats and changes (80)
 
@@ -921,7 +923,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7701: a follower that catches up holds up commits](7701-a-follower-that-catches-up-holds-up-commits.md)
 - [8601: releasing kept envelopes was quadratic in the members](8601-releasing-kept-envelopes-was-quadratic.md)
 
-## Calls, reads and the operator's tools (86)
+## Calls, reads and the operator's tools (87)
 
 - [101: a head was taken for a commit](101-a-head-taken-for-a-commit.md)
 - [118: new folders were synced without their parent](118-folders-synced-without-their-parent.md)
@@ -1009,3 +1011,4 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7403: a read got an earlier offset than it asked for](7403-a-read-got-an-earlier-offset-than-it-asked-for.md)
 - [8200: an opened account was unknown at a busy twin](8200-an-opened-account-was-unknown-at-a-busy-twin.md)
 - [8900: a coordination that had gone out was told `NOT_READY`](8900-a-coordination-that-had-gone-out-was-told-not-ready.md)
+- [9900: a hedged stream read again what its twin had brought](9900-a-hedged-stream-read-again-what-its-twin-had-brought.md)

@@ -1,0 +1,197 @@
+//! No step walks a whole book. Each test counts the open instructions and offers that a node reads for a tenth of
+//! a second of the log, since it votes on nothing else meanwhile.
+
+// Helpers may panic as freely as the tests that call them.
+#![allow(clippy::unwrap_used)]
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use harbourline_simulator::stage::{NODES, Stage, key, keys, legs, member, offer, party};
+use ledger::{BusinessDay, Controls, Date, Instruction, Offer, Offset, Priority, Term};
+use participant::state::schema::{INSTRUCTION_RECORDS, OFFERS, OPEN_OFFERS, Serial};
+use participant::{Participant, PendingCommand, SubmitCommand};
+use seal::{Change, Subject};
+use store::{MemoryStore, Read, Rows, Store, StoreError};
+use stream::{Batch, MemberId, Position};
+
+const STEP: Duration = Duration::from_millis(100);
+const HOUR: Duration = Duration::from_secs(3600);
+/// As many as the trades of that time at the target's rate.
+const ALLOWED: usize = 2000;
+const BOOK: u64 = 2500;
+
+/// A disk that notes which keys are looked up.
+#[derive(Clone)]
+struct Watched(Arc<(MemoryStore, Mutex<BTreeSet<Vec<u8>>>)>);
+
+impl Store for Watched {
+    fn snapshot(&self) -> Box<dyn Read + Send + Sync + '_> {
+        Box::new(self.clone())
+    }
+
+    fn write_sorted(&self, _: &[store::Change]) -> Result<(), StoreError> {
+        unreachable!("nothing is flushed")
+    }
+}
+
+impl Read for Watched {
+    fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
+        let row = self.0.0.snapshot().get(key)?.map(Cow::into_owned);
+        self.0.1.lock().unwrap().extend(row.as_ref().map(|_| key.to_vec()));
+        Ok(row.map(Cow::Owned))
+    }
+
+    fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
+        Box::new(Vec::from_iter(self.0.0.snapshot().scan(keys)).into_iter())
+    }
+}
+
+/// How much of its book `b` reads in each step, from the one that begins with the `event`.
+fn read_at(mut stage: Stage, event: impl FnOnce(&mut Stage)) -> Vec<usize> {
+    let (me, governance) = (member("b"), keys(MemberId::GOVERNANCE).public());
+    let disk = Watched(Arc::new((stage.disk("b"), Mutex::default())));
+    let mut core = Participant::open(me, keys(me), governance, Arc::new(disk.clone())).unwrap();
+    NODES.into_iter().for_each(|node| stage.pause(node));
+    event(&mut stage);
+    let tables = [OFFERS.encode(&()), INSTRUCTION_RECORDS.encode(&())];
+    let step = |number| {
+        let unread = stage.log.iter().filter(|it| it.timestamp > core.position().offset);
+        let own = unread.filter_map(|it| it.submission.delivery_to(me, it.sender, it.timestamp));
+        let through = Position { offset: stage.now().plus(STEP * number), ..Position::default() };
+        let batch = Batch { deliveries: own.collect(), through };
+        disk.0.1.lock().unwrap().clear();
+        core.on_batch(&batch, &|_, _| unreachable!("nothing is stolen")).unwrap();
+        let read = disk.0.1.lock().unwrap();
+        read.iter().filter(|key| tables.iter().any(|it| key.starts_with(it))).count()
+    };
+    (1..=30).map(step).collect()
+}
+
+fn is_paced(read: &[usize]) -> bool {
+    read.iter().all(|it| *it <= ALLOWED)
+}
+
+fn assert_reads_all_at_a_pace(read: &[usize]) {
+    assert!(is_paced(read) && read.iter().sum::<usize>() >= BOOK as usize, "{read:?}");
+}
+
+fn make_offers(stage: &mut Stage, controls: Controls, settle_by: impl Fn(u64) -> Offset) {
+    stage.make_offers((1..=BOOK).map(|it| Offer {
+        controls,
+        settle_by: settle_by(it),
+        ..offer(&it.to_string(), &format!("b receives a {it} BOND"))
+    }));
+    // They are alleged by then.
+    stage.pass_to(stage.now().plus(40 * STEP));
+}
+
+/// The book is for a day whose opening is put off, that long before it.
+fn read_when_a_day_moves(notice: Duration) -> Vec<usize> {
+    let mut stage = Stage::default();
+    let (date, opening) = (Date::constant(2031, 3, 10), stage.now().plus(2 * HOUR));
+    let list = |stage: &mut Stage, opens_at| {
+        let (date, closes_at) = (date.to_string(), opening.plus(2 * HOUR));
+        let day = BusinessDay { date, opens_at, cash_cut_off: closes_at, closes_at };
+        stage.govern(&Change::SetCalendar(vec![day].try_into().unwrap())).unwrap();
+    };
+    list(&mut stage, opening);
+    let controls = Controls { settle_on: Some(date), ..Controls::default() };
+    make_offers(&mut stage, controls, |_| opening.plus(2 * HOUR));
+    stage.pass_to(opening.minus(notice));
+    read_at(stage, |stage| list(stage, opening.plus(HOUR)))
+}
+
+fn read_when_a_suspension_ends(priority: Priority) -> Vec<usize> {
+    let mut stage = Stage::default();
+    let suspend = |stage: &mut Stage, is_suspended| {
+        let subject = Subject::Party(party("a"));
+        stage.govern(&Change::Suspend { subject, is_suspended }).unwrap();
+    };
+    let term = Term::SettleBy(stage.now().plus(HOUR));
+    let controls = Controls { priority, ..Controls::default() };
+    // They reach the nodes in one batch.
+    for number in 0..BOOK {
+        let (key, legs) = (key(&format!("b/{number}")), legs("b pays a 1 EUR"));
+        let side = Instruction { party: party("b"), key, legs, sides: None };
+        let command = stage.ask(&party("b"), |it| it.instruct_with(side, term, controls)).unwrap();
+        let mut call = PendingCommand::new(SubmitCommand::new(command, false), Duration::ZERO);
+        stage.poll_at(member("b"), &mut call, Duration::ZERO).unwrap();
+    }
+    suspend(&mut stage, true);
+    stage.pass_to(stage.now().plus(40 * STEP));
+    read_at(stage, |stage| suspend(stage, false))
+}
+
+fn read_when_offers_expire(spacing: Duration) -> Vec<usize> {
+    let mut stage = Stage::default();
+    let first = stage.now().plus(HOUR);
+    make_offers(&mut stage, Controls::default(), |it| first.plus(spacing * it as u32));
+    stage.pass_to(first.minus(STEP));
+    read_at(stage, |stage| stage.pass_to(first))
+}
+
+/// No build can make offers under an earlier format any more, so the book has copies of a recorded one.
+fn read_at_the_upgrade(recording: &[u8]) -> Vec<usize> {
+    let mut stage = Stage::after(recording);
+    let disk = stage.altered_disk("b", |db| {
+        let (_, record) = OFFERS.with_prefix(db, &party("b")).next().unwrap().unwrap();
+        for key in (BOOK..2 * BOOK).map(|it| (party("b"), Serial(it))) {
+            OFFERS.put(db, &key, &record);
+            OPEN_OFFERS.put(db, &key, &());
+        }
+    });
+    stage.restart("b", disk);
+    read_at(stage, Stage::upgrade)
+}
+
+#[test]
+fn a_day_that_is_moved_in_good_time_walks_no_book() {
+    assert_reads_all_at_a_pace(&read_when_a_day_moves(HOUR));
+}
+
+#[test]
+#[should_panic(expected = "known issue 5000")]
+fn a_day_that_is_moved_at_the_last_moment_walks_no_book() {
+    let read = read_when_a_day_moves(STEP / 2);
+    assert!(is_paced(&read), "known issue 5000: {read:?}");
+}
+
+#[test]
+fn the_upgrade_from_format_6_walks_no_book() {
+    assert!(is_paced(&read_at_the_upgrade(include_bytes!("formats/stages/dated-6.bin"))));
+}
+
+#[test]
+#[should_panic(expected = "known issue 5001")]
+fn the_upgrade_from_format_5_walks_no_book() {
+    let read = read_at_the_upgrade(include_bytes!("formats/stages/dated-5.bin"));
+    assert!(is_paced(&read), "known issue 5001: {read:?}");
+}
+
+#[test]
+fn the_end_of_a_suspension_walks_no_book_of_normal_priority() {
+    assert_reads_all_at_a_pace(&read_when_a_suspension_ends(Priority::Normal));
+}
+
+#[test]
+#[should_panic(expected = "known issue 9901")]
+fn the_end_of_a_suspension_walks_no_book_of_high_priority() {
+    let read = read_when_a_suspension_ends(Priority::High);
+    assert!(is_paced(&read), "known issue 9901: {read:?}");
+}
+
+#[test]
+fn deadlines_that_are_spread_out_walk_no_book() {
+    assert_reads_all_at_a_pace(&read_when_offers_expire(STEP / 100));
+}
+
+#[test]
+#[should_panic(expected = "known issue 9902")]
+fn deadlines_that_fall_together_walk_no_book() {
+    let read = read_when_offers_expire(Duration::ZERO);
+    assert!(is_paced(&read), "known issue 9902: {read:?}");
+}
