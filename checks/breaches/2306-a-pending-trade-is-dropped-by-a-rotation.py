@@ -1,17 +1,10 @@
 #!/usr/bin/env python3
 """A trade that was answered PENDING never reaches the log, although its node does not crash and it has minutes left.
 
-Promise (docs/integrate/api.md, Retrying): "`PENDING` from a call that did not wait can be lost if the node crashes."
-ledger.proto: PENDING is "On its way to the log". docs/operate/governance.md, Rotating keys: "What was made under the old keys
-counts for ten more minutes [...] So trades in flight go on".
+Promise (ledger.proto): PENDING means that the log has the trade. A call that fails as retryable instead is sent again, and then settles once.
 
-What happens: a hands in a plain Submit without `wait`, and gets PENDING. The leader dies with the send unread, and a's node is
-paused for 12 s. Governance rotates b's keys meanwhile. a's node wakes, and never sends the trade again. GetTrade says UNKNOWN, and a
-client that follows the updates is never told an outcome.
-
-Cause: a plain trade is sealed once, in `submit_with` (crates/participant/src/snapshot/submissions/trade_command.rs). When the first
-send has lapsed, `advance` fails in `check_keys_are_current` with STALE_REGISTRY. `PendingCommand::poll` (commands.rs) takes that for
-retryable, and offers the same stale request until its expiry, although the node has the legs and could seal them afresh.
+a hands in a plain Submit without `wait`. The leader dies with the send unread, and a's node is paused for 12 s. Governance rotates b's keys
+meanwhile. With the bug the call had been answered PENDING at once, and the node could never send the trade again, since it was sealed under the old keys.
 
 CONTROL=1 leaves out the rotation.
 """
@@ -26,11 +19,11 @@ def scenario():
     leader = next(node for node in cluster.nodes if node.startswith("sequencer") and cluster.health(node)["leader"])
     expiry, link = int(cluster.call("a", "offset")["now"]) + 300 * 10**6, cluster.connect("a")
     cluster.send_signal(signal.SIGSTOP, leader)
-    cluster.send(link, "a", "submit", {"submitter": "a", "trade_id": "t", "legs": [leg("a", "b", 700)], "expires_at": expiry})
-    answer = json.load(link.getresponse())
+    trade = {"submitter": "a", "trade_id": "t", "legs": [leg("a", "b", 700)], "expires_at": expiry}
+    cluster.send(link, "a", "submit", trade)
+    time.sleep(0.05)
     cluster.send_signal(signal.SIGSTOP, "a")
     cluster.kill(leader)
-    assert outcome(answer) == "PENDING", answer
     cluster.up(leader)
     if not os.environ.get("CONTROL"):
         cluster.cli("govern", "rotate-keys", "b")
@@ -38,10 +31,17 @@ def scenario():
     assert cluster.shows("b", "a", "t") == "UNKNOWN", "the first send was not lost"
     cluster.send_signal(signal.SIGCONT, "a")
     assert cluster.becomes_ready("a", 30)
-    if not until(lambda: cluster.shows("a", "a", "t") != "UNKNOWN", 30):
-        cluster.settle("a", "later", leg("a", "b", 1))
-        raise Broken("the trade that was answered PENDING is UNKNOWN 30 s after its node woke, and a later one has committed")
-    return "the node saw the trade into the log"
+    answer = json.load(link.getresponse())
+    said = outcome(answer)
+    if answer.get("error", {}).get("retryable"):
+        answer = cluster.call("a", "submit", **trade)
+    if outcome(answer) not in ("PENDING", "COMMITTED"):
+        raise Broken(f"the call was answered {said}, and in the end {outcome(answer)}")
+    if not until(lambda: cluster.shows("b", "a", "t") == "COMMITTED", 30):
+        raise Broken(f"the trade that was answered {outcome(answer)} is {cluster.shows('b', 'a', 't')} 30 s after its node woke")
+    if (paid := cluster.balance("b")) != 700:
+        raise Broken(f"b has got {paid}")
+    return f"the call was answered {said}, and the trade settled once"
 
 
 run(scenario)

@@ -9,22 +9,24 @@ def scenario():
     c = Cluster({"central-bank": 1, "bank-a": 2, "bank-b": 1, "bank-c": 1})
     c.up()
     c.fund("bank-c", 10**6)
-    one, end, judged = leg("bank-c", "bank-b", 1), time.time() + 60, 0
+    one, end, judged, delay = leg("bank-c", "bank-b", 1), time.time() + 60, 0, 0.002
     while time.time() < end and judged < 400:
         name, by = dict(coordinator="bank-a", trade_id="d%x" % random.getrandbits(64)), int((time.time() + 60) * 1e6)
         for side in ("bank-b", "bank-c") if not os.environ.get("CONTROL") else ():
             c.call(side, "instruct", party=side, legs=[one], settle_by=by, **name)
-        threading.Thread(target=lambda: c.call("bank-a", "coordinate", sides=["bank-b", "bank-c"], settle_by=by, **name)).start()
-        links = [c.connect("bank-a", replica) for replica in (0, 1)]
+        coordinating, *links = [c.connect("bank-a", replica) for replica in (0, 0, 1)]
 
         def ask(link, path, **body):
             c.send(link, "bank-a", path, dict(party="bank-a", **body))
             return json.load(link.getresponse())
 
-        # A cancellation that came first would close the id.
-        while ask(links[0], "instruction", **name).get("error", {}).get("code") == "UNKNOWN_INSTRUCTION" and time.time() < end:
-            pass
+        c.send(coordinating, "bank-a", "coordinate", dict(sides=["bank-b", "bank-c"], settle_by=by, **name))
+        time.sleep(delay)
         status = ask(links[0], "cancel-instruction", **name)
+        coordinating.getresponse().read()
+        # It keeps to the last moment at which a cancellation still wins, when the attempt is already on its way.
+        is_in_time = status.get("state") == "STATE_CANCELLED" or status.get("error", {}).get("code") == "UNKNOWN_INSTRUCTION"
+        delay = min(delay * (1.2 if is_in_time else 0.8), 0.1)
         for link in links * 2 if status.get("state") == "STATE_CANCELLED" else ():
             at = int(status["offset"])
             answer = ask(link, "trade", submitter="bank-a", trade_id=name["trade_id"], expires_at=at - 10**6, min_offset=at)

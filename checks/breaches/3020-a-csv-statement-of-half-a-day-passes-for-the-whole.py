@@ -98,8 +98,8 @@ def scenario():
     following = command(c, "statement", day(1), "--csv", "--as", "bank-a").stdout
     if done.returncode or "not over" in done.stdout + done.stderr:
         return "the command said that the statement is not whole"
-    closing = [row[3] for row in csv.reader(done.stdout.splitlines()) if row[0] == "closing"]
-    opening = [row[3] for row in csv.reader(following.splitlines()) if row[0] == "opening"]
+    closing = [row["amount"] for row in csv.DictReader(done.stdout.lstrip("\ufeff").splitlines()) if row["section"] == "closing"]
+    opening = [row["amount"] for row in csv.DictReader(following.lstrip("\ufeff").splitlines()) if row["section"] == "opening"]
     assert opening == ["1500"], following
     if closing != opening:
         raise Broken(f"after the close, the CSV closes with {closing} (exit 0, stderr {done.stderr!r}), and the next opens with {opening}")

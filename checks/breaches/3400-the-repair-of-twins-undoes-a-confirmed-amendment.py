@@ -7,37 +7,9 @@ Cause: `on_restatement` in participant/src/core/offer/restatements.rs merges tow
 restatement that was made before an amendment, and is sequenced after it, undoes that amendment.
 Needs a build of format 5 in $FORMAT_5_HARBOURLINE. CONTROL=1 amends only once the repair is over.
 """
-import asyncio
-
 import harness
+from bulk import many
 from harness import *
-
-
-def many(c, party, path, bodies, links=200):
-    """Makes the calls side by side, repeats those that may be retried, and returns the answers in order."""
-    token, (host, port) = c.setting(f"clients/{party}.toml", "token"), c.api_at[party][0].split(":")
-    head = f"POST /v1/{path} HTTP/1.1\r\nhost: {host}\r\nauthorization: Bearer {token}\r\n"
-    work, answers = enumerate(bodies), {}
-
-    async def one_link():
-        reader, writer = await asyncio.open_connection(host, int(port), ssl=c.tls)
-        for place, body in work:
-            data = json.dumps(body)
-            for _ in range(300):
-                writer.write((f"{head}content-length: {len(data)}\r\n\r\n{data}").encode())
-                length = re.search(rb"content-length: (\d+)", await reader.readuntil(b"\r\n\r\n"), re.I)
-                answers[place] = json.loads(await reader.readexactly(int(length.group(1))))
-                if not answers[place].get("error", {}).get("retryable"):
-                    break
-                await asyncio.sleep(0.2)
-            assert "error" not in answers[place], answers[place]
-        writer.close()
-
-    async def all_links():
-        await asyncio.gather(*[one_link() for _ in range(min(links, len(bodies)))])
-
-    asyncio.run(all_links())
-    return [answers[place] for place in sorted(answers)]
 
 
 def offer(party, reference, quantity, settle_by=FAR, **more):
@@ -82,7 +54,7 @@ def scenario():
         time.sleep(30)
     random.shuffle(references)
     names = [{"party": "bank-a", "reference": it} for it in references]
-    answers = many(c, "bank-a", "amend-offer", [dict(it, hold="HOLD_OFF", settle_by=FAR + 10**9) for it in names], links=50)
+    answers = many(c, "bank-a", "amend-offer", [dict(it, hold="HOLD_OFF", settle_by=FAR + 10**9, if_revision=0) for it in names], links=50)
     time.sleep(10)
     shown = many(c, "bank-a", "offer", names)
     undone = [now for then, now in zip(answers, shown, strict=True) if now["hold"] and not then["hold"]]

@@ -11,13 +11,19 @@ import harness
 from harness import *
 
 
+def upgrade(c):
+    harness.BINARY = BINARY
+    c.kill(*c.nodes, number=signal.SIGTERM)
+    c.up()
+    c.cli("govern", "upgrade")
+
+
 def scenario():
     harness.BINARY = os.environ["FORMAT_5_HARBOURLINE"]
     c = Cluster({"central-bank": 1, "registrar": 1, "a": 1, "b": 1}, sequencers=4)
-    harness.BINARY = BINARY
     c.up()
     if os.environ.get("CONTROL"):
-        c.cli("govern", "upgrade")
+        upgrade(c)
     c.fund("a", 100, "XS1", "registrar")
     c.fund("b", 400)
     c.grant("registrar", "a", "XS1")
@@ -25,7 +31,7 @@ def scenario():
     assert "error" not in c.call("a", "make-offer", party="a", counterparty="b", direction="DIRECTION_DELIVER", **terms)
     assert "error" not in c.call("b", "make-offer", party="b", counterparty="a", direction="DIRECTION_RECEIVE", **terms)
     time.sleep(5)
-    c.cli("govern", "upgrade")
+    upgrade(c)
     time.sleep(1)
     c.settle("a", "away", leg("a", "registrar", 60, "XS1"))
     if not until(lambda: c.balance("b", "XS1") == 40, 70):

@@ -103,6 +103,7 @@ def scenario():
     browser.go("#/offers/R")
     browser.fill(last_day=day())
     browser.press("Amend")
+    browser.press("Yes")
     assert until(lambda: offer()["revision"] == 1, 5) and "Not amended" not in browser.text(), browser.text()
     sleep_until(now + 22)
     c.fund("bank-b", 100, "XS1", "registrar")

@@ -2,7 +2,7 @@
 """governance.md: "If the log is halted, the command first changes only the replica's files. Start the replica with those, and give the command
 again once the sequencers are ready" (G13). recovery.md: four may lose two disks at once, and a halt lasts until the absent ones are replaced.
 
-Two of four sequencers are lost for good. Both are moved as the manual says. Each then waits for the other to answer,
+Two of four sequencers are lost for good, and a third restarts, so that one replacement alone does not end the halt. Both are moved as the manual says. Each then waits for the other to answer,
 so the sequencers are never ready, neither move can be announced, and the ledger stays halted with all four running.
 
 Cause: `relocate_missing_sequencer` in crates/cluster/src/governance/moving.rs takes the peers' addresses from the records, and notes the new one
@@ -87,7 +87,7 @@ class Estate:
 
 
 def scenario():
-    count, restarted = int(os.environ.get("SEQUENCERS", "4")), range(int(os.environ.get("RESTARTS", "0")))
+    count, restarted = int(os.environ.get("SEQUENCERS", "4")), range(int(os.environ.get("RESTARTS", "1")))
     e, lost = Estate(count), [count - 2, count - 1]
     moved = lost[1:] if CONTROL else lost
     e.lose(*lost)

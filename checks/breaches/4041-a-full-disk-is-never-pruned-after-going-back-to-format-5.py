@@ -2,14 +2,14 @@
 """upgrade.md, Going back: until `govern upgrade` "you can put the old binaries back in the same way" (S23).
 recovery.md: a participant whose disk is full prunes history with its reserve, and tries again every second (N170).
 
-A participant of format 5 runs the new build for a few seconds, and is put back. None of the room that its store took at that moment is ever
+A ledger of format 5 runs the new build for a few seconds, and is put back. None of the room that a participant's store took at that moment is ever
 freed again. When its disk fills it stays down, although most of the disk is history whose period is over. The runbook
 allows deleting `data/damaged`, and says "Delete nothing else".
 
 Cause: the fix of 3643. crates/participant-node/src/earlier_stores.rs makes hard links to every table in `data/earlier`, whatever format is
 in force, and leaves them at a stop. Format 5 does not know that folder, so the links keep each table that it prunes or merges.
 
-It mounts a tmpfs of 48 MB, so it needs root, and FORMAT_5_HARBOURLINE. With CONTROL=1 the node is only restarted."""
+It mounts a tmpfs of 48 MB, so it needs root, and FORMAT_5_HARBOURLINE. With CONTROL=1 the nodes are only restarted."""
 import harness
 from harness import *
 
@@ -37,9 +37,9 @@ def scenario():
         return True
 
     def restart(binary):
-        c.kill(NODE, number=signal.SIGTERM)
+        c.kill(*c.nodes, number=signal.SIGTERM)
         harness.BINARY = binary
-        c.start(NODE)
+        c.start(*c.nodes)
         return c.becomes_ready(NODE, 20)
 
     try:
