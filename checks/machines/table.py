@@ -26,7 +26,7 @@ def busiest(counters: Counter[str], prefix: str) -> int:
     return max((value for name, value in counters.items() if name.startswith(prefix) and name != f"{prefix} lo"), default=0)
 
 
-def machine_row(samples: list[Sample]) -> list[object]:
+def machine_row(samples: list[Sample], stalls: list[Sample]) -> list[object]:
     span_ms = sum(sample["to"] - sample["from"] for sample in samples) * 1000
     counters: Counter[str] = Counter()
     processes: Counter[str] = Counter()
@@ -48,6 +48,7 @@ def machine_row(samples: list[Sample]) -> list[object]:
         share("user", "nice"),
         share("system", "irq", "softirq"),
         share("steal"),
+        max((stall["ms"] for stall in stalls), default=""),
         share("idle", "iowait"),
         f"{sum(sample['waited_for_a_processor_ms'] for sample in samples) / span_ms:.1f}",
         f"{100 * busiest(counters, 'disk_ms') / span_ms:.0f}",
@@ -76,12 +77,14 @@ def main() -> None:
     for machine in machines:
         with gzip.open(machine / "probe.jsonl.gz", "rt") as lines:
             samples = [sample for sample in map(json.loads, lines) if start <= (sample["from"] + sample["to"]) / 2 < end]
+        stalls = [stall for stall in map(json.loads, (machine / "stalls.jsonl").read_text().splitlines()) if start <= stall["from"] < end]
         if samples:
-            rows.append(machine_row(samples))
+            rows.append(machine_row(samples, stalls))
         for sample in samples:
             for name, us in sample["process_us"].items():
                 costs[role(name)] += us
-    header = ["machine", "runs", "user, %", "kernel, %", "stolen, %", "idle, %", "threads waiting for a processor", "disk busy, %", "MB/s out", "thousand segments/s"]
+    header = ["machine", "runs", "user, %", "kernel, %", "stolen, %", "longest standstill, ms", "idle, %"]
+    header += ["threads waiting for a processor", "disk busy, %", "MB/s out", "thousand segments/s"]
     print_table([[*header, "busiest threads, mean (and most) % of a core"], *sorted(rows, key=lambda row: str(row[0]))])
     print("CPU, µs for each trade offered: " + ", ".join(f"{name} {us / offered:.0f}" for name, us in costs.most_common()) + ".")
 
