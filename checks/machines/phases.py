@@ -10,7 +10,8 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-SAMPLED_TRADES = 100_000
+# A second of a fault needs some hundreds for its p99.
+SAMPLED_TRADES = 500_000
 ID = re.compile(r'"id":"t(\d+)"')
 PHASES = ["due to verdict", "verdict to first party", "first to last party", "whole"]
 
