@@ -1,17 +1,21 @@
 //! Opening, freezing or closing an account.
 //!
 //! Every setting goes to the log, where the core judges it. So a replica that lags needs no barrier before it refuses one.
+//!
+//! All tries of a setting first send the same notice, which the log takes once, so that a retry costs no quota. A refusal
+//! of that notice may be from before the call began, so only one under a nonce of the call's own is an answer.
 
 use std::time::Duration;
 
 use ledger::{AccountSetting, Offset, Problem};
 use rand::CryptoRng;
+use stream::{DedupKey, Submission};
 
 use super::barrier::SEND_AGAIN_AFTER;
 use super::{Command, Node, Step};
 use crate::{CallError, LedgerSnapshot, Tie, Topic};
 
-/// A closure that an undecided trade has put off is sent again after this long.
+/// A closure that an undecided trade has put off is sent again after this long, and so is a shared notice that had no effect.
 const PAUSE: Duration = Duration::from_millis(100);
 /// An issuer's call waits so long at most for the owner's node to be told, which is no condition of its effect.
 const TELL_WITHIN: Duration = Duration::from_secs(1);
@@ -19,9 +23,18 @@ const TELL_WITHIN: Duration = Duration::from_secs(1);
 pub struct SetAccount {
     setting: AccountSetting,
     tie: Tie,
-    /// Of the send that the core has yet to judge, with how far the node had read when it last went out.
-    sent: Option<(u64, Offset)>,
+    /// The send that the core has yet to judge.
+    sent: Option<Sent>,
     was_sent: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Sent {
+    nonce: u64,
+    /// How far the node had read when it last went out.
+    at: Offset,
+    /// The notice's tag, if it is the one that all tries share.
+    shared: Option<DedupKey>,
 }
 
 enum Standing {
@@ -50,11 +63,35 @@ impl SetAccount {
                 false => Standing::Taken { at, untold: snapshot.untold_of(&self.setting)? },
             });
         }
-        let was_refused = self.sent.map_or(Ok(false), |it| snapshot.has_passed_barrier(it.0))?;
+        let own = self.sent.filter(|it| it.shared.is_none());
+        let was_refused = own.map_or(Ok(false), |it| snapshot.has_passed_barrier(it.nonce))?;
         if was_refused {
             snapshot.judge_setting(&self.setting, &self.tie)?;
         }
         Ok(Standing::Untaken { was_put_off: was_refused })
+    }
+
+    /// For a setting that has not been taken.
+    fn next_send(
+        &self,
+        snapshot: &LedgerSnapshot,
+        own_nonce: u64,
+    ) -> Result<Option<(Submission, Sent)>, CallError> {
+        let (common_nonce, at) =
+            (snapshot.common_nonce(&self.setting, &self.tie), snapshot.offset());
+        let nonce = match self.sent {
+            Some(it) if it.shared.is_none() => {
+                (it.at.plus(SEND_AGAIN_AFTER) <= at).then_some(it.nonce)
+            }
+            _ if snapshot.has_passed_barrier(common_nonce)? => Some(own_nonce),
+            // The log may have passed it over for one whose refusal has been forgotten.
+            Some(it) => (it.at.plus(PAUSE) <= at).then_some(own_nonce),
+            None => Some(if self.was_sent { own_nonce } else { common_nonce }),
+        };
+        let Some(nonce) = nonce else { return Ok(None) };
+        let notice = snapshot.setting_notice(&self.setting, &self.tie, nonce)?;
+        let shared = notice.once.filter(|_| nonce == common_nonce);
+        Ok(Some((notice, Sent { nonce, at, shared })))
     }
 }
 
@@ -76,17 +113,21 @@ impl Command for SetAccount {
         _: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<Offset>, Problem> {
-        let (nonce, sent_at) = self.sent.unwrap_or_else(|| (rng.next_u64(), Offset::ZERO));
         let (standing, offset, send) = node.ask(|snapshot| {
             let (standing, offset) = (self.standing(snapshot)?, snapshot.offset());
-            let is_due = matches!(standing, Standing::Untaken { was_put_off: false })
-                && (self.sent.is_none() || sent_at.plus(SEND_AGAIN_AFTER) <= offset);
-            let send = is_due.then(|| snapshot.setting_notice(&self.setting, &self.tie, nonce));
-            Ok((standing, offset, send.transpose()?))
+            let send = match standing {
+                Standing::Untaken { was_put_off: false } => {
+                    self.next_send(snapshot, rng.next_u64())?
+                }
+                _ => None,
+            };
+            Ok((standing, offset, send))
         })?;
-        if let Some(submission) = send {
+        if let Some((submission, sent)) = send
+            && !self.sent.and_then(|it| it.shared).is_some_and(|it| node.is_sending(it))
+        {
             node.send(submission)?;
-            (self.sent, self.was_sent) = (Some((nonce, offset)), true);
+            (self.sent, self.was_sent) = (Some(sent), true);
         }
         Ok(match standing {
             Standing::Untaken { was_put_off: false } | Standing::Draining => {

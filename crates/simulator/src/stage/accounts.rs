@@ -45,7 +45,8 @@ impl Stage {
         tie: Tie,
     ) -> Result<Option<Offset>, Problem> {
         let mut call = PendingCommand::new(SetAccount::new(setting.clone(), tie), Duration::ZERO);
-        for _ in 0..2 {
+        // A refusal takes two trips through the log.
+        for _ in 0..3 {
             if let Poll::Ready(offset) = self.poll(self.host(&setting.party), &mut call)? {
                 return Ok(Some(offset));
             }

@@ -112,11 +112,66 @@ fn an_opening_that_a_freeze_overtakes_on_its_way_lifts_nothing() {
     assert!(matches!(twin.poll_at(member("a"), &mut call, Duration::ZERO), Ok(Poll::Pending(_))));
     set(&mut stage, "a freezes a/c1");
     stage.send(member("a"), twin.log.pop().unwrap().submission).unwrap();
+    assert!(matches!(stage.poll_at(member("a"), &mut call, Duration::ZERO), Ok(Poll::Pending(_))));
+    pass(&mut stage);
     assert_eq!(
         stage.poll_at(member("a"), &mut call, Duration::ZERO).err().unwrap().code,
         Code::IdConflict
     );
     assert_eq!(stage.account_status("a/c1").unwrap().state, AccountState::Frozen);
+}
+
+#[test]
+fn all_tries_of_a_setting_put_one_notice_into_the_log() {
+    for text in ["a freezes a/c1", "a opens a/c3"] {
+        let mut stage = custodians();
+        stage.delay("a");
+        for _ in 0..20 {
+            assert_eq!(stage.set_account_tied(&setting(text), tie("x", None)), Ok(None));
+        }
+        let before = stage.log.len();
+        stage.let_through("a");
+        // A review of the open instructions may follow.
+        assert!(stage.log.len() - before <= 2, "{}", stage.log.len() - before);
+        assert!(stage.set_account_tied(&setting(text), tie("x", None)).unwrap().is_some());
+    }
+}
+
+#[test]
+fn a_replica_that_lags_does_not_answer_with_the_refusal_of_an_earlier_try() {
+    let mut stage = custodians();
+    let closure = || SetAccount::new(setting("a closes a/c1"), tie("x", None));
+    let [mut earlier, mut later] = [(); 2].map(|()| PendingCommand::new(closure(), Duration::ZERO));
+    stage.pause("a");
+    assert!(matches!(
+        stage.poll_at(member("a"), &mut earlier, Duration::ZERO),
+        Ok(Poll::Pending(_))
+    ));
+    let refused_at = stage.now();
+    assert!(matches!(stage.poll_at(member("a"), &mut later, Duration::ZERO), Ok(Poll::Pending(_))));
+    stage.read("a", refused_at);
+    assert!(matches!(stage.poll_at(member("a"), &mut later, Duration::ZERO), Ok(Poll::Pending(_))));
+}
+
+#[test]
+fn a_setting_is_taken_although_the_refusal_of_its_last_try_has_been_forgotten() {
+    let mut stage = custodians();
+    let (freeze, tie) = (setting("a freezes a/c3"), tie("x", None));
+    assert_eq!(
+        stage.set_account_tied(&freeze, tie.clone()).unwrap_err().code,
+        Code::UnknownAccount
+    );
+    (0..200).for_each(|_| _ = refusal(&mut stage, "a closes a/c1"));
+    set(&mut stage, "a opens a/c3");
+    let mut call = PendingCommand::new(SetAccount::new(freeze, tie), Duration::ZERO);
+    for _ in 0..2 {
+        assert!(matches!(
+            stage.poll_at(member("a"), &mut call, Duration::ZERO),
+            Ok(Poll::Pending(_))
+        ));
+        stage.pass_to(stage.now().plus(SECOND / 10));
+    }
+    assert_eq!(stage.account_status("a/c3").unwrap().state, AccountState::Frozen);
 }
 
 #[test]

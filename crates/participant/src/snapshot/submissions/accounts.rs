@@ -39,6 +39,12 @@ impl LedgerSnapshot<'_> {
         SettingIds { id, terms: self.dedup_key(setting) }
     }
 
+    /// The same for every try of a setting, at either twin.
+    pub(crate) fn common_nonce(&self, setting: &AccountSetting, tie: &Tie) -> u64 {
+        let key = self.dedup_key(&("nonce", self.setting_ids(setting, tie), tie.as_of));
+        u64::from_le_bytes(*key.0.first_chunk().expect("it has 16 bytes"))
+    }
+
     /// When the setting was taken, if it has been.
     pub(crate) fn setting_taken_at(
         &self,
