@@ -71,7 +71,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [5110 to 5112: the console said more than the node had](5110-the-console-said-more-than-the-node-had.md)
 - [5113 to 5116: the console left its user without a way on](5113-the-console-left-its-user-without-a-way-on.md)
 
-## Files that people write, and imports (37)
+## Files that people write, and imports (38)
 
 - [201: a repeated command said `REFUSED` of a trade that had committed](201-a-repeat-said-refused-of-a-commit.md)
 - [202: a replica that was cut off expired every command](202-a-cut-off-replica-expired-every-command.md)
@@ -110,6 +110,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4468: a command that is killed names no id](4468-a-command-that-is-killed-names-no-id.md)
 - [4499: an import for one large issuer hangs under a token's quota](4499-an-import-for-one-large-issuer-hangs-under-a-tokens-quota.md)
 - [4502: a description with a currency and a year is refused](4502-a-description-with-a-currency-and-a-year-is-refused.md)
+- [9302: a booking and an import's check did not wait for their node](9302-a-booking-did-not-wait-for-its-node.md)
 
 ## The ISO 20022 gateway and the feed (62)
 
@@ -671,7 +672,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [8401: rings stayed open for minutes after links had failed](8401-rings-stayed-open-after-links-had-failed.md)
 - [9901: the end of a suspension walks all high priorities](9901-the-end-of-a-suspension-walks-all-high-priorities.md) **(open)**
 
-## Repeats and changes (80)
+## Repeats and changes (81)
 
 - [161: a suspension that the members had denied was never made up](161-a-denied-suspension-was-never-made-up.md)
 - [288: a revocation reported success while its mandates stood](288-a-revocation-crossed-lost-keys.md)
@@ -753,6 +754,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7101: a refused instruction kept a cancellation from closing the id](7101-a-refused-instruction-kept-a-cancellation-from-closing-the-id.md)
 - [7300: a cancelled coordination was told of a mismatch](7300-a-cancelled-coordination-was-told-of-a-mismatch.md)
 - [9200: a coordination that had ended its id was told of a conflict](9200-a-coordination-that-had-ended-its-id-was-told-of-a-conflict.md)
+- [9300: each try of an account's setting cost quota](9300-each-try-of-a-setting-cost-quota.md)
 
 ## What sides tell each other (83)
 

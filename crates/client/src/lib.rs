@@ -65,6 +65,7 @@ pub use clock::DEFAULT_LIFETIME;
 pub use follow::{AllUpdatesBatch, Subscription, UpdateBatch};
 pub use instructions::Show;
 pub use ledger;
+pub use offers::explain_repeated_offer;
 pub use profile::Profile;
 pub use reads::{Access, Accounts, AsOf, BalancePages, ContractPage, Holdings, PageToken};
 pub use seal::{ConsortiumKeys, NameQuery, Receipt, Registry, SealingKey};

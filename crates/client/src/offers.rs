@@ -6,7 +6,8 @@ use api::v1::exchange_request::Call;
 use api::{try_convert_all, v1};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledger::{
-    Amendment, Controls, Offer, OfferFilter, OfferStatus, Offset, Party, Problem, Reference, Until,
+    Amendment, Code, Controls, Offer, OfferFilter, OfferStatus, Offset, Party, Problem, Reference,
+    Until,
 };
 
 use crate::client::rpc;
@@ -172,6 +173,14 @@ impl Client {
 
 pub(crate) fn make_offer_call(offer: &Offer, wait: Wait) -> Call {
     Call::MakeOffer(v1::MakeOfferRequest { wait: wait != Wait::No, ..offer.into() }.into())
+}
+
+/// The error to report for an offer that met `earlier`, was made again, and met `last`. If the first call may have
+/// taken effect, it does not say that the offer is refused.
+pub fn explain_repeated_offer(earlier: &Problem, last: Problem) -> Problem {
+    let doubt = Doubt::default();
+    doubt.note(earlier);
+    if last.code == Code::Unavailable { last } else { explain(last, &doubt) }
 }
 
 pub(crate) fn explain(last: Problem, doubt: &Doubt) -> Problem {

@@ -11,7 +11,7 @@ pub mod zones;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use client::{Accounts, Client, Holdings, Profile, ReadAt, UpdateBatch};
 use futures::{Stream, TryStreamExt, stream};
@@ -20,6 +20,11 @@ use ledger::{AccountName, Amount, Code, Instrument, Offset, Party, Problem};
 use crate::cluster_dir::ClusterDir;
 use crate::failure::Failure;
 use crate::process::block_on;
+
+/// These are about the node as a whole, and end by themselves: it is restarting, or has no leader or no room.
+pub const PASSING: [Code; 4] =
+    [Code::Unavailable, Code::NotReady, Code::Overloaded, Code::QuotaExceeded];
+pub const ASK_AGAIN: Duration = Duration::from_millis(100);
 
 /// Who is calling, and which node.
 #[derive(clap::Args)]
@@ -68,6 +73,22 @@ impl Connection {
             let reached = batch.offset;
             Ok(Some((batch, (batches, reached))))
         })
+    }
+
+    /// Repeats a read while it meets a problem that [passes](PASSING), for up to the timeout.
+    pub async fn patiently<T, E: Into<Failure>>(
+        &self,
+        mut read: impl AsyncFnMut() -> Result<T, E>,
+    ) -> Result<T, Failure> {
+        let began = Instant::now();
+        loop {
+            match read().await.map_err(Into::into) {
+                Err(failure) if failure.has_one_of(&PASSING) && began.elapsed() < self.timeout => {
+                    tokio::time::sleep(ASK_AGAIN).await;
+                }
+                answer => return answer,
+            }
+        }
     }
 
     pub fn party(&self) -> Result<&Party, Problem> {

@@ -41,6 +41,10 @@ impl Failure {
         Self { code: code.to_owned(), ..self }
     }
 
+    pub fn has_one_of(&self, codes: &[ledger::Code]) -> bool {
+        codes.iter().any(|it| it.as_str() == self.code)
+    }
+
     pub fn under_own_id(self, id: TradeId) -> Self {
         Self { own_id: Some(id), ..self }
     }

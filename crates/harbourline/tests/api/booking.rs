@@ -1,6 +1,8 @@
 //! `harbourline offers book`, as docs/integrate/offers.md has it.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 
@@ -69,4 +71,28 @@ async fn a_node_books_for_all_of_its_parties_and_the_results_keep_the_order_of_t
     assert_eq!(rows, Vec::from_iter((2..602).map(|it| format!("{it} unmatched"))));
     assert!(is_success);
     assert_eq!(book(&test, &text, "--as bank-b").0[..2], ["2 unmatched", "3 INVALID_REQUEST"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_booking_waits_out_its_nodes_restarts_but_no_outage_that_outlasts_its_timeout() {
+    const ROWS: usize = 6_000;
+    let test = TestCluster::start().await;
+    let rows = String::from_iter((0..ROWS).map(|it| format!("R{it},deliver,bank-b,XS0001,1\n")));
+    let header = "reference,direction,counterparty,instrument,quantity\n";
+    fs::write(test.dir().join("o.csv"), header.to_owned() + &rows).unwrap();
+    let words = "offers book o.csv --settle-within 1h --as bank-a --timeout";
+
+    test.nodes.kill("bank-a").unwrap();
+    assert_eq!(failure(&mut command(&test, &format!("{words} 300ms"))).0, "UNAVAILABLE");
+    let mut booking =
+        command(&test, &format!("{words} 2m")).stdout(Stdio::piped()).spawn().unwrap();
+    test.bring_up("bank-a").await;
+    // The pipe holds fewer lines than there are rows, so the command cannot end before they are read.
+    let mut lines = BufReader::new(booking.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(lines.next().as_deref(), Some("line 2: R0: unmatched"));
+    test.nodes.kill("bank-a").unwrap();
+    let last = std::thread::spawn(|| lines.last());
+    test.bring_up("bank-a").await;
+    assert_eq!(last.join().unwrap(), Some(format!("Booked: {ROWS}. Failed: 0.")));
+    assert!(booking.wait().unwrap().success());
 }

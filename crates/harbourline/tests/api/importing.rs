@@ -221,6 +221,22 @@ async fn a_column_of_smallest_units_takes_no_amount_that_has_the_instruments_dec
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_check_waits_for_a_node_that_has_no_leader() {
+    let test = TestCluster::start().await;
+    fs::write(test.dir().join("p.csv"), "owner,instrument,units\nregistrar,XS0001,1").unwrap();
+    let check = |timeout| {
+        command(&test, &format!("import p.csv --check --as registrar --timeout {timeout}"))
+    };
+    let sequencers = ["sequencer-0", "sequencer-1", "sequencer-2"];
+    sequencers.iter().for_each(|it| test.nodes.kill(it).unwrap());
+    let mut patient = check("2m").stdout(Stdio::null()).spawn().unwrap();
+    let (code, _) = failure(&mut check("4s"));
+    assert!(["NOT_READY", "UNAVAILABLE"].contains(&&*code), "{code}");
+    test.nodes.start_all().await.unwrap();
+    assert!(patient.wait().unwrap().success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn one_holder_consents_to_thousands_of_positions_in_one_run() {
     let test = TestCluster::start().await;
     // Each command passes over the other's columns.

@@ -18,13 +18,12 @@ use serde_json::json;
 
 use self::positions::Positions;
 use super::sheets::{self, Mark};
-use crate::calls::Caller;
+use crate::calls::{ASK_AGAIN, Caller};
 use crate::failure::Failure;
 use crate::output::Output;
 
 /// Enough to fill the log's batches, and too few to crowd other trades out.
 const CALLS_AT_ONCE: usize = 32;
-const ASK_AGAIN: std::time::Duration = std::time::Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -65,9 +64,11 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let client = &connection.client;
         let ours = match connection.party() {
             Ok(party) => BTreeSet::from([party.clone()]),
-            Err(_) => client.access().await?.act,
+            Err(_) => connection.patiently(async || client.access().await).await?.act,
         };
-        let mut positions = Positions::read(&file, rows, decimal_mark, client, output).await?;
+        // A look-up by name would tell the node who holds what in the rows that are not its own.
+        let registry = connection.patiently(async || client.refresh_registry().await).await?;
+        let mut positions = Positions::read(&file, rows, decimal_mark, &registry.directory, output)?;
         let in_file = positions.rows.len();
         positions.rows.retain(|it| ours.contains(if consent { &it.owner.party } else { &it.issuer }));
         let (count, role) = (positions.rows.len(), if consent { "owner" } else { "issuer" });
@@ -75,10 +76,12 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             let why = format!("the caller is the {role} of none of its positions");
             return Err(CsvError::new(&file, why).into());
         }
-        let due = match consent {
-            true => consent::give(&positions, client, check).await?,
-            false => issuing::issue(&positions, client, check, skip_existing).await?,
+        let work = async || match consent {
+            true => consent::give(&positions, client, check).await,
+            false => issuing::issue(&positions, client, check, skip_existing).await,
         };
+        // Only a person may begin again, as that would grant what a holder has revoked meanwhile.
+        let due = if check { connection.patiently(work).await? } else { work().await? };
         let (before, others) = (count - due, in_file - count);
         let done = match (check, consent) {
             (true, _) => "The file is in order, and nothing has been changed. Positions to do",
@@ -88,7 +91,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let text = format!("{done}: {due}. Done before: {before}. Left to other {role}s: {others}.");
         let json = json!({
             "checked_only": check, "positions": due, "done_before": before, "left_to_others": others,
-            "offset": once_there_is_room(async || client.offset().await).await?,
+            "offset": connection.patiently(async || client.offset().await).await?,
         });
         output.print(text, json)
     })

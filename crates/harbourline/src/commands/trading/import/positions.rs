@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use client::Client;
 use input::csv::{Column, CsvError, CsvFile, Shape};
 use ledger::{AccountName, Amount, Instrument, Isin, Party};
+use seal::Directory;
 
 use crate::commands::trading::sheets::{Mark, Names};
 use crate::failure::Failure;
@@ -57,15 +57,13 @@ struct Row {
 }
 
 impl Positions {
-    pub async fn read(
+    pub fn read(
         path: &Path,
         expected_rows: Option<u64>,
         mark: Option<Mark>,
-        client: &Client,
+        directory: &Directory,
         output: Output,
     ) -> Result<Self, Failure> {
-        // A look-up by name would tell the node who holds what in the rows that are not its own.
-        let directory = &client.refresh_registry().await?.directory;
         let mut file =
             CsvFile::open(path, &[OWNER, INSTRUMENT, ISIN, AMOUNT, UNITS], shape(expected_rows))?;
         if file.has(AMOUNT) == file.has(UNITS) || !(file.has(INSTRUMENT) || file.has(ISIN)) {

@@ -13,7 +13,7 @@ use ledger::{Code, InstructionState, Offset, Problem};
 use serde_json::{Value, json};
 
 use super::rows::{self, Defaults, Row};
-use crate::calls::{Caller, Connection};
+use crate::calls::{ASK_AGAIN, Caller, Connection, PASSING};
 use crate::commands::trading::sheets::{Mark, Names, progress};
 use crate::failure::Failure;
 use crate::output::{JsonLists, Output, print_part};
@@ -21,7 +21,6 @@ use crate::output::{JsonLists, Output, print_part};
 /// Together these fill the log's batches, and are too few to crowd other trades out.
 const ROWS_TOGETHER: usize = 256;
 const GROUPS_AT_ONCE: usize = 8;
-const ASK_AGAIN: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -59,8 +58,9 @@ type Outcome = Result<Option<(InstructionState, Offset)>, Problem>;
 pub fn run(arguments: Arguments, caller: Caller, output: Output) -> Result<ExitCode, Failure> {
     caller.call(async |connection| {
         let client = &connection.client;
-        let registry = client.refresh_registry().await?;
-        let deadline = Some(client.now().await?).zip(arguments.settle_within);
+        let registry = connection.patiently(async || client.refresh_registry().await).await?;
+        let now = connection.patiently(async || client.now().await).await?;
+        let deadline = Some(now).zip(arguments.settle_within);
         let defaults = Defaults { party: connection.party().ok(), deadline };
         let names = Names::new(&registry.directory, arguments.decimal_mark);
         let rows = rows::read(&arguments, &names, &defaults)?;
@@ -122,18 +122,18 @@ impl Booking<'_> {
                     Err(problem) if problem.retryable() && is_given_up => {
                         self.outage.replace(Some(problem.clone()));
                     }
-                    // Its own calls can fill the node's queue, or use up its token's quota.
-                    Err(Problem {
-                        code: Code::Overloaded | Code::QuotaExceeded,
-                        retry_after,
-                        ..
-                    }) => {
+                    Err(Problem { code, retry_after, .. }) if PASSING.contains(code) => {
                         pause = pause.max(retry_after.unwrap_or_default() + ASK_AGAIN);
                         again.push(due[index]);
                     }
                     _ => {}
                 }
-                outcomes[due[index].0] = answer.map(|it| match it {
+                let outcome = &mut outcomes[due[index].0];
+                let answer = answer.map_err(|last| match &outcome {
+                    Err(earlier) => client::explain_repeated_offer(earlier, last),
+                    Ok(_) => last,
+                });
+                *outcome = answer.map(|it| match it {
                     Standing::Offer(status) => Some((status.state, status.offset)),
                     Standing::Trade(_) => unreachable!("an offer's call is answered with an offer"),
                 });
