@@ -63,6 +63,11 @@ The aim was that a member with 100,000 accounts trades within 1.2 times the CPU 
 Each figure is of 4,000 pairs of offers from the example `offer_cost`, in turn on two clusters. The build was the tests' and the machine was busy, so only the ratios mean much. It is from before the books had a thread of their own.
 A profile shows point reads of cold rows as the largest addition. Each assessment reads an account's two states again, which a filter of the accounts that have been frozen or closed would spare.
 
+**It is known issue 9301,** whose script has both sellers trade side by side. With the profile `quick` at `6c8389d8`, on a busy machine, single late rounds gave 1.18 to 1.45, with a median of 1.38, and 1.01 from the main account.
+The largest additions in a profile were still reads of the store's blocks. No cure was tried.
+
+A first form of the script gave 1.01, and would have closed the issue. It booked 5,000 offers at once, and those of the seller without accounts all fell into one slot of its book, which raised its cost.
+
 ## Whether the checks would catch a fault
 
 Each check was taken out in turn. Then the 30 tests of `simulator/tests/accounts` ran, and the first 15 of `ACCOUNT_SEEDS`. With every check in, those tests and 60 seeds pass.

@@ -2,7 +2,7 @@
 
 **How it showed.** If its node restarted, `offers book` reported every remaining row as failed within moments, whatever its `--timeout`.
 And `a_column_of_smallest_units_...` failed once on a busy machine. That run's output is lost, but under `jitter.c` with stalls of up to 1.5 s the test failed 14 times of 25,
-mostly for `NOT_READY` or `UNAVAILABLE`, which `import --check` passed on at once. With stalls of 0.3 s it passed 25 times of 25.
+each time for `NOT_READY` or `UNAVAILABLE`, which `import --check` passed on at once. With stalls of 0.3 s it passed 25 times of 25.
 
 **The cause.** The library gives a call up as soon as no replica can be dialled. The command repeated only what had met a full queue or a quota.
 
