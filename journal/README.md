@@ -65,7 +65,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [A mandate's count does not hang on its expiry](a-mandates-count.md) | What has been used of a total stays used until the mandate is renewed, revoked or lapses. | current |
 | [One function names a leg's accounts](one-function-names-a-legs-accounts.md) | `Account` is a type, and only `Leg::account` says which one a leg moves. How a sub-account will be encoded, so that whatever has none keeps its bytes. | current |
 | [Accounts and freezes](accounts-and-freezes.md) | Each node enforces its own party's settings. After a resumed log, whatever has ever been set is frozen until it is opened again. | current |
-| [Coupons and maturity](coupons-and-maturity.md) | The issuer logs the register in pages, and both cores file one ordinary instruction for each row. [A patch](coupons-and-maturity.patch) draws them in combined runs. | current |
+| [Coupons and maturity](coupons-and-maturity.md) | The issuer logs the register in pages, and both cores file one ordinary instruction for each row. | current |
 
 ### Instructions
 

@@ -57,7 +57,7 @@ a trade before, and 1.42 to 1.46 ms after. The participants' share rose by 5%, b
 
 ## Whether the checks would catch a fault
 
-Each was taken out in turn, and then the tests of `simulator/tests/events` and 14 or 30 of `EVENT_SEEDS` ran. Those of 30 had [the patch](#open) applied. A seed that fails with every check in is not counted.
+Each was taken out in turn, and then the tests of `simulator/tests/events` and 14 or 30 of `EVENT_SEEDS` ran. Those of 30 included [combined runs](#in-combined-runs). A seed that fails with every check in is not counted.
 
 | invariant | the fault | tests that fail, of 23 | seeds that fail |
 | --- | --- | --- | --- |
@@ -79,17 +79,20 @@ Each was taken out in turn, and then the tests of `simulator/tests/events` and 1
 
 No seed has a hostile issuer, so only the tests cover what a holder checks.
 
-## Open
+## In combined runs
 
-`EVENT_SEEDS` draw events with accounts, offers, netting, governance and disasters, but not with all that a combined run draws. Few of them have an event
-that is still to pay when the log is resumed: 5 payments in 80 seeds. [A patch](coupons-and-maturity.patch) makes every third seed a combined one, lets coupons
-pay later, and adds a test of a page's number, which has not been run. With it 40 seeds had 20 such payments.
+At first `EVENT_SEEDS` did not draw all that a combined run draws, and only 5 payments in 80 seeds were still to make when the log was resumed. Now every third
+is a combined one, and coupons pay later. Five of the first 80 such seeds still waited long after the last fault. **None had left a funded payment unsettled.**
 
-It is not applied, because 5 of its 80 combined seeds fail, while all 160 others pass. Each still waits long after the last fault, and no cause has been traced.
+| seed | waited for | cause |
+| --- | --- | --- |
+| 79000000158, 79000000191 | a payment to settle | The check's own. The market was closed for an hour, and the check knew no calendar. It now asks the simulator's model of that, and not the node |
+| 79000000017, 79000000119, 79000000188 | a trade, an instruction and a change of mandates | [9300](bugs/9300-each-try-of-a-setting-cost-quota.md). Tries of settings had used up a quota of 20,000 bytes a second |
 
-| seed, at `ef0ec919` with the patch | waits for |
-| --- | --- |
-| 79000000017 | the outcome of a plain trade |
-| 79000000119 | the answer to a desk's instruction |
-| 79000000158, 79000000191 | a custodian's trade to settle |
-| 79000000188 | a change of mandates |
+Of 467 such seeds after that, one failed. In 79000000728 a backup had 117 parts, of which a node reads back two every 0.7 s, and the damaged one was mended after 30.8 s.
+So runs with custodians and damage now get one such round, if that is longer than the usual 30 s. No other run's limit has changed.
+
+The test demands again that some event is paid after a resumption, and some left frozen. The second was met in none of its 40 seeds, until issuers also announced coupons just before a disaster. It then was 7 times.
+
+Two readings had said that no seed sends a coordinator's two roles in one notice. The back offices have done so since `bbcc006f`, but no test demanded it. One now does,
+and counts only calls that have sent that notice and been answered.

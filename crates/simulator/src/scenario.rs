@@ -128,7 +128,7 @@ pub const HOSTILE_AGENT_SEEDS: Range<u64> = 75_000_000_000..76_000_000_000;
 pub const NETTED_OFFER_SEEDS: Range<u64> = 76_000_000_000..77_000_000_000;
 /// In these, custodians trade from sub-accounts, which they and the issuers freeze and close. Two in five end in a disaster.
 pub const ACCOUNT_SEEDS: Range<u64> = 78_000_000_000..79_000_000_000;
-/// These are like those, and an issuer pays coupons, cancels some, and redeems its bond at maturity.
+/// These are like those, and an issuer pays coupons, cancels some, and redeems its bond at maturity. One in three is [combined](COMBINED_SEEDS).
 pub const EVENT_SEEDS: Range<u64> = 79_000_000_000..80_000_000_000;
 /// These take the faults of some other kind, and draw features and tiny bounds independently of them.
 pub const COMBINED_SEEDS: Range<u64> = 80_000_000_000..81_000_000_000;
@@ -447,7 +447,15 @@ impl Scenario {
             return storm.add_custodians(dice);
         }
         if EVENT_SEEDS.contains(&seed) {
-            let mut it = Self::draw(seed - EVENT_SEEDS.start + ACCOUNT_SEEDS.start, dice);
+            let nth = seed - EVENT_SEEDS.start;
+            let mut it = match nth % 3 {
+                2 => {
+                    let it = Self::combine(COMBINED_SEEDS.start + nth, dice).add_custodians(dice);
+                    // Custodians know nothing of earlier formats or of stolen keys.
+                    Self { founded_under: Protocol::default(), has_thieves: false, ..it }
+                }
+                _ => Self::draw(ACCOUNT_SEEDS.start + nth, dice),
+            };
             // A register then takes many pages.
             it.scale.windows = dice.pick(&[None, Some(1), Some(3)]);
             return Self { event_count: dice.pick(&[4, 8]), ..it };

@@ -3,6 +3,7 @@
 mod disaster;
 mod outage;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mediator::Mediator;
@@ -218,7 +219,22 @@ impl Simulation<'_> {
 
     /// Runs until `obstacle` finds none.
     fn wait_for(&mut self, obstacle: impl Fn(&mut Self) -> Option<String>) -> Checked {
-        self.wait_until(self.calm_at + TIME_TO_END, obstacle)
+        self.wait_until(self.calm_at + TIME_TO_END.max(self.time_to_find_damage()), obstacle)
+    }
+
+    /// A node reads back two parts with each backup. Custodians make so many that one round can outlast [`TIME_TO_END`].
+    fn time_to_find_damage(&self) -> Duration {
+        let scenario = self.env.scenario;
+        if scenario.custody_count == 0 || !scenario.damages_objects() {
+            return Duration::ZERO;
+        }
+        let mut parts = BTreeMap::<_, u32>::new();
+        for (name, _) in self.nodes.backups.objects() {
+            if let Some((replica, _)) = name.split_once("/parts/") {
+                *parts.entry(replica.to_owned()).or_default() += 1;
+            }
+        }
+        scenario.backup_interval * parts.into_values().max().unwrap_or(0) / 2 + TIME_TO_SETTLE
     }
 
     fn wait_until(

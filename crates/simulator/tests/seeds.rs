@@ -37,6 +37,7 @@ fn every_guarantee_holds_with_any_features_under_any_faults_and_with_tiny_bounds
         &[
             (Group::Calls, "upgrades"),
             (Group::Calls, "late copies of changes"),
+            (Group::Calls, "both roles in one notice"),
             (Group::Calls, "barriers that served several calls"),
             (Group::Calls, "batches that were booked later"),
             (Group::Calls, "lost answers to changes"),
@@ -111,6 +112,8 @@ fn an_event_pays_each_account_once_and_takes_a_holding_only_for_its_price() {
         "lots redeemed",
         "holdings redeemed for less than a unit",
         "paid although a holder is silent",
+        "paid after a resumption",
+        "left frozen",
         "cancelled",
         "TOO_LATE",
         "NOT_ISSUER",

@@ -390,7 +390,6 @@ impl Clients {
                         let mut own = snapshot.instruct(side.clone(), *term)?;
                         let other = partner.map(|it| snapshot.coordinate(it, *term)).transpose()?;
                         if let Some(rider) = other.and_then(|it| it.as_rider()) {
-                            env.tally.count(Group::Calls, "instructions with their coordinations");
                             own.carry(rider);
                         }
                         own
@@ -423,6 +422,9 @@ impl Clients {
             let asked = match &mut call {
                 Ok(Some(ChoreCall::SubmitCommand(call))) => {
                     let answer = call.poll(env, node)?;
+                    if matches!(answer, Ok(Some(_))) && call.has_sent_rider() {
+                        env.tally.count(Group::Calls, "both roles in one notice");
+                    }
                     if let Ok(Some(it)) = &answer
                         && it.state == TradeState::Pending
                     {

@@ -100,6 +100,12 @@ impl<C: Command> Call<C> {
     }
 }
 
+impl Call<participant::SubmitCommand> {
+    pub fn has_sent_rider(&self) -> bool {
+        self.command.has_sent_rider()
+    }
+}
+
 struct Host<'a, 'e> {
     env: &'a mut Environment<'e>,
     node: &'a mut ParticipantNode,

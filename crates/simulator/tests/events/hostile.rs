@@ -74,3 +74,18 @@ fn only_an_issuers_node_announces_or_cancels_its_events() {
     assert_eq!(stage.event("a", "registrar/c1").unwrap().cancelled_at, None);
     assert_eq!(stage.event("a", "mallory/c2").unwrap_err().code, Code::UnknownEvent);
 }
+
+/// As a twin that lags would send it.
+#[test]
+fn a_page_is_filed_only_under_the_next_number() {
+    let (mut stage, at) = stage();
+    stage.fund("mallory", "1000 EUR");
+    let event = coupon("mallory/c1", "TRASH", "1/10", [stage.now(), at]);
+    stage.announce(&event).unwrap();
+    stage.pass_to(Offset(at.0 - 1));
+    let lines =
+        vec![Entitlement { holder: party("a"), sub_account: None, quantity: 70, lot: None }];
+    tell(&mut stage, "mallory", EventNotice::Page { key: event.key, number: 1, lines, next: None });
+    pass(&mut stage);
+    assert_eq!(sums(&stage, "mallory", "mallory/c1"), (10, 10, 0));
+}

@@ -41,7 +41,9 @@ impl Custodians {
     pub fn plan_event(&mut self, env: &mut Environment) {
         let now = env.witness.log.head().offset.max(EPOCH);
         let record_at = now.minus(millis(100)).plus(some_pause(env));
-        let pay_from = record_at.plus(env.dice.up_to(millis(1_500)));
+        // Some are still to pay when the faults come.
+        let longest = env.dice.pick(&[millis(1_500), env.scenario.calm_at]);
+        let pay_from = record_at.plus(env.dice.up_to(longest));
         let rate = name(env.dice.pick(&["1/10", "3/2", "1/20"]));
         let payout = Payout { currency: name(CURRENCY), rate, record_at, pay_from };
         // A stranger tries too.

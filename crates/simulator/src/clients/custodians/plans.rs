@@ -109,6 +109,10 @@ impl Custodians {
                 if env.dice.chance(70) { keeper.account(FULL, peer) } else { keeper.main() };
             self.set_something(env, keeper, account, false);
             self.cancel_something(env);
+            // It is still to pay when the log is resumed, unless it is lost.
+            if env.scenario.event_count > 0 && env.dice.chance(50) {
+                self.plan_event(env);
+            }
         }
     }
 

@@ -41,13 +41,14 @@ pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<O
         matured.retain(|_, it| it.at <= env.witness.log.head().offset);
     }
     let found = trades.values().find_map(|sides| {
-        let fault = fault_of(sides, &states, &balances, &matured)?;
+        let fault = fault_of(env, sides, &states, &balances, &matured)?;
         Some(format!("{fault}: {sides:?}"))
     });
     Ok(found)
 }
 
 fn fault_of(
+    env: &Environment,
     sides: &[InstructionStatus],
     states: &States,
     balances: &BTreeMap<Account, i128>,
@@ -77,7 +78,10 @@ fn fault_of(
             .iter()
             .any(|it| it.kind != ledger::LegKind::Redeem && matured.contains_key(&it.instrument));
         let shows_maturity = side.waiting_for.iter().any(|it| matches!(it, Obstacle::Matured(_)));
-        may_wait |= has_matured;
+        // An event's payment has a date, and so keeps to the hours that governance has listed.
+        let date = side.controls.settle_from.map(|_| side.controls.start());
+        let has_cash = side.legs.iter().any(|it| it.instrument.as_str() == Keeper::ISSUES[1].1);
+        may_wait |= has_matured || !env.witness.comes_within_the_run(date, has_cash);
         match side.state {
             State::Pending | State::Unmatched if has_matured != shows_maturity => {
                 return Some("a maturity to be shown");
