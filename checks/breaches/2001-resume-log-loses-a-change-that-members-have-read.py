@@ -17,7 +17,7 @@ from harness import Broken, Cluster, leg, outcome, run, until
 
 
 def payment_after_the_loss(are_readers_away: bool) -> tuple[str, str]:
-    c = Cluster({"central-bank": 1, "bank-a": 1}, "[retention]\nsegment_ms = 1000", object_server=True, sequencers=4)
+    c = Cluster({"central-bank": 1, "bank-a": 1}, "[retention]\nsegment_ms = 1000", object_server=True, sequencers=len(SEQUENCERS))
     c.up()
     c.fund("bank-a", 1000)
     c.grant("central-bank", "bank-a", "EUR")

@@ -6,14 +6,14 @@ The payment must not settle. With CONTROL=1 the instruction is from before the l
 import os
 import time
 
-from disaster import copy_disks, go_on_from_the_copies, untold
+from disaster import SEQUENCERS, copy_disks, go_on_from_the_copies, untold
 from harness import FAR, Broken, Cluster, leg, run, until
 
 CONTROL = bool(os.environ.get("CONTROL"))
 
 
 def scenario():
-    c = Cluster({"central-bank": 1, "a": 1, "b": 1}, "[retention]\nsegment_ms = 600000", sequencers=4)
+    c = Cluster({"central-bank": 1, "a": 1, "b": 1}, "[retention]\nsegment_ms = 600000", sequencers=len(SEQUENCERS))
     c.up()
     key = {"coordinator": "b", "trade_id": "t"}
 

@@ -8,7 +8,7 @@ import shutil
 import time
 
 from days import day
-from disaster import copy_disks, go_on_from_the_copies
+from disaster import SEQUENCERS, copy_disks, go_on_from_the_copies
 from gateway import Gateway, headed, sese023, ticketed
 from harness import Broken, Cluster, run, until
 
@@ -21,7 +21,7 @@ def sese030(id, reference, own, change):
 
 
 def scenario():
-    c = Cluster({"registrar": 1, "bank-a": 1, "bank-b": 1}, sequencers=4)
+    c = Cluster({"registrar": 1, "bank-a": 1, "bank-b": 1}, sequencers=len(SEQUENCERS))
     c.up()
     c.fund("bank-b", 100, "XS1", "registrar")
     seller = Gateway(c, "bank-b")

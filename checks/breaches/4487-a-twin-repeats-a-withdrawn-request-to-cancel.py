@@ -15,7 +15,7 @@ CONTROL = bool(os.environ.get("CONTROL"))
 
 
 def scenario():
-    c = Cluster({"registrar": 1, "a": 2, "b": 1}, "[retention]\nsegment_ms = 600000", sequencers=4)
+    c = Cluster({"registrar": 1, "a": 2, "b": 1}, "[retention]\nsegment_ms = 600000", sequencers=len(SEQUENCERS))
     c.up()
 
     def ask(party, path, **more):

@@ -15,7 +15,7 @@ from harness import Broken, Cluster, run, until
 
 
 def scenario():
-    c = Cluster({"registrar": 1, "bank-a": 1, "bank-b": 2}, object_server=True, sequencers=4)
+    c = Cluster({"registrar": 1, "bank-a": 1, "bank-b": 2}, object_server=True, sequencers=len(SEQUENCERS))
     c.up()
     close = int(time.time()) + 30
     set_calendar(c, (day(), close - 100, close), (day(1), close + 1, close + 3600))

@@ -7,13 +7,14 @@ Cause: the leader compared only the segments' names and sizes. CONTROL=1 deletes
 import os
 from pathlib import Path
 
+from disaster import SEQUENCERS
 from harness import FAR, Broken, Cluster, leg, run
 
 SETTINGS = "backup_interval_ms = 500\n[retention]\nsegment_bytes = 65536\nlocal_bytes = 131072\nspare_bytes = 0"
 
 
 def scenario():
-    c = Cluster({"central-bank": 1, "bank-a": 1}, SETTINGS, sequencers=4)
+    c = Cluster({"central-bank": 1, "bank-a": 1}, SETTINGS, sequencers=len(SEQUENCERS))
     c.up()
     c.fund("bank-a", 1)
     c.traffic(3, pause=0.1)

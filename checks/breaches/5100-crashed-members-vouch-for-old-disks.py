@@ -17,7 +17,7 @@ MEMBERS = ["central-bank", "bank-a", "bank-b"]
 
 
 def scenario() -> str:
-    c = power.Cluster(dict.fromkeys(MEMBERS, 1), object_server=True, sequencers=4)
+    c = power.Cluster(dict.fromkeys(MEMBERS, 1), object_server=True, sequencers=len(SEQUENCERS))
     c.up()
     c.fund("bank-a", 1000)
     for grantor in "bank-b", "central-bank":

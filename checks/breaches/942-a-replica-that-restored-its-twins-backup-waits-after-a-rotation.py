@@ -14,11 +14,11 @@ from pathlib import Path
 
 from disaster import SEQUENCERS
 from harness import Broken, Cluster, leg, run, until
-from lost_store import SETTINGS
+from lost_store import OTHERS, SETTINGS
 
 
 def scenario():
-    c = Cluster({"central-bank": 1, "bank-a": 2}, SETTINGS, sequencers=4)
+    c = Cluster({"central-bank": 1, "bank-a": 2}, SETTINGS, sequencers=len(SEQUENCERS))
     file = Path(c.dir, "nodes/bank-a/node.toml")
     file.write_text(file.read_text().replace("records_last_backup = true\n", ""))
     c.up()
@@ -42,8 +42,8 @@ def scenario():
     rotated = json.loads(c.cli("--json", "govern", "rotate-keys", "bank-a"))["offset"]
     assert until(lambda: c.health("bank-a")["backed_up"] >= rotated, 30)
 
-    c.kill(*SEQUENCERS[:3])
-    c.wipe(*SEQUENCERS[:3])
+    c.kill(*OTHERS)
+    c.wipe(*OTHERS)
     shutil.rmtree(archive, ignore_errors=True)
     os.rename(c.root + "/archive", archive)
     c.start(*SEQUENCERS)

@@ -9,6 +9,7 @@ import threading
 import urllib.parse
 from collections.abc import Callable
 
+from disaster import SEQUENCERS
 from harness import CLUSTERS, Cluster
 
 Answer = tuple[int, bytes, dict[str, str]]
@@ -63,7 +64,7 @@ class Bucket:
         with open(key, "w") as file:
             file.write("id:secret")
         endpoint = f"http://127.0.0.1:{self.server.server_port}"
-        return Cluster(participants, f'objects = {{ kind = "s3", bucket = "b", endpoint = "{endpoint}", credentials = "{key}" }}', sequencers=4)
+        return Cluster(participants, f'objects = {{ kind = "s3", bucket = "b", endpoint = "{endpoint}", credentials = "{key}" }}', sequencers=len(SEQUENCERS))
 
     def answer(self, request: http.server.BaseHTTPRequestHandler, body: bytes) -> Answer:
         url = urllib.parse.urlsplit(request.path)

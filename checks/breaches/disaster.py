@@ -1,4 +1,4 @@
-"""Four sequencers go back to copies of their disks, and a governor resumes the log."""
+"""The sequencers go back to copies of their disks, and a governor resumes the log. $SEQUENCERS is their count: 4, or else 6."""
 
 import contextlib
 import os
@@ -9,7 +9,7 @@ import time
 
 from harness import until
 
-SEQUENCERS = [f"sequencer-{n}" for n in range(4)]
+SEQUENCERS = [f"sequencer-{n}" for n in range(int(os.environ.get("SEQUENCERS", "4")))]
 
 
 def copy_disks(c):

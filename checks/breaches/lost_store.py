@@ -8,12 +8,13 @@ import time
 from disaster import SEQUENCERS
 from harness import Broken, Cluster, leg, until
 
+OTHERS = [node for node in SEQUENCERS if node != "sequencer-3"]
 MEMBERS = ["central-bank", "bank-a"]
 SETTINGS = "backup_interval_ms = 1000\n[retention]\nsegment_ms = 2000\nsegment_bytes = 262144\nlocal_bytes = 1048576\narchive_ms = 3000"
 
 
 def pruned_ledger():
-    c = Cluster(dict.fromkeys(MEMBERS, 1), SETTINGS, sequencers=4)
+    c = Cluster(dict.fromkeys(MEMBERS, 1), SETTINGS, sequencers=len(SEQUENCERS))
     c.up()
     c.fund("bank-a", 1000)
     c.traffic(25, pause=0.2)  # The log's beginning is pruned, as on any ledger that has run for a while.
@@ -23,8 +24,8 @@ def pruned_ledger():
 
 def resume_on_a_new_store(c):
     last = c.settle("central-bank", "last", leg("central-bank", "bank-a", 1, kind="KIND_ISSUE"))
-    c.kill(*SEQUENCERS[:3])
-    c.wipe(*SEQUENCERS[:3])
+    c.kill(*OTHERS)
+    c.wipe(*OTHERS)
     os.rename(c.dir + "/objects", c.root + "/lost-store")
     os.makedirs(c.dir + "/objects/backups", exist_ok=True)
     c.cli("label-store", c.dir + "/nodes/sequencer-3/node.toml")
