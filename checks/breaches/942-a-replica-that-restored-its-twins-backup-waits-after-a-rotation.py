@@ -12,7 +12,7 @@ import shutil
 import time
 from pathlib import Path
 
-from disaster import SEQUENCERS
+from disaster import SEQUENCERS, resume_log
 from harness import Broken, Cluster, leg, run, until
 from lost_store import OTHERS, SETTINGS
 
@@ -48,9 +48,8 @@ def scenario():
     os.rename(c.root + "/archive", archive)
     c.start(*SEQUENCERS)
     assert until(lambda: "LOG_LOST" in json.dumps([c.health(node) for node in SEQUENCERS]), 40)
-    lost_after = json.loads(c.cli("govern", "resume-log", "--json", check=False))["lost_after"]
+    lost_after = resume_log(c)
     assert lost_after < lost
-    c.cli("govern", "resume-log", "--lost-after", str(lost_after))
     since = lambda: c.log("bank-a").partition("LOG_ABANDONED")[2]
     if not until(lambda: since() and c.health("bank-a")["ready"], 60):
         raise Broken(f"bank-a waits for its operator: {c.health('bank-a')}")

@@ -26,6 +26,17 @@ def all_ready(c):
     return all(c.health(node)["ready"] for node in c.nodes)
 
 
+def resume_log(c):
+    """Returns the offset that was given. A member that connects meanwhile may prove more of the log, and the command then names a later one."""
+    said, after = c.cli("govern", "resume-log", check=False), 0
+    while named := re.search(r"resume-log --lost-after (\d+)", said):
+        assert int(named.group(1)) > after, said
+        after = int(named.group(1))
+        said = c.cli("govern", "resume-log", "--lost-after", str(after), check=False)
+    assert "The log goes on at offset" in said, said
+    return after
+
+
 def go_on_from_the_copies(c):
     c.kill(*SEQUENCERS)
     c.wipe(*SEQUENCERS)
@@ -33,8 +44,7 @@ def go_on_from_the_copies(c):
         os.rename(f"{c.root}/{node}-old", f"{c.dir}/nodes/{node}/data")
     c.start(*SEQUENCERS)
     assert until(lambda: all("LOG_LOST" in c.health(node).get("alarms", ()) for node in SEQUENCERS), 30), "the old disks were not noticed"
-    after = re.search(r"after offset (\d+)", c.cli("govern", "resume-log", check=False)).group(1)
-    c.cli("govern", "resume-log", "--lost-after", after)
+    resume_log(c)
     assert until(lambda: all_ready(c), 60), "the ledger did not go on"
 
 

@@ -5,7 +5,7 @@ import os
 import re
 import time
 
-from disaster import SEQUENCERS
+from disaster import SEQUENCERS, resume_log
 from harness import Broken, Cluster, leg, until
 
 OTHERS = [node for node in SEQUENCERS if node != "sequencer-3"]
@@ -31,8 +31,7 @@ def resume_on_a_new_store(c):
     c.cli("label-store", c.dir + "/nodes/sequencer-3/node.toml")
     c.start(*SEQUENCERS)
     assert until(lambda: "LOG_LOST" in json.dumps([c.health(node) for node in SEQUENCERS]), 40)
-    lost_after = json.loads(c.cli("govern", "resume-log", "--json", check=False))["lost_after"]
-    c.cli("govern", "resume-log", "--lost-after", str(lost_after))
+    lost_after = resume_log(c)
     time.sleep(5)
     if not until(lambda: all(c.health(node)["ready"] for node in MEMBERS), 40):
         waiting = {node: re.findall(r'waiting_for="(a backup that.*)"', c.log(node))[-1:] for node in MEMBERS}
