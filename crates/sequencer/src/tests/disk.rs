@@ -1,6 +1,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::rc::Rc;
 
 use rand::{Rng, RngExt};
@@ -14,13 +15,36 @@ const SECTOR_BYTES: usize = 64;
 struct File {
     cached: Vec<u8>,
     synced: Vec<u8>,
+    /// Where `cached` has changed since the last sync, which would otherwise copy the whole file.
+    dirty: Vec<Range<usize>>,
     has_bad_sector: bool,
 }
 
 impl File {
     fn write_at(&mut self, offset: usize, bytes: &[u8]) {
         let end = self.cached.len().min(offset + bytes.len());
-        self.cached.splice(offset..end, bytes.iter().copied());
+        let (over, beyond) = bytes.split_at(end - offset);
+        self.cached[offset..end].copy_from_slice(over);
+        self.cached.extend(beyond);
+        self.dirty.push(offset..offset + bytes.len());
+    }
+
+    fn append(&mut self, bytes: &[u8]) {
+        self.write_at(self.cached.len(), bytes);
+    }
+
+    fn resize(&mut self, length: usize) {
+        self.dirty.push(self.cached.len().min(length)..length);
+        self.cached.resize(length, 0);
+    }
+
+    fn sync(&mut self) {
+        let length = self.cached.len();
+        self.synced.resize(length, 0);
+        for Range { start, end } in self.dirty.drain(..) {
+            let range = start.min(length)..end.min(length);
+            self.synced[range.clone()].copy_from_slice(&self.cached[range]);
+        }
     }
 }
 
@@ -62,11 +86,12 @@ impl FakeDisk {
         let Some(room) = self.0.borrow().room_bytes else { return Ok(()) };
         let free = room.saturating_sub(self.all_bytes());
         let mut state = self.0.borrow_mut();
-        let file = &mut state.file(name).cached;
-        if end(file.len()) <= file.len() + free {
+        let file = state.file(name);
+        let length = file.cached.len();
+        if end(length) <= length + free {
             return Ok(());
         }
-        file.resize(file.len() + free, 0);
+        file.resize(length + free);
         Err(io::ErrorKind::StorageFull.into())
     }
 
@@ -151,11 +176,11 @@ impl Disk for FakeDisk {
     fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
         self.check_room(name, |length| length + bytes.len())?;
         let (first, second) = bytes.split_at(bytes.len() / 2);
-        self.change(|state| state.file(name).cached.extend(first))?;
+        self.change(|state| state.file(name).append(first))?;
         if self.0.borrow().is_full {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.change(|state| state.file(name).cached.extend(second))
+        self.change(|state| state.file(name).append(second))
     }
 
     fn write_at(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -169,14 +194,11 @@ impl Disk for FakeDisk {
     }
 
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
-        self.change(|state| state.file(name).cached.resize(length as usize, 0))
+        self.change(|state| state.file(name).resize(length as usize))
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
-        self.change(|state| {
-            let file = state.file(name);
-            file.synced.clone_from(&file.cached);
-        })
+        self.change(|state| state.file(name).sync())
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
