@@ -20,9 +20,9 @@ use crate::{Seat, TICK};
 pub const PROBE_EVERY: Duration = Duration::from_millis(20);
 /// Each measurement is the worst of one round.
 const ROUND: Duration = Duration::from_millis(100);
-/// A replica limps once the first so many of its last so many rounds were slow. That outlasts most bursts in which
+/// A replica limps once the first so many of its last so many rounds were slow. That outlasts bursts of 0.9 s in which
 /// a host takes its processors. A single stall is not enough, however long, as it makes one round.
-const SLOW_ROUNDS: (u32, u32) = (10, 12);
+const SLOW_ROUNDS: (u32, u32) = (11, 13);
 /// So do two stalls of the first length that are at most the second apart, while the others run smoothly. Each is as bad
 /// for trades as a failover.
 const LONG_STALLS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(3));
@@ -331,8 +331,10 @@ impl FailSlowDetector {
             slowness.is_some_and(|it| {
                 it.cause == Cause::Processor && it.own >= LONG_STALLS.0.max(10 * it.others)
             }) && self.long_stall_at.replace(now).is_some_and(|at| now <= at + LONG_STALLS.1);
-        let slow_lately = (self.slow_rounds << (u32::BITS - SLOW_ROUNDS.1)).count_ones();
-        let is_lasting = slow_lately >= SLOW_ROUNDS.0 || is_filling || has_stalled_again;
+        // What the peers say of a link is a round old, so it makes any burst seem one longer.
+        let echo = u32::from(slowness.is_some_and(|it| it.cause == Cause::Link));
+        let slow_lately = (self.slow_rounds << (u32::BITS - SLOW_ROUNDS.1 - echo)).count_ones();
+        let is_lasting = slow_lately >= SLOW_ROUNDS.0 + echo || is_filling || has_stalled_again;
         let is_excused = |limp: &Limp| {
             now < self.probation_until && (limp.cause != Cause::Disk || limp.own < HUNG_SYNC)
         };

@@ -62,6 +62,11 @@ impl PeerMessage {
         )
     }
 
+    #[cfg(test)]
+    pub(crate) fn is_probe(&self) -> bool {
+        matches!(self.body, Body::Probe(_))
+    }
+
     /// Whether it is bulk that carries no entries, so that the next of its kind can stand in for it.
     pub(crate) fn is_expendable(&self) -> bool {
         match &self.body {

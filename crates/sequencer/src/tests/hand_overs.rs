@@ -57,7 +57,7 @@ fn a_hand_over_holds_the_members_of_other_replicas_up_for_four_round_trips() {
     }
 }
 
-/// For up to 0.7 s at a time, the leader's host takes half of its time, or its link stands still.
+/// For up to 0.8 s at a time, the leader's host takes half of its time, or its link stands still.
 #[test]
 fn bursts_of_lost_time_move_nothing() {
     for between_sites_ms in [0, ONE_WAY_MS] {
@@ -67,11 +67,11 @@ fn bursts_of_lost_time_move_nothing() {
         world.run_ms(4000);
         let leader = world.leader();
         for burst in 0..40 {
-            let end = world.now + Duration::from_millis(world.rng.random_range(300..700));
+            let end = world.now + Duration::from_millis(world.rng.random_range(300..800));
             if burst % 2 == 0 {
                 world.hold_bulk_from(leader, end);
             }
-            while world.now + Duration::from_millis(60) < end {
+            while world.now < end {
                 let slice_ms = world.rng.random_range(20..60);
                 world.machines[leader].is_frozen = burst % 2 == 1;
                 world.run_ms(slice_ms);
@@ -117,5 +117,23 @@ fn the_members_of_a_follower_that_stutters_under_a_heavy_log_go_on_in_their_own_
         }));
         assert_eq!((world.source_of(victim), world.leader()), (Some(victim ^ 1), leader));
         assert!(waits[40..].iter().all(|it| *it <= usual + 3 * ONE_WAY_MS), "{usual}, {waits:?}");
+    }
+}
+
+/// One whose probes queue behind its entries also limps, and stays aside for 10 s more.
+#[test]
+fn members_go_back_to_a_replica_only_once_it_has_caught_up() {
+    for (away_ms, limps) in [(3000, false), (4000, false), (3000, true), (4000, true)] {
+        let (mut world, leader) = three_sites();
+        let victim = (leader + 3) % REPLICAS;
+        world.machines[victim].is_frozen = true;
+        carry(&mut world, away_ms, 1_000);
+        world.machines[victim].is_frozen = false;
+        // Half as much again as the log.
+        world.machines[victim].bulk_bytes_per_ms = Some(9_500);
+        world.machines[victim].queues_only_entries = !limps;
+        let longest = carry(&mut world, if limps { 24_000 } else { 14_000 }, 1_000)[victim];
+        assert_eq!(world.source_of(victim), Some(victim));
+        assert!(longest < 250, "{longest} ms after {away_ms}, {limps}");
     }
 }
