@@ -14,12 +14,13 @@ The opposite fault was there too. Under a heavy log every margin was 100 ms, so 
 
 | rule | was | is | why |
 | --- | --- | --- | --- |
-| slow rounds of 100 ms | 6 of 8 | 10 of 12 | It is the longest that the tests of a real limp allow, which give it 1.2 s |
+| slow rounds of 100 ms | 6 of 8 | 11 of 13, and one more for a link | It is the longest that the tests of a real limp allow, which give it 1.2 s |
 | a link that fills | later in each of three rounds | and even the promptest probes of each round have met the queue | A link that stalls for 0.3 s is later in each of three rounds too. CoDel tells a standing queue from a burst in the same way |
 | the margin | 10 ms, and up to 100 under a heavy log | and a round trip to a majority | A move costs several |
 | a follower's margin | the same | 30 ms at most | It is held against followers that have the same load |
 
-In simulated time, 40 bursts of 0.3 to 0.7 s now move nothing. We had hoped for 0.8, but a burst makes up to two more rounds slow than it lasts. A leader that limps between sites is still left within 2 s.
+In simulated time, 40 bursts of 0.3 to 0.8 s, which the test may overrun by 0.12, now move nothing. With 10 of 12 that test failed, and was eased to 0.7 s.
+It is now as it was first written: a burst also makes the rounds at its ends slow, and the peers' reports of a link one more, so the rule allows for those. A leader that limps between sites is still left within 2 s.
 We did not replay the machines' alarms against the new rules, since their logs have only each alarm's last round.
 
 Two options were only argued. Waiting until the harm adds up to a move's cost, as in the ski-rental problem, would keep a mild limp for longer than 2 s. Longer patience after each move would do the same to the second leader.
@@ -68,8 +69,7 @@ The lead moved once, from a machine that lost 31% to one that lost 6%. The machi
 
 ## Not built
 
-The members of a front that dies still go to the next replica by number, which is in another site. Each replica could name its neighbour when it admits a reader. A member that outlives its site would then sit out
-the neighbour's silence too, and its second reports last for only two silences.
+The members of a front that dies still go first to the next replica by number, which may be in another site. They [now come back](bugs/9802-a-dead-fronts-members-left-their-site.md) to its neighbour.
 
 ## A wrong guess
 

@@ -61,9 +61,13 @@ pub struct Route {
     flaps: u32,
     /// The replica in the member's own site.
     pub(crate) home: Option<u8>,
+    /// The other one there, as `home` has named it.
+    neighbour: Option<u8>,
     /// Where the replica that it is connected to would rather that it went.
     suggested: Option<u8>,
     scout_at: Duration,
+    /// Where the last scout of this connection went.
+    scouted: Option<u8>,
     /// When it last accepted an invitation.
     moved_at: Option<Duration>,
 }
@@ -88,8 +92,10 @@ impl Route {
             was_slow: false,
             flaps: 0,
             home: None,
+            neighbour: None,
             suggested: None,
             scout_at: Duration::ZERO,
+            scouted: None,
             moved_at: None,
         }
     }
@@ -116,9 +122,26 @@ impl Route {
         }
     }
 
-    /// Another replica that it would do better to be connected to.
+    /// The replica that it is connected to has named this one.
+    pub(crate) fn note_neighbour(&mut self, replica: u8) {
+        if self.home == Some(self.replica) {
+            self.neighbour = Some(self.checked(replica));
+        }
+    }
+
+    /// Its home's neighbour, while it is with neither. To go straight there would cost a second silence if their site is lost.
+    fn second_home(&self) -> Option<u8> {
+        self.neighbour.filter(|it| *it != self.replica && self.home != Some(self.replica))
+    }
+
+    /// Another replica that it would do better to be connected to. The two of its own site take turns.
     fn better(&self) -> Option<u8> {
-        self.suggested.or(self.home).filter(|better| self.open && *better != self.replica)
+        let own = self.second_home().filter(|it| self.scouted != Some(*it)).or(self.home);
+        self.suggested.or(own).filter(|better| self.open && *better != self.replica)
+    }
+
+    fn scouts_every(&self) -> Duration {
+        SCOUT_EVERY / (1 + u32::from(self.second_home().is_some()))
     }
 
     pub(crate) fn suggest(&mut self, now: Duration, replica: u8) {
@@ -129,12 +152,12 @@ impl Route {
     /// back would cost a silence each time that the replica was still away.
     pub(crate) fn scout(&mut self, now: Duration) -> Option<u8> {
         let better = self.better().filter(|_| now >= self.scout_at)?;
-        self.scout_at = now + SCOUT_EVERY;
+        (self.scouted, self.scout_at) = (Some(better), now + self.scouts_every());
         Some(better)
     }
 
     pub(crate) fn follow_scout(&mut self, now: Duration) {
-        if let Some(better) = self.better() {
+        if let Some(better) = self.scouted.filter(|_| self.open) {
             self.redirect(now, better);
         }
     }
@@ -184,7 +207,8 @@ impl Route {
         if self.open || now < self.dial_at {
             return None;
         }
-        (self.open, self.suggested, self.scout_at) = (true, None, now + SCOUT_EVERY);
+        (self.open, self.suggested, self.scouted) = (true, None, None);
+        self.scout_at = now + self.scouts_every();
         (self.open_for, self.silent_for, self.ticked_at) = (Duration::ZERO, Duration::ZERO, now);
         Some(self.replica)
     }

@@ -96,7 +96,7 @@ impl Subscription {
         }
     }
 
-    /// Goes back to this replica whenever a [scout](Self::scout) finds it well.
+    /// Goes back to this replica, or failing that to its neighbour, whenever a [scout](Self::scout) finds it well.
     pub fn at_home(mut self, home: Option<u8>) -> Self {
         self.route.home = home;
         self
@@ -211,6 +211,10 @@ impl Subscription {
             (Reply::Alive, _) => None,
             (Reply::Invitation, _) => {
                 self.invitation = Some(self.route.replica());
+                None
+            }
+            (Reply::Neighbour(replica), _) => {
+                self.route.note_neighbour(replica);
                 None
             }
             (Reply::Redirect(replica), _) => {

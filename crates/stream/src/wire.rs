@@ -178,6 +178,8 @@ pub enum Reply {
     Reopen,
     /// To a reader whose outbox is elsewhere: this replica would take that too.
     Invitation,
+    /// To a reader, after the head and whenever it changes: another replica in this one's site, if the ledger has several sites.
+    Neighbour(u8),
 }
 
 /// How far an operator's order to resume the log has got.

@@ -21,6 +21,11 @@ impl Consensus {
         self.detector.fitness(now).map(|(peer, _)| peer)
     }
 
+    /// Another replica in its site, if the ledger has several sites.
+    pub fn site_mate(&self, now: Duration) -> Option<u8> {
+        self.heard_lately(now).find(|peer| !self.is_far(*peer)).filter(|_| self.spans_sites())
+    }
+
     /// Another replica in its site that could serve its members, if the ledger has several sites.
     pub fn fit_neighbour(&self, now: Duration) -> Option<u8> {
         self.detector.fittest_peer(now, |peer| !self.is_far(peer)).filter(|_| self.spans_sites())

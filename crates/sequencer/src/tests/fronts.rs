@@ -132,6 +132,24 @@ fn a_front_that_fails_silences_nobody_and_has_its_members_back_once_it_is_well()
     }
 }
 
+/// Bug 9802. The next replica by number is in another site for half of them.
+#[test]
+fn the_members_of_a_front_that_fails_go_on_in_their_own_site() {
+    let faults: [fn(&mut World, usize); 2] =
+        [|world, front| world.machines[front].is_frozen = true, World::lose_power];
+    for (fault, offset) in faults.iter().flat_map(|it| (1..REPLICAS).map(move |n| (it, n))) {
+        let (mut world, leader) = three_sites();
+        let front = (leader + offset) % REPLICAS;
+        fault(&mut world, front);
+        world.run_ms(4_000);
+        for _ in 0..150 {
+            let used = [world.source_of(front), world.fronts_of(front)[0]];
+            assert_eq!(used, [Some(front ^ 1); 2], "at {:?}, without {front}", world.now);
+            world.run_ms(100);
+        }
+    }
+}
+
 /// One of their members has two silences to sit out before it finds a front.
 #[test]
 fn the_loss_of_both_replicas_of_a_site_silences_none_of_its_members() {

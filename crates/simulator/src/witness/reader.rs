@@ -123,6 +123,7 @@ impl Reader {
             | Reply::SecondFront(_)
             | Reply::Reopen
             | Reply::Invitation
+            | Reply::Neighbour(_)
             | Reply::LogEnds(_)
             | Reply::Redirect(_)
             | Reply::Refused(_)

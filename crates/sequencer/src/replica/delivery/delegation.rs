@@ -64,6 +64,9 @@ impl Replica {
         if delegation.followed_at.is_some_and(|at| time < at + SETTLES_IN) {
             helpers.clear();
         }
+        if let Some(neighbour) = self.consensus.site_mate(time) {
+            self.readers.name_neighbour(neighbour, &mut self.connections);
+        }
         self.readers.suggest(&helpers, SENT_AWAY_AT_ONCE, &mut self.connections);
         if delegation.has_uploader && self.archiving.longest_wait(&self.history) > UPLOAD_OVERDUE {
             delegation.keeps_uploads_until = time + KEEPS_UPLOADS_FOR;

@@ -64,6 +64,7 @@ struct Reader {
     has_waited: bool,
     /// It has been told to prefer another replica, since there last was none.
     is_sent_away: bool,
+    told_neighbour: Option<u8>,
 }
 
 #[derive(Default)]
@@ -145,6 +146,15 @@ impl Readers {
         for ((connection, reader), helper) in staying.zip(helpers.iter().cycle()).take(count) {
             reader.is_sent_away = true;
             connections.send(*connection, Reply::Prefer(*helper));
+        }
+    }
+
+    /// So that they can stay in this site if this replica fails.
+    pub fn name_neighbour(&mut self, neighbour: u8, connections: &mut Connections) {
+        for (connection, reader) in self.readers.iter_mut().filter(|it| it.1.only_from.is_none()) {
+            if reader.told_neighbour.replace(neighbour) != Some(neighbour) {
+                connections.send(*connection, Reply::Neighbour(neighbour));
+            }
         }
     }
 
@@ -230,6 +240,7 @@ impl Readers {
                 head,
                 has_waited: false,
                 is_sent_away: !helpers.is_empty(),
+                told_neighbour: None,
             };
             self.readers.insert(connection, reader);
             self.due.insert(connection);
