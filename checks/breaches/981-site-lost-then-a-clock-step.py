@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """One site of three is lost, and trades go on. Then a surviving sequencer's wall clock steps ahead by 130 ms, which is just over the offset at
-which ntpd steps. Trades must go on within 20 s. It needs a C compiler, and only that one process sees the step. With CONTROL=1 no clock steps."""
+which ntpd steps. Trades must go on within 20 s. It needs a C compiler, and only that one process sees the step. With CONTROL=1 no clock steps.
+
+The bug is left only with three or five sequencers. This case is fixed."""
 import os
 import subprocess
 import sys

@@ -27,3 +27,4 @@ And in 983 the word of every participant's nodes would be as good as it is [for 
 
 **The short step of 981 stays.** A reading proposed to ignore a step that is shorter than a machine takes to be put back. But a peer sees a step less its message's delay, and a step may be only the part of a rollback that the monotonic clock missed.
 So a short one can belong to a long rollback, and to ignore it would weaken a guard of safety in order to end a wait that only the counts for tests have.
+`three_replicas_go_on_without_a_lost_site_after_a_short_step_of_a_clock` is expected to fail. It would go with the odd counts.

@@ -324,7 +324,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [8203: a sequencer could revive a lapsed proposal](8203-a-sequencer-could-revive-a-lapsed-proposal.md)
 - [8205: a member's old change displaced a governor's newer one](8205-a-members-old-change-displaced-a-governors-newer-one.md)
 
-## Sequencers' old disks and snapshots (55)
+## Sequencers' old disks and snapshots (56)
 
 - [102: a replaced sequencer made a second majority](102-replaced-sequencer-makes-a-second-majority.md)
 - [103: old disks went on when no witness answered](103-old-sequencer-disks-spend-cash-twice.md)
@@ -381,6 +381,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4441: a real disk that is back just before old ones elect is outvoted](4441-a-real-disk-is-back-just-before-an-election.md)
 - [5100: crashed members vouched for old disks](5100-crashed-members-vouched-for-old-disks.md)
 - [6150: a revived tail passes for a lost commit](6150-a-revived-tail-passes-for-a-lost-commit.md)
+- [9803: a cold start waits for a replica that dies before its first stamp](9803-a-cold-start-waits-for-a-replica-that-dies-before-its-first-stamp.md) **(open)**
 
 ## Keys, governance and bundles (86)
 
@@ -471,7 +472,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4491: a sealed trade is dropped after a rotation](4491-a-sealed-trade-is-dropped-after-a-rotation.md)
 - [9400: a claim of keys waited for its own node to read](9400-a-claim-of-keys-waited-for-its-own-node.md)
 
-## Backups, the archive and the object store (88)
+## Backups, the archive and the object store (90)
 
 - [105: an altered archive made a party show a committed trade as aborted](105-altered-archive-splits-a-trade.md)
 - [111: a backup's object that could not be read was never replaced](111-an-unreadable-part-is-never-replaced.md)
@@ -561,6 +562,8 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [8901: the decider gave up on a slow backup](8901-the-decider-gave-up-on-a-slow-backup.md)
 - [8902: a node was ready 44 s behind the log](8902-a-node-was-ready-44-seconds-behind.md)
 - [9100: damage stayed unseen until the backups were lost](9100-damage-stayed-unseen-until-the-backups-were-lost.md)
+- [9800: pruning failed another replica's job, which raised `ARCHIVE_FAILING`](9800-pruning-failed-another-replicas-job.md)
+- [9801: an object that was deleted from `kept/` raised no alarm](9801-a-deleted-kept-object-raised-no-alarm.md)
 
 ## Dates, deadlines and statements (67)
 
@@ -873,7 +876,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [8400: funded deliveries expired behind the window of turns](8400-funded-deliveries-expired-behind-the-window-of-turns.md)
 - [8700: a reader that was catching up got a pace](8700-a-reader-that-was-catching-up-got-a-pace.md)
 
-## Elections, time and links (49)
+## Elections, time and links (50)
 
 - [104: time stayed behind after an outage](104-time-stayed-behind-after-an-outage.md)
 - [113: a short stop destroyed a replica's longer history](113-a-restart-loses-the-longer-history.md)
@@ -924,6 +927,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7700: a leader that often freezes keeps the lead](7700-a-leader-that-often-freezes-keeps-the-lead.md)
 - [7701: a follower that catches up holds up commits](7701-a-follower-that-catches-up-holds-up-commits.md)
 - [8601: releasing kept envelopes was quadratic in the members](8601-releasing-kept-envelopes-was-quadratic.md)
+- [9802: the members of a dead front stayed in another site](9802-a-dead-fronts-members-left-their-site.md)
 
 ## Calls, reads and the operator's tools (87)
 

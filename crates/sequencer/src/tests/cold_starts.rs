@@ -67,6 +67,30 @@ fn a_cold_start_with_a_stale_note_goes_on_once_it_is_ordered_to_and_loses_nothin
     world.say(member, "resumed");
 }
 
+/// The leader waits for its witness, so it has stamped nothing. Those that keep running would have any stamp.
+#[test]
+#[should_panic(expected = "known issue 9803")]
+fn a_cold_start_that_has_been_won_goes_on_although_one_replica_dies_and_another_restarts() {
+    for restarts in [false, true] {
+        let (mut world, member) = running(4, Retention::default());
+        admit(&mut world, member, Policy::default());
+        world.run_ms(1500);
+        (0..4).for_each(|replica| world.restart(replica, |_, _| {}));
+        world.store_is_away = true;
+        waits_and_names(&mut world, "the store to come back");
+        world.lose_power(3);
+        if restarts {
+            world.restart(2, |_, _| {});
+        }
+        world.store_is_away = false;
+        let has_gone_on = commits_within(&mut world, Duration::from_secs(15));
+        world.set_retired(0, 3, true);
+        world.say(member, "without it");
+        assert!(has_gone_on || restarts, "one death alone has stopped it");
+        assert!(has_gone_on, "known issue 9803: it waits for the dead one");
+    }
+}
+
 /// Each replica says that it is in doubt in some messages that are repeated seconds later.
 #[test]
 fn a_late_message_from_a_cold_start_halts_nothing_once_every_witness_is_away() {

@@ -456,6 +456,21 @@ fn three_replicas_wait_for_a_lost_site_after_one_more_fault_and_then_lose_nothin
     }
 }
 
+/// No machine is put back in so short a time.
+#[test]
+#[should_panic(expected = "known issue 981")]
+fn three_replicas_go_on_without_a_lost_site_after_a_short_step_of_a_clock() {
+    let mut survivors = Survivors::of(3, false);
+    let leader = survivors.seats()[0];
+    let machine = &mut survivors.world.machines[leader];
+    // Only the wall clock is left ahead, by 130 ms.
+    (machine.slewed_us, machine.stood_still_for) = (130_000, Duration::from_millis(130));
+    survivors.world.run_ms(500);
+    let has_gone_on = commits_within(&mut survivors.world, Duration::from_secs(10));
+    survivors.take_the_site_back();
+    assert!(has_gone_on, "known issue 981: they wait for the lost site");
+}
+
 impl Survivors {
     /// The site comes back, has a part in committing "repaid", and is lost again with every witness.
     fn repay_while_the_site_is_back(&mut self) {
