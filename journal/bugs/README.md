@@ -845,7 +845,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7400: a direct upgrade lost a confirmed cancellation](7400-a-direct-upgrade-lost-a-confirmed-cancellation.md)
 - [7401: a moved day showed its old opening again](7401-a-moved-day-showed-its-old-opening-again.md)
 
-## Overload and quotas (28)
+## Overload and quotas (29)
 
 - [275: a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
 - [293: a slow leader on a calm ledger passed for overload](293-a-slow-leader-passed-for-overload.md)
@@ -875,6 +875,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4540: the default quota let a member fill others' disks](4540-the-default-quota-lets-a-member-fill-others-disks.md)
 - [8400: funded deliveries expired behind the window of turns](8400-funded-deliveries-expired-behind-the-window-of-turns.md)
 - [8700: a reader that was catching up got a pace](8700-a-reader-that-was-catching-up-got-a-pace.md)
+- [9600: a delivery was given a turn for funds that an attempt had taken](9600-a-delivery-was-given-funds-that-an-attempt-had-taken.md)
 
 ## Elections, time and links (50)
 

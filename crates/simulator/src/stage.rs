@@ -84,7 +84,12 @@ pub fn own_votes(
     }
 }
 
-fn batch_of(log: &[Sequenced], reader: MemberId, after: Timestamp, through: Timestamp) -> Batch {
+pub fn batch_of(
+    log: &[Sequenced],
+    reader: MemberId,
+    after: Timestamp,
+    through: Timestamp,
+) -> Batch {
     let unread = &log[log.partition_point(|it| it.timestamp <= after)..];
     let deliveries = (unread.iter().take_while(|it| it.timestamp <= through))
         .filter_map(|it| it.submission.delivery_to(reader, it.sender, it.timestamp));

@@ -180,6 +180,23 @@ fn the_funds_of_a_slow_attempt_are_not_offered_to_another_delivery() {
     assert_eq!(["c/t1", "c/t2"].map(attempts), [1, 0]);
 }
 
+/// Bug 9600.
+#[test]
+fn the_funds_of_an_attempt_that_needed_no_turn_are_not_offered_to_another_delivery() {
+    let mut stage = Stage::default();
+    stage.fund("b", "100 EUR");
+    stage.fund("c", "10 BOND");
+    deliver(&mut stage, "c/large", 100, Priority::Unspecified);
+    stage.pause("mint");
+    deliver(&mut stage, "c/small", 10, Priority::Unspecified);
+    stage.fund("c", "90 BOND");
+    stage.wake("mint");
+    stage.fund("c", "10 BOND");
+    pass(&mut stage, 3);
+    assert_eq!(stage.balance("b", "BOND", "b"), 110);
+    assert_eq!(stage.instruction("c", "c/large").unwrap().attempts.len(), 1);
+}
+
 #[test]
 fn a_funded_delivery_does_not_run_out_of_time_behind_an_overtaken_one() {
     let second = Some(Duration::from_secs(1));

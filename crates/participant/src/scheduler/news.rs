@@ -9,7 +9,9 @@ use stream::{Delivery, MemberId};
 use crate::Context;
 use crate::netting_notice::NettingNotice;
 use crate::scheduler::Scheduler;
-use crate::state::schema::{InstructionKey, InstructionRecord, Rank, Resource, Shortfall, WaitKey};
+use crate::state::schema::{
+    InstructionKey, InstructionRecord, Needs, Rank, Resource, Shortfall, WaitKey,
+};
 
 pub enum News {
     /// Those of a helper's step. The core passes them on without touching them.
@@ -29,7 +31,8 @@ pub enum News {
         rank: Option<Rank>,
         now: Offset,
     },
-    Attempted(InstructionKey),
+    /// With what the attempt takes from the party, and its timestamp.
+    Attempted(InstructionKey, Needs, Offset),
     Decided {
         case: InstructionKey,
         /// If it allows netting, this is when it was filed.
@@ -79,7 +82,7 @@ impl Scheduler {
             News::Released { case, lack, rank, now } => {
                 self.waitlists.on_release(&case, &lack, rank, now)
             }
-            News::Attempted(case) => self.waitlists.on_attempt(&case),
+            News::Attempted(case, needs, now) => self.waitlists.on_request(&case, needs, now),
             News::Decided { case, netting_since, requested_at, now } => {
                 self.waitlists.on_outcome(&case, netting_since, requested_at, now)
             }

@@ -30,7 +30,7 @@ use crate::scheduler::precedence::{GrossSupply, Precedence};
 use crate::scheduler::waitlist::{Funds, Next, Waitlist};
 use crate::state::earmarks::{Earmark, Earmarks};
 use crate::state::schema::{
-    InstructionKey, RANKED_WAITLISTS, Rank, Resource, Shortfall, WAITLISTS, WaitKey,
+    InstructionKey, Needs, RANKED_WAITLISTS, Rank, Resource, Shortfall, WAITLISTS, WaitKey,
 };
 use crate::state::standing::Collected;
 
@@ -209,6 +209,8 @@ struct Turn {
     awaits_other_turns: bool,
     /// Its trade needs a silent member, so it leaves the window as soon as its release is in the log.
     expects_no_attempt: bool,
+    /// Its attempt began without one, so it only keeps the funds.
+    is_implied: bool,
 }
 
 pub struct Waitlists {
@@ -384,6 +386,7 @@ impl Waitlists {
             gives_way: is_dated,
             awaits_other_turns: false,
             expects_no_attempt: false,
+            is_implied: false,
             has_attempt: false,
             is_overdue: false,
         };
@@ -410,6 +413,19 @@ impl Waitlists {
         self.take_back(promise, |same| same);
     }
 
+    /// The log has an attempt. Even if a twin has sent it, or it needed no turn, its funds are in the balance until its
+    /// outcome. They count as promised, or another would be given a turn for them and fail.
+    pub fn on_request(&mut self, case: &InstructionKey, needs: Needs, now: Offset) {
+        if self.turns.get(case).is_none_or(|it| it.promise.is_none())
+            && let Some(need) = needs.into_iter().find(|(it, _)| self.lists.contains_key(it))
+        {
+            self.begin_turn(case, need, false, now);
+            self.free_from_window(case);
+            self.turns.get_mut(case).into_iter().for_each(|turn| turn.is_implied = true);
+        }
+        self.on_attempt(case);
+    }
+
     pub fn on_attempt(&mut self, case: &InstructionKey) {
         if let Some(turn) = self.turns.get_mut(case) {
             (turn.has_attempt, turn.awaits_other_turns) = (true, false);
@@ -426,13 +442,14 @@ impl Waitlists {
     ) {
         self.delay.on_outcome(requested_at, now);
         let is_new = netting_since.is_none_or(|filed_at| now.since(filed_at) < FORGET_AFTER);
-        self.least_window += f64::from(is_new && !self.turns.contains_key(case));
+        self.least_window +=
+            f64::from(is_new && self.turns.get(case).is_none_or(|it| it.is_implied));
         if let Some(turn) = self.turns.remove(case).filter(|it| it.promise.is_some()) {
             if !turn.is_overdue {
                 self.turns_out -= 1;
                 self.resize(STEP_IF_DECIDED, turn.gives_way, now);
             }
-            self.take_back(turn.promise, |_| 1);
+            self.take_back(turn.promise, |same| if turn.is_implied { same } else { 1 });
         }
     }
 

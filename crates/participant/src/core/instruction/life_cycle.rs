@@ -24,7 +24,7 @@ use store::StoreError;
 use stream::Delivery;
 
 use crate::core::{Step, Topic};
-use crate::matching::{Assessment, MatchState, lacks, may_be_dropped};
+use crate::matching::{Assessment, MatchState, lacks, may_be_dropped, needs_under};
 use crate::netting::Book;
 use crate::notice::{CoordinatorSignal, Rider};
 use crate::overload;
@@ -414,7 +414,8 @@ impl Step<'_> {
                 }
                 life.attempts.push(Attempt { requested_at: now, outcome: None });
                 life.released = None;
-                self.tell_scheduler(News::Attempted(case.clone()));
+                let needs = needs_under(life.controls(), party, trade.legs());
+                self.tell_scheduler(News::Attempted(case.clone(), needs, now));
                 self.enter(&case, life, InstructionState::InFlight, now)?;
             }
         }
