@@ -16,7 +16,7 @@ use stream::{Batch, Event, Start, StreamError};
 use tokio::runtime::Handle;
 
 pub use self::applier::{Applier, Threads};
-use self::loan::{Inbox, Loan};
+use self::loan::Loan;
 use crate::metrics::METRICS;
 use crate::placement::{Loop, Place};
 use crate::reader::Stop;
@@ -35,8 +35,10 @@ pub struct Feed {
     applier: Option<Box<Applier>>,
     loan: Option<Loan>,
     /// What has been read and not yet applied.
-    inbox: Arc<Inbox>,
-    /// It follows the inbox's batch.
+    batch: Option<Batch>,
+    /// When its first part was read.
+    read_at: Instant,
+    /// It follows that batch.
     event: Option<Event>,
     /// How far the core had read when the loop last had it.
     position: Offset,
@@ -85,7 +87,8 @@ impl Feed {
             position: applier.core.position().offset,
             applier: Some(applier.into()),
             loan: None,
-            inbox: Arc::default(),
+            batch: None,
+            read_at: Instant::now(),
             event: None,
             driver,
             is_ahead,
@@ -140,10 +143,12 @@ impl Feed {
     }
 
     fn read(&mut self, context: &mut Context, now: Instant) {
-        let (room, mut batch) = (MAX_MERGED_DELIVERIES.saturating_sub(self.inbox.size()), None);
-        if self.event.is_none() && room > 0 {
-            self.event = self.driver.poll_into(context, &mut batch, room);
-            batch.into_iter().for_each(|it| self.inbox.add(it, now));
+        if self.batch.is_none() {
+            self.read_at = now;
+        }
+        let has_room = self.batch.as_ref().is_none_or(|it| it.size() < MAX_MERGED_DELIVERIES);
+        if self.event.is_none() && has_room {
+            self.event = self.driver.poll_into(context, &mut self.batch, MAX_MERGED_DELIVERIES);
         } else if self.applier.is_some() {
             ask_for_a_turn(context);
         }
@@ -154,17 +159,16 @@ impl Feed {
         if self.is_ahead {
             self.check_told(&applier, context)?;
         }
-        if let Some((batch, read_at)) = self.inbox.take() {
+        if let Some(batch) = self.batch.take() {
             if self.place == Place::OwnThread
                 && batch.deliveries.len() >= WORTH_A_THREAD
                 && applier.core.has_caught_up()
             {
-                self.loan =
-                    Some(Loan::begin(applier, (batch, read_at), self.inbox.clone(), &self.decider));
+                self.loan = Some(Loan::begin(applier, batch, self.read_at, &self.decider));
                 ask_for_a_turn(context);
                 return Ok(());
             }
-            let rewinds = applier.on_batch(&batch, read_at, self.place)?;
+            let rewinds = applier.on_batch(&batch, self.read_at, self.place)?;
             self.note_applied(&applier, rewinds, context);
         }
         if let Some(event) = self.event.take() {
@@ -176,7 +180,7 @@ impl Feed {
 
     /// A sequencer names its head only to a reader whose position the log has. The core then reads from its own.
     fn check_told(&mut self, applier: &Applier, context: &mut Context) -> Result<(), Stop> {
-        self.inbox.take();
+        self.batch = None;
         match self.event.take() {
             Some(Event::Head(_)) => {
                 self.is_ahead = false;
@@ -195,8 +199,7 @@ impl Feed {
     fn note_applied(&mut self, applier: &Applier, rewinds: bool, context: &mut Context) {
         self.position = applier.core.position().offset;
         if rewinds {
-            self.inbox.take();
-            self.event = None;
+            (self.batch, self.event) = (None, None);
             self.driver.subscribe(Start::After(applier.core.position()));
             ask_for_a_turn(context);
         }
