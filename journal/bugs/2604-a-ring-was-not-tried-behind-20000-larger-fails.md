@@ -12,7 +12,7 @@
 
 **What it cost.** Up to 2,048 more looks in a round. A round is still bounded, since it runs on the thread that votes, so in a long backlog a second try can come later than 16 s.
 
-**What is left.** A node makes at most 128 suggestions a second, so more than 2,048 candidates that each have a link cannot all be tried within 16 s, in any order. A test with 400 such fails and a paced agent did not show the delay, so there is no expected failure yet.
+**What is left.** A node makes at most 128 suggestions a second, so more than 2,048 candidates that each have a link cannot all be tried within 16 s, in any order. A paced agent makes that 256. `a_ring_is_tried_again_within_16_s_however_long_the_backlog` shows it with 450, and is expected to fail. Both of the ring's sides need the backlog, since either can suggest it.
 
 **A trial that lost.** `6b950a96` made a candidate new again once its releases had gone out, so that a lost batch would not send it to the back. We had the leader pass over every batch of one ring for a while, on the stage and with no backlog.
 

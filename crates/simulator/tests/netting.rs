@@ -505,6 +505,31 @@ fn a_small_ring_is_netted_at_once_behind_more_large_fails_than_a_round_looks_at(
     assert_eq!(state(&stage, "a/1"), Settled);
 }
 
+/// The ring's sides have so many larger `fails`, all with links that lead nowhere. Its first suggestions are lost.
+fn ring_after_its_second_try(fails: usize) -> InstructionState {
+    let mut stage = market("registrar");
+    // A round is then an eighth of its usual size.
+    stage.pace("registrar", Some(1000));
+    agree(&mut stage, &[("a/link", "mallory pays a 5000000000 EUR")]);
+    agree(&mut stage, &[("b/link", "mallory pays b 5000000000 BOND")]);
+    let fail = "a pays b 5000000000 EUR, b pays a 5000000000 BOND";
+    (0..fails).for_each(|it| agree(&mut stage, &[(&format!("a/fail-{it}"), fail)]));
+    pass(&mut stage, 2 * SECOND);
+    agree(&mut stage, &[("a/1", "a pays b 1 JUNK"), ("b/2", "b pays a 1 JUNK")]);
+    stage.have_no_room_for(&["registrar"]);
+    pass(&mut stage, 4 * SECOND);
+    stage.have_no_room_for(&[]);
+    pass(&mut stage, 17 * SECOND);
+    state(&stage, "a/1")
+}
+
+#[test]
+#[should_panic(expected = "known issue 2604")]
+fn a_ring_is_tried_again_within_16_s_however_long_the_backlog() {
+    assert_eq!(ring_after_its_second_try(10), Settled);
+    assert_eq!(ring_after_its_second_try(450), Settled, "known issue 2604");
+}
+
 #[test]
 fn releases_that_fill_more_than_one_submission_all_reach_the_agent() {
     let mut stage = market("mallory");
