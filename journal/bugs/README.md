@@ -3,7 +3,7 @@
 `scripts/journal-index` writes this page. A bug's mechanism is in [mechanisms.toml](mechanisms.toml), where a model has sorted the titles by their words, so some could as well stand elsewhere.
 Those that are marked as open are among the [known issues](../../docs/known-issues.md).
 
-## The tests and the simulator (38)
+## The tests and the simulator (39)
 
 - [294: a replay metered a process that had ended](294-replay-meters-a-process-that-has-ended.md)
 - [501: the simulator judged only what a replica had applied](501-the-simulator-judges-the-commit-index.md)
@@ -43,6 +43,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [8500: a test took a log that was still there for a restored forgery](8500-a-test-took-a-kept-log-for-a-restored-forgery.md)
 - [8600: a test of the archive had two minutes, and did not say so](8600-a-test-of-the-archive-had-two-minutes.md)
 - [8602: a test believed a leader that had been deposed](8602-a-test-believed-a-deposed-leader.md)
+- [9401: the witness forgot a high offer beside a frozen one](9401-the-witness-forgot-a-high-offer-beside-a-frozen-one.md)
 
 ## The console (24)
 

@@ -354,7 +354,6 @@ pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<O
     };
     let held_up = Vec::from_iter(open.iter().filter(is_left_frozen).map(|it| it.terms.quantity));
     let disagreement = agreement::of_offers(&open);
-    open.retain(|it| it.state == State::InFlight || !held_up.contains(&it.terms.quantity));
     let is_due = |it: &OfferStatus| {
         env.witness.comes_within_the_run(record.date_of(it), it.terms.cash.is_some())
     };
@@ -381,6 +380,8 @@ pub fn unsettled(env: &Environment, nodes: &Nodes, record: &Record) -> Checked<O
             |it: &OfferStatus| (&it.terms, it.settle_by) == (&terms.mirrored(), offer.settle_by);
         match offer.state {
             State::InFlight => false,
+            // It stays in the book, since it may keep funds from others.
+            _ if held_up.contains(&terms.quantity) => true,
             _ if is_in_free_ring(offer) => false,
             _ if terms.counterparty == HostileNode::party() => true,
             State::Alleged => in_state(State::Unmatched).any(is_mirror),
@@ -435,7 +436,8 @@ fn deliveries_that_may_wait(
 ) -> Vec<&OfferStatus> {
     let matched = Vec::from_iter(open.iter().filter(|it| it.state == State::Pending));
     let is_ready = |it: &OfferStatus| {
-        is_due(it) && !it.waiting_for.iter().any(|it| matches!(it, Obstacle::Hold(_)))
+        is_due(it)
+            && !it.waiting_for.iter().any(|it| matches!(it, Obstacle::Hold(_) | Obstacle::Frozen))
     };
     for offer in &matched {
         let terms = &offer.terms;
