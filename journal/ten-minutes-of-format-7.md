@@ -10,3 +10,5 @@ One machine cannot say more, since the load needs more than its cores and its si
 3. When a second is slow, did a machine stand still, or did the ledger? Do smaller machines stand still less?
 
 The smallest layout that answers them keeps apart each sequencer, and each twin of the counterparty and of the cash issuer, as in [the last runs](ten-minutes-and-a-lost-site.md).
+
+A second set of machines is for the build that is to be released. It also asks which rate is the first to fail, and whether a larger first receive window ends the stall in a run's first seconds.
