@@ -578,7 +578,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [2211: a repeat conflicted after its day was extended](2211-a-repeat-conflicted-after-its-day-was-extended.md)
 - [2213: a funded trade paused through the cut-off](2213-a-funded-trade-paused-through-the-cut-off.md)
 - [2356: a span passes for a repeat of another deadline](2356-a-span-passes-for-a-repeat-of-another-deadline.md)
-- [2604: a ring was not tried behind 20,000 larger fails](2604-a-ring-was-not-tried-behind-20000-larger-fails.md)
+- [2604: a ring was not tried behind 20,000 larger fails](2604-a-ring-was-not-tried-behind-20000-larger-fails.md) **(open)**
 - [2700: a later part shrank a fail](2700-a-later-part-shrank-a-fail.md)
 - [2701: an unmatched offer was a fail](2701-an-unmatched-offer-was-a-fail.md)
 - [2702: a same-day fail was listed a day late](2702-a-same-day-fail-was-listed-a-day-late.md)
@@ -846,7 +846,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7400: a direct upgrade lost a confirmed cancellation](7400-a-direct-upgrade-lost-a-confirmed-cancellation.md)
 - [7401: a moved day showed its old opening again](7401-a-moved-day-showed-its-old-opening-again.md)
 
-## Overload and quotas (29)
+## Overload and quotas (32)
 
 - [275: a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
 - [293: a slow leader on a calm ledger passed for overload](293-a-slow-leader-passed-for-overload.md)
@@ -876,6 +876,9 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4540: the default quota let a member fill others' disks](4540-the-default-quota-lets-a-member-fill-others-disks.md)
 - [8400: funded deliveries expired behind the window of turns](8400-funded-deliveries-expired-behind-the-window-of-turns.md)
 - [8700: a reader that was catching up got a pace](8700-a-reader-that-was-catching-up-got-a-pace.md)
+- [9500: a stall below capacity was followed by seconds of refusals](9500-a-stall-was-followed-by-seconds-of-refusals.md)
+- [9501: the last few trades of a burst are late](9501-the-last-trades-of-a-burst-are-late.md) **(open)**
+- [9502: trades with a very slow member time out, and are not refused](9502-trades-with-a-very-slow-member-time-out.md) **(open)**
 - [9600: a delivery was given a turn for funds that an attempt had taken](9600-a-delivery-was-given-funds-that-an-attempt-had-taken.md)
 
 ## Elections, time and links (50)

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use harbourline_simulator::stage::{Stage, key, legs, member, party};
+use harbourline_simulator::stage::{Stage, key, legs, member, party, trade};
 use ledger::{Amendment, Code, Coordination, Instruction, InstructionState, Problem, Term};
 use participant::{PendingCommand, SubmitCommand, TradeCommand};
 
@@ -107,4 +107,31 @@ fn a_rider_does_not_replace_an_earlier_coordination() {
     give(&mut stage, "a", |it| both_roles(it, term)).unwrap();
     let status = stage.instruction("a", "a/t").unwrap();
     assert_eq!((status.sides.len(), status.legs.len()), (3, 1));
+}
+
+/// Bug 9500. Of three sides, the coordinator does not know which nodes the trade needs.
+#[test]
+fn attempts_that_are_held_back_keep_out_no_coordinator_that_is_one_of_two_sides() {
+    let within = Duration::from_secs(3);
+    for sides in [&["a", "b"][..], &["a", "b", "c"]] {
+        let mut stage = Stage::default();
+        stage.fund("a", "100 EUR");
+        stage.delay("a");
+        for name in (0..10).map(|number| format!("a/held{number}")) {
+            stage.coordinate_within(Some(within), &name, &["a", "b"]).unwrap();
+            for side in ["a", "b"] {
+                stage.instruct_within(Some(within), side, trade(&name, "a pays b 1 EUR")).unwrap();
+            }
+        }
+        stage.pace_one("a", "mint", Some(1));
+        stage.let_through("a");
+        (0..10).for_each(|_| stage.pass_to(stage.now().plus(within / 30)));
+        let term = Term::SettleBy(stage.now().plus(within));
+        let has_sent_rider = give(&mut stage, "a", |it| {
+            let mut own = instruction(it, "a", term);
+            own.carry(coordination(it, sides, term).as_rider().unwrap());
+            own
+        });
+        assert_eq!(has_sent_rider, Ok(sides.len() == 2));
+    }
 }

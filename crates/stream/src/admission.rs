@@ -26,7 +26,7 @@ use crate::{DedupKey, Liveness, MemberId, Submission, Timestamp};
 const LEAD_OF_REPEATS: Duration = Duration::from_millis(50);
 const LEAD_OF_NEW_WORK: Duration = Duration::from_millis(200);
 const LEAD_OF_PREPARED_WORK: Duration = Duration::from_millis(400);
-/// Under overload, an instruction with less time left than this would be taken only to miss it.
+/// For a reader that is swamped, an instruction with less time left than this would be taken only to miss it.
 const TIME_TO_SETTLE: Duration = Duration::from_millis(1500);
 /// The longest time to retry is this fraction of how long the trouble has lasted. What has piled up
 /// then comes back about three times as fast as it first came, whenever the trouble ends.
@@ -126,15 +126,25 @@ pub enum AdmissionError {
     Deferred(Duration),
 }
 
+/// Which work a limiter stops. A pace stops only the busiest sender's side of a trade, which wastes the other sides, and
+/// lets the newest in first. So what has a settle-by time is left to queue in order, and to the levels, wherever that will do.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Stops {
+    /// They time out if they queue.
+    #[default]
+    Requests,
+    /// Or the sides of others' trades could use up all of a member's own share of the log.
+    RequestsAndTheirSides,
+    /// Its reader is [swamped](RateLimit::is_swamped).
+    All,
+}
+
 /// A leaky bucket, and the line of those whom it has stopped.
 #[derive(Default)]
 struct RecipientLimiter {
     /// `None` while it stands open.
     per_s: Option<f64>,
-    is_swamped: bool,
-    /// The reader or the ledger has a level, which stops whole trades. A pace would stop only the busiest sender's side of a
-    /// trade, and so waste the other sides.
-    has_level: bool,
+    stops: Stops,
     /// How many it has let through, and how many it has stopped, that its pace has yet to cover.
     ahead: f64,
     line: f64,
@@ -165,8 +175,8 @@ impl RecipientLimiter {
     fn may_stop(&self, work: Work) -> bool {
         match work {
             Work::Unpaced => false,
-            Work::Preparing => self.is_swamped,
-            Work::Waiting { .. } | Work::Promised(_) => self.is_swamped || !self.has_level,
+            Work::Preparing => self.stops != Stops::Requests,
+            Work::Waiting { .. } | Work::Promised(_) => self.stops == Stops::All,
             Work::New | Work::Prepared => true,
         }
     }
@@ -256,10 +266,6 @@ impl AdmissionControl {
 
     pub fn set_levels(&mut self, now: Duration, status: &Status) {
         self.shedder.set_levels(now, status);
-        for (reader, limiter) in &mut self.limiters {
-            limiter.has_level =
-                status.levels.iter().any(|it| it.member == *reader || it.is_for_all());
-        }
         self.deferral.set_paused(now, &status.paused);
     }
 
@@ -272,8 +278,8 @@ impl AdmissionControl {
         self.limiters.values_mut().for_each(|limiter| limiter.set(now, None));
         for pace in paces {
             let limiter = self.limiters.entry(pace.reader).or_default();
-            (limiter.per_s, limiter.is_swamped) = (Some(pace.per_s.max(1).into()), pace.is_swamped);
-            limiter.leaked_at = now;
+            limiter.stops = if pace.is_swamped { Stops::All } else { Stops::Requests };
+            (limiter.per_s, limiter.leaked_at) = (Some(pace.per_s.max(1).into()), now);
         }
         self.limiters
             .values_mut()
@@ -295,8 +301,7 @@ impl AdmissionControl {
 
     pub fn set_own_pace(&mut self, now: Duration, per_s: Option<u32>) {
         self.own_limiter.set(now, per_s);
-        // Or the sides of others' trades could use up all of this member's share of the log.
-        self.own_limiter.is_swamped = true;
+        self.own_limiter.stops = Stops::RequestsAndTheirSides;
     }
 
     /// With `is_full`, the outbox would not take it anyway.
@@ -397,7 +402,7 @@ impl AdmissionControl {
             if (self.log_time..self.log_time.plus(TIME_TO_SETTLE)).contains(&settle_by));
         let stopped =
             if self.can_wait(work) { AdmissionError::Deferred } else { AdmissionError::Overloaded };
-        if is_full || is_late && self.is_saturated {
+        if is_full {
             return Err(stopped(self.own_limiter.stop(now)));
         }
         let limiters = self.limiters.iter_mut().filter(|(reader, _)| is_recipient(**reader));
@@ -516,7 +521,8 @@ mod tests {
     #[test]
     fn neither_requests_nor_instructions_that_wait_shut_the_others_out() {
         let (mut admission, mut admitted) = (AdmissionControl::default(), [0, 0]);
-        admission.set_own_pace(Duration::ZERO, Some(100));
+        let pace = RateLimit { reader: MemberId(2), per_s: 100, is_swamped: true };
+        admission.set_paces(Duration::ZERO, &[pace]);
         for now_ms in 0..10_000u64 {
             let hash = now_ms.wrapping_mul(0x9e37_79b9_7f4a_7c15);
             let waiting = Work::Waiting { rank: (hash >> 56) as u8, settle_by: Timestamp::MAX };
@@ -535,24 +541,18 @@ mod tests {
     }
 
     #[test]
-    fn a_pace_splits_no_trade_that_a_level_has_admitted_unless_its_reader_is_swamped() {
+    fn a_pace_stops_no_trade_that_has_a_settle_by_time_unless_its_reader_is_swamped() {
         let (reader, now) = (MemberId(2), Duration::ZERO);
-        let admits_all = |(has_level, is_swamped): (bool, bool)| {
-            let mut admission = AdmissionControl::default();
-            let level = has_level.then_some(crate::wire::Level { member: reader, shed: 9 });
+        let admits_all = |is_swamped: bool| {
+            let mut admission = AdmissionControl { is_saturated: true, ..Default::default() };
             admission.set_paces(now, &[RateLimit { reader, per_s: 10, is_swamped }]);
-            admission
-                .set_levels(now, &Status { levels: Vec::from_iter(level), ..Status::default() });
-            let kinds = [Work::Waiting { rank: 0, settle_by: Timestamp::MAX }, Work::Promised(now)];
-            kinds
-                .repeat(50)
-                .into_iter()
-                .all(|it| admission.admit(now, &submission(), it, false).is_ok())
+            admission.set_own_pace(now, Some(10));
+            let [late, early] = [Timestamp::ZERO.plus(TIME_TO_SETTLE / 2), Timestamp::MAX]
+                .map(|settle_by| Work::Waiting { rank: 0, settle_by });
+            let all = [late, early, Work::Promised(now)].repeat(50);
+            all.into_iter().all(|it| admission.admit(now, &submission(), it, false).is_ok())
         };
-        assert_eq!(
-            [(true, false), (false, false), (true, true)].map(admits_all),
-            [true, false, false]
-        );
+        assert_eq!([false, true].map(admits_all), [true, false]);
     }
 
     #[test]

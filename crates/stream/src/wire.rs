@@ -296,7 +296,7 @@ impl Level {
 pub struct RateLimit {
     pub reader: MemberId,
     pub per_s: u32,
-    /// It is so far behind that even what could wait in the log should keep to this.
+    /// It is so far behind, and not for a stall, that even what could wait in the log should keep to this.
     pub is_swamped: bool,
 }
 

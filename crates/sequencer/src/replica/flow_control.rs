@@ -305,7 +305,8 @@ impl FlowControl {
         let behind = head.since(through.max(reader.through));
         reader.resize_windows(behind);
         let Reader { lines: [requests, votes], through: furthest, gauge, .. } = reader;
-        gauge.has_moved |= through > *furthest;
+        let has_moved = through > *furthest;
+        gauge.has_moved |= has_moved;
         *furthest = through.max(*furthest);
         votes.forget_through(through);
         let read = requests.oldest_first.partition_point(|(at, ..)| *at <= through);
@@ -334,7 +335,8 @@ impl FlowControl {
             self.busy.remove(&member);
         }
         self.set_limits(now, member, behind);
-        Reading { per_s, lag: behind, to_read: to_read.saturating_sub(way), unread, counted }
+        let to_read = to_read.saturating_sub(way);
+        Reading { per_s, lag: behind, to_read, unread, counted, has_moved }
     }
 
     /// See [`Status::paused`](stream::wire::Status::paused). No one sender can keep them paused for another.

@@ -3,6 +3,8 @@
 //! A trade takes its real way here. Each of its two sides is admitted at its own node and sends a notice.
 //! The first side then sends a request to both and to an issuer, and the mediator answers with a verdict.
 
+mod stalls;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -71,6 +73,8 @@ struct Market {
     unsent: BTreeMap<u16, VecDeque<Submission>>,
     /// By coordinator and issuer, the requests that wait until that issuer is not paused.
     deferred: BTreeMap<(u16, u16), VecDeque<usize>>,
+    /// By coordinator, the attempts of trades with a settle-by time that have yet to be admitted, and since when.
+    attempts: BTreeMap<u16, VecDeque<(usize, u64)>>,
     calls: BTreeMap<u64, Vec<Call>>,
 }
 
@@ -78,9 +82,13 @@ impl Market {
     fn new(capacity: u64) -> Self {
         let mut world = World::new(3, Retention::default(), 0);
         (MEDIATOR..BANKS.end).for_each(|id| _ = world.join_from_the_beginning(id, id.into()));
+        Self::in_world(world, capacity)
+    }
+
+    fn in_world(mut world: World, capacity: u64) -> Self {
         world.run_ms(3000);
         world.members.iter_mut().for_each(|member| member.read.clear());
-        let (speeds, trades, unsent, deferred, calls) = Default::default();
+        let (speeds, trades, unsent, deferred, attempts, calls) = Default::default();
         Self {
             world,
             now_ms: 0,
@@ -93,6 +101,7 @@ impl Market {
             trades,
             unsent,
             deferred,
+            attempts,
             calls,
         }
     }
@@ -142,7 +151,12 @@ impl Market {
     fn call(&mut self, mut call: Call) {
         let trade = &mut self.trades[call.trade];
         let (members, node) = (trade.members, trade.members[call.side]);
-        let outbox = &mut self.world.members[usize::from(node - MEDIATOR)].outbox;
+        let member = &mut self.world.members[usize::from(node - MEDIATOR)];
+        if member.is_frozen {
+            call.called_ms = self.now_ms + 1;
+            return self.calls.entry(self.now_ms + 1).or_default().push(call);
+        }
+        let outbox = &mut member.outbox;
         let (now, notice) =
             (self.world.now, message(Class::NewWork, call.trade, &members[..=call.side]));
         let passed = outbox.glance(now, &mut call.request);
@@ -159,7 +173,8 @@ impl Market {
         if held.is_none() {
             (trade.refusals, call.called_ms) = (trade.refusals + 1, again_ms);
         }
-        if trade.can_wait || again_ms < trade.due_ms + GIVE_UP_MS {
+        let within_ms = self.settle_within.map_or(GIVE_UP_MS, |it| it.as_millis() as u64);
+        if trade.can_wait || again_ms < trade.due_ms + within_ms {
             self.calls.entry(again_ms).or_default().push(call);
         }
     }
@@ -171,6 +186,9 @@ impl Market {
         match trade.envelopes_read {
             3 if trade.can_wait => {
                 self.deferred.entry((members[0], members[2])).or_default().push_back(number)
+            }
+            3 if self.settle_within.is_some() => {
+                self.attempts.entry(members[0]).or_default().push_back((number, self.now_ms))
             }
             3 => self.send(members[0], message(Class::NewWork, number, &members)),
             6 => self.send(MEDIATOR, message(Class::Completion, number, &members)),
@@ -191,6 +209,24 @@ impl Market {
         for number in due {
             let members = self.trades[number].members;
             self.send(members[0], message(Class::NewWork, number, &members));
+        }
+    }
+
+    /// As a scheduler does, oldest first.
+    fn send_attempts(&mut self) {
+        for (node, line) in &mut self.attempts {
+            let (now, member) =
+                (self.world.now, &mut self.world.members[usize::from(node - MEDIATOR)]);
+            while let Some(&(number, since_ms)) = line.front().filter(|_| !member.is_frozen) {
+                let attempt = message(Class::NewWork, number, &self.trades[number].members);
+                let work = Work::Promised(Duration::from_millis(self.now_ms - since_ms));
+                if member.outbox.admit(now, &attempt, work).is_err()
+                    || member.outbox.send(attempt).is_err()
+                {
+                    break;
+                }
+                line.pop_front();
+            }
         }
     }
 
@@ -221,6 +257,7 @@ impl Market {
                 }
             }
             self.send_deferred();
+            self.send_attempts();
             self.share_processors();
             self.now_ms += 1;
             let read = self.world.members.iter_mut().flat_map(|it| it.read.drain(..));

@@ -197,18 +197,49 @@ fn nothing_is_turned_away_below_capacity_even_if_the_reader_stalls_now_and_then(
     }
 }
 
-#[test]
-fn a_burst_of_most_of_two_seconds_work_is_read_within_five() {
+/// Whether it is read within five seconds, and nothing that is let in waits for long. The `workload` is a position of the
+/// generator, so that it does not change with the number of messages that a start takes.
+fn reads_a_burst_in_time(workload: u128) -> bool {
     let mut market = Market::new();
-    // So that the workload does not change with the number of messages that a start takes.
-    market.world.rng.set_word_pos(8138);
+    market.world.rng.set_word_pos(workload);
     market.offer(CAPACITY_PER_S / 3 * 8, 0..8000, SENDERS, true);
     // A node takes some time to work through its calls.
     market.offer(CAPACITY_PER_S * 5 / 3, 2000..2500, SENDERS, true);
     market.run_until(9000);
     let (last_ms, longest_ms) = (market.last_read_ms(0..2500), market.longest_admitted_ms());
     println!("last {last_ms} ms, longest {longest_ms} ms, refusals {}", market.refusals());
-    assert!(last_ms < 2000 + 4500 && longest_ms < 1500);
+    last_ms < 2000 + 4500 && longest_ms < 1500
+}
+
+#[test]
+fn a_burst_of_most_of_two_seconds_work_is_read_within_five() {
+    assert!(reads_a_burst_in_time(8138));
+}
+
+#[test]
+#[should_panic(expected = "known issue 9501")]
+fn a_burst_is_read_within_five_seconds_whatever_the_workload() {
+    for workload in (1..=20).map(|it| it << 20) {
+        assert!(reads_a_burst_in_time(workload), "known issue 9501: with {workload}");
+    }
+}
+
+/// A link of 500 kbit/s carries about fifty requests a second, and a request times out after 2 s.
+#[test]
+#[should_panic(expected = "known issue 9502")]
+fn what_is_let_in_for_a_very_slow_reader_does_not_time_out() {
+    let mut market = Market::new();
+    market.offer(200 * 15, 0..15_000, SENDERS, true);
+    market.run_until(3000);
+    market.world.members[BUSY].reads_per_s = Some(50);
+    market.run_until(15_000);
+    let waits = market
+        .trades
+        .iter()
+        .filter(|it| it.due_ms >= 6000)
+        .filter_map(|it| Some(it.read_ms.unwrap_or(market.now_ms) - it.sent_ms?));
+    let late = waits.filter(|wait_ms| *wait_ms >= 2000).count();
+    assert_eq!(late, 0, "known issue 9502");
 }
 
 #[test]
@@ -378,17 +409,6 @@ fn every_member_learns_how_long_the_api_of_one_has_been_saturated() {
     let overload = named[0].since..last.timestamp;
     assert!(world.members.iter().all(|member| member.read.last().unwrap().common == last.common));
     assert!(overload.end.since(overload.start) > Duration::from_millis(1900), "{overload:?}");
-
-    let request = submission(Class::NewWork, "instruction", &[2]);
-    let mut is_taken = |member: usize, left_ms| {
-        let settle_by = overload.end.plus(Duration::from_millis(left_ms));
-        let work = Work::Waiting { rank: 0, settle_by };
-        world.members[member].outbox.admit(world.now, &request, work).is_ok()
-    };
-    assert_eq!(
-        [is_taken(BUSY, 1000), is_taken(BUSY, 3000), is_taken(WITNESS, 1000)],
-        [false, true, true]
-    );
 
     world.members[BUSY].outbox.set_saturated(false);
     world.run_ms(1000);

@@ -87,7 +87,7 @@ impl Stage {
 
     /// As when a node's own share of the log is full, which no other is told.
     pub fn pace_one(&mut self, sender: &str, name: &str, per_s: Option<u32>) {
-        let pace = per_s.map(|per_s| RateLimit { reader: member(name), per_s, is_swamped: false });
+        let pace = per_s.map(|per_s| RateLimit { reader: member(name), per_s, is_swamped: true });
         self.doors.paces.insert(member(sender), Vec::from_iter(pace));
     }
 }

@@ -425,7 +425,10 @@ impl LedgerSnapshot<'_> {
             }
             Task::Instruct(it, term, controls) => {
                 let rider = trade_command.rider.as_deref().cloned();
-                let rider = rider.filter(|_| self.check_backlog(term.end(), rng).is_ok());
+                // One of two sides has all legs. So it has met every pace that its attempt will, and others' are no matter.
+                let rider = rider.filter(|it| {
+                    it.sides.len() == 2 || self.check_backlog(term.end(), rng).is_ok()
+                });
                 trade_command.has_carried = rider.is_some();
                 let notice = self.instruction_notice(it, *term, *controls, rider, rng)?;
                 (notice, admission::work_of_notice(&it.key, *term))

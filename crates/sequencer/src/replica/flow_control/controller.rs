@@ -4,6 +4,9 @@
 //! So the controller also keeps the bottleneck's best recent speed, as BBR does, and has one rule for both:
 //! **a bottleneck that runs well below that speed is not overloaded.** A queue that forms then is a stall's, and
 //! gets time to drain before a level begins. A level that stands then falls, by as much as there is room.
+//!
+//! The backlog of a stall passes every member that its trades need, and those never slow down. So each controller is
+//! also told for how long trades have stood still elsewhere.
 
 use std::time::Duration;
 
@@ -35,11 +38,13 @@ const BEST_FADES_OVER: Duration = Duration::from_millis(4000);
 /// At five sixths of capacity, the queue of a stall takes this many times its length to drain.
 const TIMES_TO_DRAIN: u32 = 5;
 /// A queue that has stood for this long is an overload, whatever began it.
-const LONGEST_EXCUSE: Duration = Duration::from_millis(5000);
+const LONGEST_EXCUSE: Duration = Duration::from_secs(10);
+/// A bottleneck that is only slow may stay so.
+const LONGEST_EXCUSE_IF_SLOW: Duration = Duration::from_secs(5);
 /// A controller is new after an election, or after its member's silence. Either leaves a queue.
 const FIRST_EXCUSE: Duration = Duration::from_millis(2000);
 /// The leader steers only while the log moves, so a longer gap is a stall of the log.
-const LONGEST_STEP: Duration = Duration::from_millis(200);
+pub const LONGEST_STEP: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Controller {
@@ -49,7 +54,7 @@ pub struct Controller {
     /// `None` while nothing is shed.
     integral: Option<f64>,
     per_s: f64,
-    best_per_s: f64,
+    pub best_per_s: f64,
     steered_at: Option<Duration>,
     /// When there was last no queue, and when there last was one.
     idle_at: Duration,
@@ -58,13 +63,36 @@ pub struct Controller {
 }
 
 impl Controller {
+    /// For a member that is heard again, or for the first time by this leader.
+    pub fn joining(ledger: &Self) -> Self {
+        Self { excused_until: ledger.excused_until, ..Self::default() }
+    }
+
+    /// All trades have stood still for `stall`, or a share of them for that much longer.
+    pub fn excuse(&mut self, now: Duration, stall: Duration) {
+        if self.integral.is_none() {
+            let idle_at = self.steered_at.map_or(now, |_| self.idle_at);
+            let drained_at = self.excused_until.max(now) + TIMES_TO_DRAIN * stall;
+            self.excused_until = drained_at.min(idle_at + LONGEST_EXCUSE);
+        }
+    }
+
+    pub fn end_excuse(&mut self) {
+        self.excused_until = Duration::ZERO;
+    }
+
+    /// Whether a queue would now be taken for one that a stall has left.
+    pub fn is_excused(&self, now: Duration) -> bool {
+        now < self.excused_until
+    }
+
     /// `per_s` is how fast the bottleneck has just been going. Returns the level, if there is one.
     pub fn steer(&mut self, now: Duration, delay: Duration, per_s: f64) -> Option<u8> {
         let Some(steered_at) = self.steered_at.replace(now) else {
-            (self.idle_at, self.excused_until) = (now, now + FIRST_EXCUSE);
+            (self.idle_at, self.excused_until) = (now, self.excused_until.max(now + FIRST_EXCUSE));
             return None;
         };
-        let (gap, elapsed) = (now - steered_at, (now - steered_at).min(LONGEST_STEP));
+        let elapsed = (now - steered_at).min(LONGEST_STEP);
         let is_draining = delay < self.delay && delay > SHED_FROM;
         self.delay = (self.delay + delay.min(LONGEST_DELAY)) / 2;
         self.per_s += (per_s - self.per_s) * elapsed.div_duration_f64(SPEED_OVER + elapsed);
@@ -75,8 +103,12 @@ impl Controller {
             false => self.busy_at = now,
         }
         if self.integral.is_none() {
-            self.note_stall(now, gap, delay, per_s);
-            if self.delay < SHED_FROM || now < self.excused_until {
+            if delay >= SHED_FROM && per_s < STALLED_BELOW * self.best_per_s {
+                let (drained_at, latest) =
+                    (now + TIMES_TO_DRAIN * delay, self.idle_at + LONGEST_EXCUSE_IF_SLOW);
+                self.excused_until = self.excused_until.max(drained_at.min(latest));
+            }
+            if self.delay < SHED_FROM || self.is_excused(now) {
                 return None;
             }
         }
@@ -96,13 +128,6 @@ impl Controller {
             self.integral.map(|it| (it - PROPORTIONAL * excess_s).clamp(LEAST, 0.0).exp());
         self.shed = (256.0 * (1.0 - admitted.unwrap_or(1.0))) as u8;
         admitted.map(|_| self.shed)
-    }
-
-    fn note_stall(&mut self, now: Duration, gap: Duration, delay: Duration, per_s: f64) {
-        let has_stalled = delay >= SHED_FROM && per_s < STALLED_BELOW * self.best_per_s;
-        let stall = has_stalled.then_some(delay).max((gap > LONGEST_STEP).then_some(gap));
-        let drained_at = now + TIMES_TO_DRAIN * stall.unwrap_or_default();
-        self.excused_until = self.excused_until.max(drained_at).min(self.idle_at + LONGEST_EXCUSE);
     }
 }
 

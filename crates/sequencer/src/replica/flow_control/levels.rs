@@ -13,13 +13,17 @@ use std::time::Duration;
 use stream::MemberId;
 use stream::wire::{Level, OwnWaits, SHORT_LINE};
 
-use super::controller::{AIM, Controller, LONGEST_DELAY};
+use super::controller::{AIM, Controller, LONGEST_DELAY, LONGEST_STEP};
 
 /// Where processors are shared, the busiest members queue longest. So a member's delay counts only beyond
 /// this many times the ledger's, or they would bear all of an overload that all have caused.
 const TIMES_THE_COMMON: u32 = 2;
 /// A member that has not reported for this long is the failure detector's business.
 const STALE_AFTER: Duration = Duration::from_secs(1);
+/// Even an idle member reads on several times in this span.
+const STILL_AFTER: Duration = Duration::from_millis(250);
+/// Once nothing has stood still or queued for this long, a stall has left no backlog.
+const DRAINED_AFTER: Duration = Duration::from_secs(2);
 /// A member tells of its own queues with every report, for as long as it has any.
 const OWN_WAIT_LASTS: Duration = Duration::from_millis(100);
 /// A member's least lag is taken for its distance, up to this.
@@ -37,6 +41,8 @@ pub struct Reading {
     pub counted: usize,
     /// How fast it has just been reading.
     pub per_s: f64,
+    /// It has read on since its last report.
+    pub has_moved: bool,
 }
 
 /// A level and the delays behind it, for operators. For the ledger, each wait is the median member's.
@@ -67,6 +73,7 @@ struct Member {
     reading: Reading,
     lag: Excess,
     reported_at: Duration,
+    moved_at: Duration,
     /// How long its calls and its sends are queueing, and when it said so, in its last two reports.
     own_waits: [(OwnWaits, Duration); 2],
     controller: Controller,
@@ -110,11 +117,18 @@ pub struct Levels {
     members: BTreeMap<MemberId, Member>,
     commit: Excess,
     ledger: Controller,
+    steered_at: Option<Duration>,
+    /// When the last stall's backlog counts as drained, unless something queues before.
+    drained_at: Option<Duration>,
 }
 
 impl Levels {
     pub fn note_reading(&mut self, now: Duration, member: MemberId, reading: Reading) {
-        let member = self.members.entry(member).or_default();
+        let new = || Member { controller: Controller::joining(&self.ledger), ..Member::default() };
+        let member = self.members.entry(member).or_insert_with(new);
+        if reading.has_moved {
+            member.moved_at = now;
+        }
         member.lag.note(reading.lag.min(LONGEST_DELAY));
         (member.reading, member.reported_at) = (reading, now);
     }
@@ -173,8 +187,44 @@ impl Levels {
         self.commit.note(took);
     }
 
+    /// The backlog of a stall of the whole ledger gets time to drain, wherever it queues.
+    pub fn note_stall(&mut self, now: Duration, stall: Duration) {
+        self.controllers().for_each(|it| it.excuse(now, stall));
+        self.drained_at = Some(now + DRAINED_AFTER);
+    }
+
+    fn controllers(&mut self) -> impl Iterator<Item = &mut Controller> {
+        self.members.values_mut().map(|it| &mut it.controller).chain([&mut self.ledger])
+    }
+
+    fn review_stalls(&mut self, now: Duration) {
+        let gap = now - self.steered_at.replace(now).unwrap_or(now);
+        let share = if gap > LONGEST_STEP { 1.0 } else { self.stalled_share(now) };
+        if share > 0.0 {
+            self.note_stall(now, gap.mul_f64(share));
+        } else if self.members.values().any(|it| it.whole_wait() >= AIM) {
+            self.drained_at = Some(now + DRAINED_AFTER);
+        } else if self.drained_at.take_if(|at| now >= *at).is_some() {
+            self.controllers().for_each(Controller::end_excuse);
+        }
+    }
+
+    /// Whether a queue at this member is taken for one that a stall has left.
+    pub fn is_excused(&self, now: Duration, member: MemberId) -> bool {
+        self.members.get(&member).is_some_and(|it| it.controller.is_excused(now))
+    }
+
+    /// About what share of the trades needs a member that stands still. The busiest is taken to be in all.
+    fn stalled_share(&self, now: Duration) -> f64 {
+        let still = self.members.values().filter(|it| now >= it.moved_at + STILL_AFTER);
+        let stalled_per_s: f64 = still.map(|it| it.controller.best_per_s).sum();
+        let speeds = self.members.values().map(|it| it.controller.best_per_s);
+        (stalled_per_s / speeds.fold(1.0, f64::max)).min(1.0)
+    }
+
     /// Returns the levels that stand from now on, in ascending order.
     pub fn steer(&mut self, now: Duration) -> Vec<Level> {
+        self.review_stalls(now);
         self.members.retain(|_, it| now < it.reported_at + STALE_AFTER);
         let common = self.ledgers_delay();
         let per_s = self.members.values().map(|it| it.reading.per_s).sum();
@@ -208,7 +258,8 @@ mod tests {
         let mut levels = Levels::default();
         (0..120).find(|&step| {
             let (now, lag) = (step * AIM / 2, step.min(1) * Duration::from_millis(300));
-            let reading = Reading { lag, to_read: lag, unread, counted, per_s: 1000.0 };
+            let reading =
+                Reading { lag, to_read: lag, unread, counted, per_s: 1000.0, has_moved: true };
             (2..22).for_each(|member| levels.note_reading(now, MemberId(member), reading));
             levels.steer(now).iter().any(Level::is_for_all)
         })

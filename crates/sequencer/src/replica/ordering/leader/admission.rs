@@ -75,6 +75,8 @@ pub struct Admission {
     unread: FlowControl,
     pub(super) failure_detector: FailureDetector,
     pub controllers: Levels,
+    /// Where the log stood when this leader took over, until its first entry.
+    stood_at: Option<Timestamp>,
     levels: Vec<Level>,
     /// See [`Levels::queueing`].
     queueing: Vec<MemberId>,
@@ -107,6 +109,7 @@ impl Admission {
             unread,
             failure_detector: FailureDetector::default(),
             controllers: Levels::default(),
+            stood_at: Some(history.offset()),
             levels: Vec::new(),
             queueing: Vec::new(),
             paces: Vec::new(),
@@ -177,6 +180,9 @@ impl Admission {
     }
 
     pub(super) fn begin_entry(&mut self, now: Duration, time: Timestamp) {
+        if let Some(stood_at) = self.stood_at.take() {
+            self.controllers.note_stall(now, time.since(stood_at));
+        }
         // Time alone may have made room.
         self.queue.release(None);
         self.unread.begin_entry(now, time);
@@ -367,6 +373,9 @@ impl Admission {
                 Err(index) => paces.insert(index, RateLimit { reader, per_s, is_swamped: true }),
             }
         }
+        for pace in &mut paces {
+            pace.is_swamped &= !self.controllers.is_excused(now, pace.reader);
+        }
         holdup.may_recall |= blocked_by.is_some();
         holdup.laggards.extend(blocked_by.map(|(reader, _)| reader));
         let mut credits = Vec::new();
@@ -382,7 +391,8 @@ impl Admission {
         let busy = self.unread.busy_for(member).chain(self.queueing.iter().copied());
         let paused = Vec::from_iter(busy.filter(|it| self.failure_detector.is_present(*it)));
         holdup.is_paused = !paused.is_empty();
-        let shedding = self.backlog != Backlog::Clear || has_waited(SHED_AFTER);
+        let shedding = self.backlog != Backlog::Clear
+            || has_waited(SHED_AFTER) && !self.controllers.is_excused(now, member);
         if shedding || !paces.is_empty() || !self.levels.is_empty() || holdup.is_paused {
             self.refused_at = Some(now);
         }
