@@ -21,6 +21,8 @@ OPENING_TRIES = 15  # The accounts are opened under somebody else's load, which 
 class Attached:
     """Stands in for `Cluster`. The record keeps the names of world.py, and `names` says whom they stand for."""
 
+    has_new_client = True
+
     def __init__(self, binary, file, folder, record, hosts):
         self.binary, self.governed, self.dir, self.record = binary, file.parent, folder, record
         self.nodes = tomllib.loads(file.read_text())["node"]

@@ -38,11 +38,12 @@ class Consent:
 
     def terms(self, rng, *mandate, **fixed):
         """Half of all grants keep the expiry of the one before. Only one that renews it may forget what it has used."""
-        if mandate not in self.expiries or rng.random() < 0.5:
+        is_new = self.api.cluster.has_new_client  # An old build has no `renew`, and takes another expiry for it.
+        if mandate not in self.expiries or (rng.random() < 0.5 and is_new):
             self.expiries[mandate] = int((time.time() + 86400) * 1e6)
         rights = rng.choice([[], ["RECEIVE"], RIGHTS, RIGHTS, rng.sample(RIGHTS, 2), rng.sample(RIGHTS, 3)])
         limits = {"limit": rng.choice([100, 1000, 1000]), "total_limit": rng.choice([0, 120, 300])}
-        return {"rights": rights, "expires_at": self.expiries[mandate], "renews": rng.random() < 0.3} | limits | fixed
+        return {"rights": rights, "expires_at": self.expiries[mandate], "renews": rng.random() < 0.3 and is_new} | limits | fixed
 
     def trade(self, rng, grantee, legs):
         """Returns whether it committed, once it has ended."""

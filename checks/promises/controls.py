@@ -34,10 +34,10 @@ def _govern(f: Faults, *words: str) -> None:
     raise AssertionError(f"`govern {words[0]}` failed: {error}")
 
 
-def set_calendar(f: Faults, year: int = 2031) -> None:
+def set_calendar(f: Faults) -> None:
     first, days = in_seconds(0), []
     for number in range(DAYS):
-        opens_at, name = first + number * DAY_US, str(date(year, 1, 1) + timedelta(number))
+        opens_at, name = first + number * DAY_US, str(date(2031, 1, 1) + timedelta(number))
         cash_us, day_us = (CASH_US, DAY_US) if number < DAYS - 1 else (10**12, 10**12)
         ends = {"cash_cut_off": opens_at + cash_us, "closes_at": opens_at + day_us}
         days.append({"date": name, "opens_at": opens_at, **ends})
@@ -54,10 +54,9 @@ class Controls:
         self.ids: list[str] = []
 
     def open(self, f: Faults) -> None:
-        """Lists the currency and the calendar. A ledger of an old format gets its calendar after the upgrade."""
+        """Lists the currency and the calendar. After an upgrade it would be too late, as only a ledger `for_tests` then takes such days."""
         _govern(f, "add-instrument", DATED, "--kind", "cash", "--issuer", MAKER)
-        if self.api.cluster.has_new_format:
-            set_calendar(f)
+        set_calendar(f)
 
     def jobs(self) -> list[Callable[[Random], None]]:
         return [partial(self._play_on, plot) for plot in PLOTS]

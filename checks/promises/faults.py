@@ -538,6 +538,10 @@ def everything_killed(f):
 
 @episode
 def everything_killed_and_disks_lost(f):
+    """Only the object store can vouch then. It needs a recent note, and the last episode may have kept it away."""
+    heads = f.cluster.dir / "objects/archive/heads"
+    before = set(heads.iterdir())
+    f.expects("S21", "the leader leaves a note", lambda: any("#" not in it.name for it in set(heads.iterdir()) - before))
     f.kill(*NODES)
     f.kill(f.rng.choice(SEQUENCERS), *PARTICIPANTS, disk="empty")
 

@@ -62,6 +62,13 @@ def _printed(rows: list[dict]) -> Counter:
     return Counter((f"{row['submitter']}/{row['trade_id']}", *map(row.get, fields)) for row in rows)
 
 
+def _deadline(books: Books, party: str, update: dict) -> int:
+    """An instruction that ran out of time while its attempt was in flight is a fail of the day of its deadline."""
+    trade = books.trades.get(update["key"], {})
+    has_instructed = any(change["state"] == "FAILED" for change in books.lives.get((update["key"], party), ()))
+    return trade["expires_at"] if trade.get("way") == "instructed" and has_instructed else NEVER
+
+
 @promise("R12", "A statement has its day's balances, every movement and every abort", wide=True)
 def statements_add_up(books: Books) -> Iterator[tuple]:
     days = [day for calendar in books.events["calendar"] for day in calendar["days"]]
@@ -74,6 +81,7 @@ def statements_add_up(books: Books) -> Iterator[tuple]:
         for change in batch["changes"]
         if change["state"] in ("CANCELLED", "EXPIRED")
     }
+    overdue = {party: [u for u in own if _deadline(books, party, u) < u["offset"]] for party, own in books.history.items()}
     for it in books.events["statement"]:
         party, name, (first, last) = it["party"], (it["party"], it["date"]), spans[it["date"]]
         opening, closing = it["opening_offset"], it["closing_offset"]
@@ -89,8 +97,15 @@ def statements_add_up(books: Books) -> Iterator[tuple]:
         shown, wanted = _printed(it["movements"]), Counter(_entries(party, updates, "COMMITTED"))
         yield shown == wanted, (name, "adds", shown - wanted, "and lacks", wanted - shown)
         fails = _printed(it["fails"])
-        for update in (update for update in updates if update["status"] == "ABORTED"):
-            key, versions = update["key"], [update]
+        for update in (update for update in updates + overdue[party] if update["status"] == "ABORTED"):
+            key, deadline = update["key"], _deadline(books, party, update)
+            if update["offset"] > closing and not (it["final"] and opening < deadline <= closing + 1):
+                continue
+            if update["offset"] <= closing and opening and deadline <= opening + 1:
+                yield not any(row[0] == key for row in fails), (name, "lists the fail of an earlier day", update)
+                continue
+            update = update | {"offset": min(update["offset"], closing)}
+            versions = [update]
             if ended_at.get((party, key, "CANCELLED"), NEVER) <= closing:
                 continue  # An instruction that was cancelled before the close is no fail, whenever its attempt aborted.
             if ended_at.get((party, key, "EXPIRED"), NEVER) < update["offset"]:

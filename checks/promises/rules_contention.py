@@ -87,7 +87,21 @@ def contended(books):
             )
 
 
-@promise("I16", "An attempt is POSTPONED only if its funds had left, or earlier trades had reserved them", wide=True)
+def _leaves_an_earlier_one_short(books, key, asked, ended):
+    """docs/integrate/dates.md: whether the sender could pay instructions that it gave earlier, but not after this one."""
+    for (owner, instrument, lot), due in _debits(books.trades[key]["terms"][0]).items():
+        balances = books.balances_between((owner, instrument, False), asked - 1, ended)
+        given, owed = books.lives.get((key, owner), [{"offset": 0}])[0]["offset"], 0
+        for other, deal in books.deals.items():
+            life, amount = books.lives.get((other, owner)), _debits(deal["terms"][0])[owner, instrument, lot]
+            if life and life[0]["offset"] < given and books.state_at(other, owner, asked) == "PENDING":
+                owed += amount if amount <= max(balances) else 0
+        if owed and owed + due > min(balances):
+            return True
+    return False
+
+
+@promise("I16", "An attempt is POSTPONED only if its funds had left, or earlier trades had reserved or needed them", wide=True)
 def postponed(books):
     claims = _claims(books)
     for key, told in books.ends:
@@ -95,7 +109,8 @@ def postponed(books):
             asked, ended = attempt["requested_at"], attempt["offset"]
             debits = _debits(books.trades[key]["terms"][0]).items()
             short = any(min(books.balances_between((*what[:2], False), asked - 1, ended)) < due for what, due in debits)
-            yield short or _crowded_out(books, claims, key, asked, ended), ("its funds were there, but", attempt)
+            short = short or _crowded_out(books, claims, key, asked, ended)
+            yield short or _leaves_an_earlier_one_short(books, key, asked, ended), ("its funds were there, but", attempt)
 
 
 @promise("H4", "A payment consumes the oldest contracts, whole, and no more of them than cover it")

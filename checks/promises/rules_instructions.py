@@ -232,6 +232,9 @@ def as_a_trade(books):
             in_flight = update and update["requested_at"] <= offset  # Another trade, which can only abort.
             passed = party == coordinator and offset >= asked["expires_at"]
             held = status == ("PENDING" if in_flight else "REFUSED" if passed else "UNKNOWN")
+            if status == "REFUSED" and party == coordinator and not books.settled(key):  # Its own call has closed the id.
+                calls = (c for c in books.calls[key, party] if (c["method"], c["status"]) == ("Coordinate", "REFUSED"))
+                held |= any(call["offset"] <= offset for call in calls)
         elif state and (key, party) in waiting:
             held = status == {"SETTLED": "COMMITTED", "FAILED": "ABORTED"}.get(state, "PENDING")
         elif state and state not in FINAL_STATES:

@@ -8,7 +8,6 @@ import threading
 import time
 from pathlib import Path
 
-import controls
 import faults
 import rings
 from api import Record
@@ -124,7 +123,6 @@ def the_ledger_is_upgraded_while_a_member_and_a_twin_are_down(f: Faults) -> None
         _the_rest_wait(f, "with the new build again")
         _upgrade_as_the_leader_dies(f)
         _the_rest_trade(f, "S22", "in the new format")
-        controls.set_calendar(f, 2021)  # Only a ledger that was founded `for_tests` takes future dates.
         rings.name_the_agent(f)
         cluster.has_new_format = True
 
