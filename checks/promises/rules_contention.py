@@ -88,13 +88,13 @@ def contended(books):
 
 
 def _leaves_an_earlier_one_short(books, key, asked, ended):
-    """docs/integrate/dates.md: whether the sender could pay instructions that it gave earlier, but not after this one."""
+    """docs/integrate/dates.md: whether the sender could pay its older or smaller instructions, but not after this one."""
     for (owner, instrument, lot), due in _debits(books.trades[key]["terms"][0]).items():
         balances = books.balances_between((owner, instrument, False), asked - 1, ended)
         given, owed = books.lives.get((key, owner), [{"offset": 0}])[0]["offset"], 0
         for other, deal in books.deals.items():
             life, amount = books.lives.get((other, owner)), _debits(deal["terms"][0])[owner, instrument, lot]
-            if life and life[0]["offset"] < given and books.state_at(other, owner, asked) == "PENDING":
+            if life and (life[0]["offset"] < given or amount <= due) and books.state_at(other, owner, asked) == "PENDING":
                 owed += amount if amount <= max(balances) else 0
         if owed and owed + due > min(balances):
             return True
