@@ -209,10 +209,13 @@ def claimed(books):
 
 @promise("I9", "An instruction that has expired cannot be given again, and a caller is told so", wide=True)
 def not_given_again(books):
+    """An old build says PENDING of a coordination that it only holds. Those of an upgrade run are passed over."""
+    upgraded = next((it["at"] for it in books.events["expected"] if "`govern upgrade`" in it["what"]), 0)
     for (key, party), seen in _claims(books).items():
         since = min((claim["offset"] for claim in seen if claim["state"] == "EXPIRED"), default=None)
         for call in books.calls[key, party] if since else ():
-            if call["status"] and call["offset"] >= since:
+            is_held = call["at"] < upgraded and (call["method"], call["status"]) == ("Coordinate", "PENDING")
+            if call["status"] and call["offset"] >= since and not is_held:
                 aborted = call["status"] == "ABORTED" and books.outcome(key)
                 yield call["status"] == "REFUSED" or aborted, (call, "though it had expired by", since)
 

@@ -125,7 +125,8 @@ def provider_tokens(books):
     for probe in books.events["probe"]:
         if probe["group"] == "provider" and probe["got"] not in (*NODE_AWAY, "UNAVAILABLE"):
             # A cancellation that the token does open must go through the log. F16 judges whether that was full.
-            if (probe["name"], probe["got"]) != ("CancelInstruction, good", "OVERLOADED"):
+            stopped = ("OVERLOADED", "UPGRADE_PENDING") if books.events["upgrade"] else ("OVERLOADED",)
+            if probe["name"] != "CancelInstruction, good" or probe["got"] not in stopped:
                 yield probe["got"] in probe["expected"], (probe["name"], "got", probe["got"], "not", probe["expected"])
 
 
