@@ -152,7 +152,7 @@ def overloaded_in_a_calm(f):
         code="OVERLOADED_UNTIL_DEADLINE",
     )
     answers = [answer for answer in f.books.events["answer"] if answer["error"] != "OVERLOADED"]
-    f.set(f.books.events, error=[], problem=[], page=[], fault=[], answer=answers)
+    f.set(f.books.events, error=[], problem=[], page=[], fault=[], starved=[], answer=answers)
 
 
 def vouched_after_a_rotation(f):

@@ -74,8 +74,8 @@ def said_overloaded(books):
 
 @promise("I19", "OVERLOADED_UNTIL_DEADLINE is said only if work was being turned away", wide=True)
 def overloaded_until_the_deadline(books):
-    """docs/instructions.md: a member that is down, paused or over its quota is not overloaded."""
-    spans = list(turned_away(books))
+    """docs/instructions.md: a member that is down, paused or over its quota is not overloaded. One that is starved is."""
+    spans = [*turned_away(books), *((it["began"], it["at"]) for it in books.events["starved"])]
     yield True, ()
     for key, party, deadline in set(said_overloaded(books)):
         held = any(began <= deadline + 2 and deadline - COUNTS_S <= ended for began, ended in spans)

@@ -1,6 +1,9 @@
 """What operators and the console are shown: health, metrics, reconciliation, and lists of trades."""
 
+import contextlib
 import re
+import time
+from pathlib import Path
 
 from cluster import fetch
 from world import PARTIES, nodes_of
@@ -20,6 +23,22 @@ class Watching:
             node, path = rng.choice(sorted(addresses)), rng.choice(["/healthz", "/metrics"])
             if page := fetch(addresses[node], path):
                 self.note_page(node, path, page[1])
+
+    def time_on(self, rng):
+        """Notes each node that waits for a processor for a quarter of the time, while no client sees the log move.
+
+        That counts from where the log stands, since no deadline after that has been told yet.
+        """
+        last = {}
+        while not self.trading.stopping.wait(0.25):
+            for node, process in list(self.api.cluster.processes.items()):
+                with contextlib.suppress(OSError):
+                    waited = int(Path(f"/proc/{process.pid}/schedstat").read_text().split()[1]) / 1e9
+                    now, offset = time.time(), self.api.highest
+                    then, before, seen = last.get(process.pid, (0, 0, None))
+                    if seen == offset and waited - before >= (now - then) / 4:
+                        self.record.add("starved", node=node, began=offset / 1e6)
+                    last[process.pid] = now, waited, offset
 
     def note_page(self, node, path, text):
         differ = bool(BOOKS_DIFFER.search(text))

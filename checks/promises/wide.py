@@ -57,7 +57,7 @@ class Wide:
             jobs += [] if self.check.extended else self.offers.open(self.check.clients(DEALING_CLIENTS))
             jobs += [] if self.check.extended else self.rings.open()
             jobs += [] if self.check.extended else self.market.open(self.check.clients(len(PAIRS)))
-            jobs += self.custody.jobs()
+            jobs += [*self.custody.jobs(), self.watching.time_on]
             jobs += [deadlines.change_on, Exactness(self.check.trading).ask_on]
             jobs += [] if self.check.short else [deadlines.outlast_on, *Refusals(self.check.trading).jobs()]
             if not (self.check.extended or self.check.short):
