@@ -214,7 +214,7 @@ def not_given_again(books):
     for (key, party), seen in _claims(books).items():
         since = min((claim["offset"] for claim in seen if claim["state"] == "EXPIRED"), default=None)
         for call in books.calls[key, party] if since else ():
-            is_held = call["at"] < upgraded and (call["method"], call["status"]) == ("Coordinate", "PENDING")
+            is_held = call["at"] < upgraded and (call["method"], call["status"], call["wait"]) == ("Coordinate", "PENDING", False)
             if call["status"] and call["offset"] >= since and not is_held:
                 aborted = call["status"] == "ABORTED" and books.outcome(key)
                 yield call["status"] == "REFUSED" or aborted, (call, "though it had expired by", since)
