@@ -566,7 +566,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [9800: pruning failed another replica's job, which raised `ARCHIVE_FAILING`](9800-pruning-failed-another-replicas-job.md)
 - [9801: an object that was deleted from `kept/` raised no alarm](9801-a-deleted-kept-object-raised-no-alarm.md)
 
-## Dates, deadlines and statements (67)
+## Dates, deadlines and statements (68)
 
 - [781: a candidate's questions made each of its elections fail](781-a-candidate-voided-its-own-canvass.md)
 - [871: `--settle-by` passed over a time's zone](871-a-time-zone-was-passed-over.md)
@@ -635,6 +635,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7500: a closed day was given other hours, and the command succeeded](7500-a-closed-day-was-given-other-hours-without-a-word.md)
 - [7501: a first calendar was refused for a false reason](7501-a-first-calendar-was-refused-for-a-false-reason.md)
 - [9902: deadlines that fall together take the whole core](9902-deadlines-that-fall-together-take-the-whole-core.md) **(open)**
+- [9903: a day that was moved at the last minute took quadratic time](9903-a-day-moved-at-the-last-minute-took-quadratic-time.md)
 
 ## Priorities and netting (37)
 

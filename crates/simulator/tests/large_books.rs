@@ -5,6 +5,7 @@
 #![allow(clippy::unwrap_used)]
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -24,7 +25,9 @@ const HOUR: Duration = Duration::from_secs(3600);
 const ALLOWED: usize = 2000;
 const BOOK: u64 = 2500;
 
-/// A disk that notes which keys are looked up.
+thread_local!(static SCANS: Cell<u64> = const { Cell::new(0) });
+
+/// A disk that notes which keys are looked up, and counts its scans.
 #[derive(Clone)]
 struct Watched(Arc<(MemoryStore, Mutex<BTreeSet<Vec<u8>>>)>);
 
@@ -46,6 +49,7 @@ impl Read for Watched {
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
+        SCANS.set(SCANS.get() + 1);
         Box::new(Vec::from_iter(self.0.0.snapshot().scan(keys)).into_iter())
     }
 }
@@ -57,6 +61,7 @@ fn read_at(mut stage: Stage, event: impl FnOnce(&mut Stage)) -> Vec<usize> {
     let mut core = Participant::open(me, keys(me), governance, Arc::new(disk.clone())).unwrap();
     NODES.into_iter().for_each(|node| stage.pause(node));
     event(&mut stage);
+    SCANS.set(0);
     let tables = [OFFERS.encode(&()), INSTRUCTION_RECORDS.encode(&())];
     let step = |number| {
         let unread = stage.log.iter().filter(|it| it.timestamp > core.position().offset);
@@ -158,6 +163,13 @@ fn a_day_that_is_moved_in_good_time_walks_no_book() {
 fn a_day_that_is_moved_at_the_last_moment_walks_no_book() {
     let read = read_when_a_day_moves(STEP / 2);
     assert!(is_paced(&read), "known issue 5000: {read:?}");
+}
+
+/// Bug 9903. Each scan looks at all that its step has written, so one for each page took quadratic time.
+#[test]
+fn a_day_that_is_moved_at_the_last_moment_takes_no_scan_for_each_page() {
+    assert_eq!(read_when_a_day_moves(STEP / 2).iter().sum::<usize>(), BOOK as usize);
+    assert!(SCANS.get() < BOOK / 64, "{}", SCANS.get());
 }
 
 #[test]

@@ -112,20 +112,22 @@ impl Step<'_> {
         }
     }
 
-    /// Takes the step that is due `now`. Once time is up, steps follow each other without a pause.
+    /// Takes the step that is due `now`. Once time is up, the rest is one page, since every scan looks at all that
+    /// the batch has written.
     pub(crate) fn retime_some(&mut self, now: Offset) -> Result<(), StoreError> {
         let lost = || StoreError::Damaged("the place of a retiming is gone".into());
         let Retiming { due_by, place, reviews_standings, .. } =
             RETIMING.get(&self.db, &())?.ok_or_else(lost)?;
+        let rows = if now < due_by { PACE.0.get() } else { usize::MAX - 1 };
         let place = match place {
             RetimingPlace::Timers(first) => {
-                match self.retime_timed(first, reviews_standings, now)? {
+                match self.retime_timed((first, rows), reviews_standings, now)? {
                     Some(next) => Some(RetimingPlace::Timers(next)),
                     None => Some(RetimingPlace::Offers(OPEN_OFFERS.encode(&()))),
                 }
             }
             RetimingPlace::Offers(first) => {
-                self.retime_offers(first, now)?.map(RetimingPlace::Offers)
+                self.retime_offers((first, rows), now)?.map(RetimingPlace::Offers)
             }
         };
         let next_at = now.plus(PACE.1).min(due_by).max(now);
@@ -138,14 +140,14 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// This and the next take a page from the `first` key on, and return the first of the rest.
+    /// This and the next take so many `rows` from the `first` key on, and return the first of the rest.
     fn retime_timed(
         &mut self,
-        first: Vec<u8>,
+        (first, rows): (Vec<u8>, usize),
         reviews_standings: bool,
         now: Offset,
     ) -> Result<Option<Vec<u8>>, StoreError> {
-        let (page, next) = EXPIRIES.page(&self.db, first, PACE.0.get())?;
+        let (page, next) = EXPIRIES.page(&self.db, first, rows)?;
         for (_, case, timer) in page {
             match timer {
                 Timer::InstructionRecord => {
@@ -166,10 +168,10 @@ impl Step<'_> {
     /// These come last, so that each which is unmatched finds the alleged ones under their dates.
     fn retime_offers(
         &mut self,
-        first: Vec<u8>,
+        (first, rows): (Vec<u8>, usize),
         now: Offset,
     ) -> Result<Option<Vec<u8>>, StoreError> {
-        let (page, next) = OPEN_OFFERS.page(&self.db, first, PACE.0.get())?;
+        let (page, next) = OPEN_OFFERS.page(&self.db, first, rows)?;
         for key in page.iter().rev() {
             self.retime_offer(key, now)?;
             self.review_offers(now)?;
