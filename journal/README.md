@@ -186,7 +186,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Admission levels](admission-levels.md) | The leader steers a share of trades that all nodes refuse by one keyed hash, and work with time to spare waits instead. | current |
 | [A stall is no overload](a-stall-is-no-overload.md) | A level begins and falls by how the bottleneck's speed compares with its recent best. | current |
 | [One window, one queue, one cut](one-window-one-queue-one-cut.md) | Calls would wait in order behind a window for each member, and only an excess that a node has seen would make the leader cut trades. What was not landed is in [a patch](one-window-one-queue-one-cut.patch). | a trial, kept as a patch |
-| [A backlog drains in order](a-backlog-drains-in-order.md) | All controllers share one account of stalls, and no pace stops an instruction for a stall's backlog. | current |
+| [A backlog drains in order](a-backlog-drains-in-order.md) | All controllers share one account of stalls, and no pace stops an instruction for a stall's backlog. The trial is [a patch](a-backlog-drains-in-order.patch). | current |
 
 ### Governance, keys and hostile members
 

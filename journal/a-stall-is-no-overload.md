@@ -1,5 +1,7 @@
 # A stall is no overload
 
+> The rule on stalls of the log has been [replaced](a-backlog-drains-in-order.md).
+
 **A level's controller now knows how fast its bottleneck has lately gone. A queue that forms well below that speed gets time to drain, and a level that stands well below it falls at once.**
 
 ## The problem
