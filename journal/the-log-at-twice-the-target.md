@@ -127,7 +127,7 @@ The first run of all still had one turn of 57 to 91 ms at every replica, when th
 With 1,000 members at 20,000 a second, the leader's site was lost for 8 s, twice. The p99 of the first two seconds was 787 to 938 ms, and then under 200. After the return it stayed under 230, but for one second of 316 and 331 ms
 in which the members went home. The leader sent 121 MB/s over those runs.
 
-With three members that took no backups and a budget of 1.5 GB, the archive had 314 to 813 MB in six samples over 61 s at 20,000 a second, and the p99 was 121 ms. **The 40 minutes that were asked for were not run,** nor was a budget that fills.
+With three members that took no backups and a budget of 1.5 GB, the archive had 314 to 813 MB in six samples over 61 s at 20,000 a second, and the p99 was 121 ms. [A long run](#forty-minutes) has only been made at a fifth of that rate.
 
 ## Many trades in one record: not built
 
@@ -150,4 +150,21 @@ The gain needs admission to work on submissions that are borrowed from one buffe
 
 A member that was down held half an hour of log, which is 100 GB at the target. With `retention.archive_bytes`, pruning waits for no backup once half is used, so that member holds only its own envelopes.
 We left `MAX_KEPT_AT_ONCE` alone: it binds only while a member with a large share takes no backups, and then the kept envelopes fill the budget anyway. The backlog on the sequencers' disks does not count, since it is pruned as it is uploaded.
-There is no default, since no rule can know a bucket's size. It was tested only in simulated time, and with a budget of a megabyte.
+There is no default, since no rule can know a bucket's size. A budget that fills has been tested only in simulated time, with a megabyte.
+
+## Forty minutes
+
+`wheel --rate 4000 --members 100 --seconds 2400 --without-backups 3 --archive-bytes 2000000000` ran once at `6c8389d8`, with six sequencers in three sites and all files in memory.
+It had four cores of an overloaded machine and used 2.3, so **this is a fifth of the target's rate.** The three members went on trading without backups, which holds more than if they were down.
+
+| minutes | the archive, MB: least and most | of which is kept apart, at the end | each sequencer's disk, MB | the leader's memory, MB |
+| --- | --- | --- | --- | --- |
+| 1.5 to 10 | 685, 1,019 | 10 | 317 | 544 |
+| 10 to 20 | 655, 1,003 | 23 | 317 | 554 |
+| 20 to 30 | 688, 998 | 35 | 317 | 552 |
+| 30 to 40 | 677, 998 | 48 | 317 | 531 |
+
+**The archive stayed level, at about half of its budget at most,** while some 26 GB of log went through it. It grows to that half, and is then pruned to its last minute without waiting for the three.
+All 9,612,000 trades became final, none was turned away, and the lead never moved. The only alarm was `PRUNING_HELD` after 15 minutes, which named the three. The waits were 115 ms at the median and 436 at the p99, with threads that waited three times as long as they ran.
+
+What is kept apart grew by 1.2 MB a minute, and by an object for each member at each pruning.

@@ -4,7 +4,7 @@
 
 **The cause.** A job reads in several steps, and the leader deletes between them. Four reads took an object that had just gone for a failure of the store:
 a segment's directory after its header, a marker in `pruned/` or a checkpoint in `ends/` after its listing, and a segment that had been found, when it was confirmed.
-The guess had been the first alone.
+The test met the checkpoint first. The other three are from reading, and which one raised the alarm that was seen is not known.
 
 **The fix.** A segment whose directory is gone is missing. Markers and checkpoints are listed again, as notes already were. A confirmation leaves out a segment only if a marker shows that it was pruned, so a store that has really lost one still fails.
 To repeat the whole job would have been shorter, but a marker precedes its deletions, so no count of tries is sure to be enough.

@@ -15,3 +15,6 @@ It did not cover the releasing of kept envelopes or the delegation of readers in
 1. **After any `resume-log`, a reader still goes back to a replica that is catching up.** The first reply to its scout is then the list of abandoned histories, which `Subscription::scouted` takes for well without seeing a head. It costs time only.
 2. **That rule now has only a unit test.** `members_go_back_to_a_replica_only_once_it_has_caught_up` was taken out, so nothing bounds the members' wait while a replica returns.
 3. **The test of bursts was eased after it failed,** from 0.8 s to under 0.7. It was new, and [its entry](../moving-the-lead.md) says so.
+
+All three have since been mended. A scout reads on past that list, and `1cac04b9` brought both tests back with their first limits.
+The replica that catches up now does so both with and without limping, and without the rule its member waits 627 ms, where 250 are allowed. One that limps is given its 10 s of recovery more until the member must be home.
