@@ -87,6 +87,12 @@ def contended(books):
             )
 
 
+def _contends(life, offset):
+    """Whether it was matched then, and due, and neither held nor suspended."""
+    last = next((change for change in reversed(life) if change["offset"] <= offset), {"state": None})
+    return last["state"] == "PENDING" and {kind for kind, *_ in last["waiting_for"]} <= {"FUNDS", "OTHERS", "NEXT_ATTEMPT", "SIDE"}
+
+
 def _leaves_an_earlier_one_short(books, key, asked, ended):
     """docs/integrate/dates.md: whether the sender could pay its older or smaller instructions, but not after this one."""
     for (owner, instrument, lot), due in _debits(books.trades[key]["terms"][0]).items():
@@ -94,7 +100,7 @@ def _leaves_an_earlier_one_short(books, key, asked, ended):
         given, owed = books.lives.get((key, owner), [{"offset": 0}])[0]["offset"], 0
         for other, deal in books.deals.items():
             life, amount = books.lives.get((other, owner)), _debits(deal["terms"][0])[owner, instrument, lot]
-            if life and (life[0]["offset"] < given or amount <= due) and books.state_at(other, owner, asked) == "PENDING":
+            if life and (life[0]["offset"] < given or amount <= due) and _contends(life, asked):
                 owed += amount if amount <= max(balances) else 0
         if owed and owed + due > min(balances):
             return True

@@ -10,7 +10,7 @@ each change to `checks/promises` from `6c8389d8` to `e6d01814`, and set it besid
 | H2: the bids | Stricter. Auctions go on until the bids have met three times |
 | R12: a fail whose deadline passed in flight | Yes. It is demanded on the deadline's day, and forbidden on the later one |
 | I10: `REFUSED` after the coordinator's own call was refused | Yes. It needs that call in the record, and a trade that never settled |
-| I16: `POSTPONED` behind another instruction | **Wider than the manual.** It counts every older or smaller pending instruction of the sender, even one that is held or not yet due, and does not ask how long ago the side was released. A needless postponement of a sender with such a book would pass |
+| I16: `POSTPONED` behind another instruction | **Wider than the manual.** It counts every older or smaller pending instruction of the sender, even one that is held or not yet due, and does not ask how long ago the side was released. A needless postponement of a sender with such a book would pass. The rule has since been narrowed to those that are due and neither held nor suspended. The time of the release was the manual's mistake: nodes do not go by it |
 | I19: a starved node | Yes by the manual's new sentence. But one quarter of a second at any node excuses a whole standstill, so only a quiet machine tests this rule |
 | I9, A5, R11 and two JSON fields | Only in upgrade runs. I9's excuse ends at the upgrade. R11 compares no messages during all of such a run |
 | an upgrade run's calendar | **Narrower.** The old build sets it, so such a run can no longer begin at format 4. The saved cluster of format 4 is still upgraded by `scripts/test` |
