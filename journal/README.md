@@ -165,7 +165,8 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [A suspension walks no book](a-suspension-walks-no-book.md) | One page is reviewed at once, and the rest follows. Stopped high priorities are listed, and low ones wait. | current |
 | [The bookkeeper](the-bookkeeper.md) | The core keeps only balances and reservations, and a second stage writes contracts and updates a batch behind it. | current |
 | [The scheduler as a stage](the-scheduler-as-a-stage.md) | The core only posts the scheduler news, and helpers give the turns and make the attempts. | current |
-| [Waits inside a busy node](waits-inside-a-busy-node.md) | The decider goes from batch to batch while the link sends, a busy stream of calls hardly rests, and updates can be read from both twins. | current |
+| [Waits inside a busy node](waits-inside-a-busy-node.md) | The link sends while the decider works, a busy stream of calls hardly rests, and updates can be read from both twins. | current |
+| [What the peak lost since format 6](what-the-peak-lost.md) | Its 2 ms are the syncs of 150 nodes on one disk, and only a weaker promise wins them back. Patches keep [those trials](what-the-peak-lost.patch), and [the options for bug 9600](turns-for-attempts.patch). | current |
 | [Filters for staged layers](filters-for-staged-layers.md) | All layers share one filter, in which a trade's rows share a line. It gained little. | current |
 | [Twins that cost no capacity](twins-that-cost-no-capacity.md) | The quicker twin sends the attempts, the other stands by, and one that lags has no trade refused. | current |
 | [A twin comes back](a-twin-comes-back.md) | A store that is being restored keeps its filters and its bookkeeper, a scout reads ahead of the rescan, and backups store several tables at once. | current |

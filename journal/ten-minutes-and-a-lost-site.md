@@ -101,4 +101,4 @@ Three alternate runs on 32 quiet cores, without link-time optimisation, with fou
 | its deliveries' p99, ms | infinite | 507, 372, 273 |
 | with `--offers`, 8,000/s for 15 s: p99, ms | not run | 206, 195, 222 |
 
-**The peak is slower than in format 6,** by 2 ms at the median and about 8 at the p99. We have not found why.
+**The peak is slower than in format 6,** by 2 ms at the median and about 8 at the p99. [The cause](what-the-peak-lost.md) is the file that each node syncs.

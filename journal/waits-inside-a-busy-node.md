@@ -1,6 +1,7 @@
 # Waits inside a busy node
 
 **Decision:** the decider goes from batch to batch while the link sends beside it, a busy stream of calls rests only until it has 32, and a client can read its updates from both twins at once.
+The decider's going on [gained nothing](what-the-peak-lost.md#a-busy-nodes-parts-each-alone), and has been taken out again.
 
 ## The problem, and how we knew
 

@@ -9,7 +9,7 @@ One failure leads to the next, since a delivery stands in no waitlist during its
 
 **The fix.** Each attempt that the log shows counts as a turn, if its account has a waitlist. It takes no place in the window. No stored form and no vote changed.
 
-Each option ran 24 seeds of two loads, with about 6,000 deliveries in all, every node reading 40 to 100 ms late, and one side in 10 or 20 instructing late.
+[Each option](../turns-for-attempts.patch) ran 24 seeds of two loads, with about 6,000 deliveries in all, every node reading 40 to 100 ms late, and one side in 10 or 20 instructing late.
 
 | option | further attempts | the slowest, ms |
 | --- | --- | --- |
@@ -25,3 +25,14 @@ Each option ran 24 seeds of two loads, with about 6,000 deliveries in all, every
 
 **Which tests show it.** `the_funds_of_an_attempt_that_needed_no_turn_are_not_offered_to_another_delivery`, and `a_standby_makes_no_delivery_fail_that_its_primary_is_holding`. Both failed before.
 Of eight seeds of the second, five failed before and two still need a second attempt. It keeps one of the three that the fix mends.
+
+**What it does not explain.** [One run](../where-the-time-goes.md#the-table) lost a trade that was funded from the start. That did not come again in 750,000 such trades, with twins and three sites. The rest is from reading the code:
+
+| way | verdict |
+| --- | --- |
+| A waitlist, a precedence or contention | Such a trade is never short, so it meets none |
+| A lost wake-up | The allegement after 500 ms has both sides assessed again |
+| A lost notice or request | The outbox sends it again, and an attempt is repeated after half of its time |
+| Two tags that collide | All 128 bits are compared |
+| A side's call is held or refused for about 2.5 s | Possible |
+| Its first attempt begins after 0.7 s and times out, which takes 2 s | Possible |
