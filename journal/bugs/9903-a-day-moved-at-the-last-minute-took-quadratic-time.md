@@ -8,4 +8,4 @@
 
 **The fix.** The rest is then one page. The member still stalls, for a time that is linear in its book.
 
-**Which test shows it.** `a_day_that_is_moved_at_the_last_moment_takes_no_scan_for_each_page`.
+**Which test shows it.** `a_day_that_is_moved_at_the_last_moment_takes_no_scan_for_each_page`. Without the fix it counted 81 scans for 2,500 offers.

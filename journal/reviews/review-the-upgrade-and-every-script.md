@@ -1,6 +1,6 @@
 # The upgrade to format 7, and every reproduction
 
-The upgrade held with the released binaries of formats 4, 5 and 6. The scripts found no fault in the product, and ten were outdated. One step was missing from the changelog.
+The upgrade held with the released binaries of formats 4, 5 and 6. Ten scripts were outdated, and 4496 failed once for a cause that is not known. One step was missing from the changelog, and one stall had become quadratic.
 
 These are model-run tests of a `quick` build of `6c8389d8`, on eight cores of a machine at a load of 130 to 200. So the times are upper bounds.
 
@@ -23,6 +23,15 @@ These are model-run tests of a `quick` build of `6c8389d8`, on eight cores of a 
 
 The mended scripts were not run against builds that still have their bugs.
 
+2000, 941, 5000, 5003 and 5004 then held once each, and 5002 is below. 980 to 987, 990 and 991 were left out.
+942 and 8201 each held 20 times of 20 on each of three builds, and are now in `steady.txt`.
+
+Sixty scripts ran twice more: those of the known issues of `1d234e7d`, and of 5050 to 5103. All held three times running, but for these:
+
+- **4497** could not set up once. A member had proved more of the log between two `resume-log` commands, so the second rightly refused. The scripts now follow that.
+- **4496 was broken once.** Both nodes had come back, and a trade had committed. But the wait for a backup of that trade ran out after 30 s, and by the times that was at the restored member. Its logs were not kept.
+  The overload of 5003 had run on the same cores shortly before. It then held 69 times of 69, and reading the backups' loop found no cause.
+
 ## The upgrade
 
 Each run had a machine for each sequencer and each of four members, as loopback addresses. The members ran under `run --previous` from the start, and nobody touched them.
@@ -36,7 +45,7 @@ One had 100,000 open offers, or instructions under format 4. The first upgrade w
 | 5 | 4 | 3.2 s | 17.4 s | 15.2 s | 0.5 s |
 | 4 | 3 | 2.4 s | 5.3 s | 3.0 s | 4.9 s |
 
-Late members, old backups and a halted ledger are among the tests `upgrade`, on the clusters that the three releases saved.
+Late members, old backups and a halted ledger are among the tests `upgrade`, on the clusters that the three releases saved. Those and `formats` passed at the commit that fixed 9903, but for its rebase.
 
 ## The programs of `1d234e7d`
 
@@ -65,5 +74,16 @@ The script of [5002](../bugs/5002-a-wiped-node-stalled-over-its-open-instruction
 
 Four stalls stay: 5000, 5001, 9901 and 9902. Each fix changes the offset at which a replica rewrites a row, so none is small. `simulator/tests/large_books.rs` counts the rows of a book of 2,500 that a node reads in each tenth of a second of the log.
 Each of the four reads them all at once, and has a control that does not.
+
+Three were timed once or twice with a book of 100,000, while another member paid ten times a second. On this machine a node got about half a core.
+
+| event | longest time without a commit | the node's processor time |
+| --- | --- | --- |
+| A suspension of as many high priorities ends (9901) | 5.5 s | 6.3 s |
+| All expire at the close (9902) | 24.5 and 26.5 s | 13.9 and 14.7 s |
+| The close is put off 2 s before it (5000) | 56 and 60 s | 34 and 32 s |
+
+So 100,000 expiries are enough, where we had guessed at several times that. The last row is [9903](../bugs/9903-a-day-moved-at-the-last-minute-took-quadratic-time.md), which the count of rows could not show.
+Its fix is shown by a count of scans, and has not been timed: a pair of runs on debug builds was too starved to compare. About a third of the close's profile was in scans and their sorting too, which was not traced.
 
 One more was only read. After the upgrade, the first low priority that asks for some funds goes through all normal ones that waited for them under format 6 (`count_earlier_claims`).
