@@ -132,7 +132,8 @@ fn latest_date(it: &InstructionStatus) -> Option<Offset> {
 /// One in flight names no obstacles, so it counts only if it has no hold and no hours.
 fn collects(it: &InstructionStatus) -> bool {
     let stops = |it: &Obstacle| {
-        it.is_suspension() || matches!(it, Obstacle::Hold(_) | Obstacle::Date(_) | Obstacle::Closed)
+        use Obstacle::{Closed, Date, Frozen, Hold};
+        it.is_suspension() || matches!(it, Hold(_) | Date(_) | Closed | Frozen)
     };
     let is_held = it.controls.is_held || it.allegements.iter().any(|it| it.is_held);
     it.controls.priority == Priority::High
