@@ -3,7 +3,7 @@
 `scripts/journal-index` writes this page. A bug's mechanism is in [mechanisms.toml](mechanisms.toml), where a model has sorted the titles by their words, so some could as well stand elsewhere.
 Those that are marked as open are among the [known issues](../../docs/known-issues.md).
 
-## The tests and the simulator (39)
+## The tests and the simulator (40)
 
 - [294: a replay metered a process that had ended](294-replay-meters-a-process-that-has-ended.md)
 - [501: the simulator judged only what a replica had applied](501-the-simulator-judges-the-commit-index.md)
@@ -44,6 +44,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [8600: a test of the archive had two minutes, and did not say so](8600-a-test-of-the-archive-had-two-minutes.md)
 - [8602: a test believed a leader that had been deposed](8602-a-test-believed-a-deposed-leader.md)
 - [9401: the witness forgot a high offer beside a frozen one](9401-the-witness-forgot-a-high-offer-beside-a-frozen-one.md)
+- [9403: the witness let a frozen instruction collect](9403-the-witness-let-a-frozen-instruction-collect.md)
 
 ## The console (24)
 
@@ -882,7 +883,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [9502: trades with a very slow member time out, and are not refused](9502-trades-with-a-very-slow-member-time-out.md) **(open)**
 - [9600: a delivery was given a turn for funds that an attempt had taken](9600-a-delivery-was-given-funds-that-an-attempt-had-taken.md)
 
-## Elections, time and links (50)
+## Elections, time and links (51)
 
 - [104: time stayed behind after an outage](104-time-stayed-behind-after-an-outage.md)
 - [113: a short stop destroyed a replica's longer history](113-a-restart-loses-the-longer-history.md)
@@ -933,6 +934,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7700: a leader that often freezes keeps the lead](7700-a-leader-that-often-freezes-keeps-the-lead.md)
 - [7701: a follower that catches up holds up commits](7701-a-follower-that-catches-up-holds-up-commits.md)
 - [8601: releasing kept envelopes was quadratic in the members](8601-releasing-kept-envelopes-was-quadratic.md)
+- [9402: a front inherited the slow answer of the replica before it](9402-a-front-inherited-a-slow-answer.md)
 - [9802: the members of a dead front stayed in another site](9802-a-dead-fronts-members-left-their-site.md)
 
 ## Calls, reads and the operator's tools (87)

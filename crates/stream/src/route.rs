@@ -118,7 +118,7 @@ impl Route {
     pub(crate) fn accept_invitation(&mut self, now: Duration, replica: u8) {
         if replica != self.replica && self.moved_at.is_none_or(|at| now >= at + SCOUT_EVERY) {
             (self.open, self.replica, self.dial_at) = (false, replica, now);
-            self.moved_at = Some(now);
+            (self.moved_at, self.was_slow) = (Some(now), false);
         }
     }
 
@@ -321,6 +321,22 @@ mod tests {
         route.heard();
         route.redirect(now, 2);
         assert_eq!(route.dial(now), Some(2));
+    }
+
+    /// Bug 9402.
+    #[test]
+    fn a_front_is_not_blamed_for_the_slow_answer_of_the_replica_before_it() {
+        let (mut route, mut now) =
+            (Route { flaps: 4, ..Route::new(3, 0) }, Duration::from_micros(900));
+        route.dial(now).unwrap();
+        now += SLOW_ANSWER;
+        route.tick(now);
+        route.heard();
+        route.accept_invitation(now, 2);
+        assert_eq!(route.dial(now), Some(2));
+        route.heard();
+        route.redirect(now, 0);
+        assert_eq!(route.dial(now), Some(0));
     }
 
     #[test]
