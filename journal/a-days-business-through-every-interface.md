@@ -32,7 +32,7 @@ and the ways ran side by side. These are seconds for 100,000 offers: the median 
 | CSV, until the feed has every trade | | | 50.4, 51.1 | 1.2 | |
 
 In the second case gRPC waits for each outcome, and the gateway for each confirmation. CSV, JSON and Python wait only until all are booked.
-The feed ended about 7 s after the booking, at some 2,000 trades a second. Its lag over five minutes was not measured.
+The feed ended about 7 s after the booking, at some 2,000 trades a second.
 
 ## Two more steps
 
@@ -44,7 +44,35 @@ Both were timed alternately, three times each, in debug builds on a busy machine
 | The gateway boxes its calls' futures, and sorts tasks on another thread. 20,000 offers | 11.1, 12.7, 12.3 s | 13.0, 12.9, 13.4 s | No gain, so it is only [a patch](a-days-business-through-every-interface.patch). The two builds also differed in the nodes |
 
 The guess behind the second was a profile in which the gateway's main thread had 63% of its time, and a quarter of that was `memmove`.
-The next guess is waiting: each offer passes four synced transactions of its state in turn, within a window of 2,048. That has not been measured.
+The next guess is waiting: each offer passes four synced transactions of its state in turn, within a window of 2,048. It is [at most a small part](#timed-again).
+
+## Timed again
+
+The method and the machine were as above, at `1ba98fdc`. The last column has the gateway's window at 8,192, in alternate runs.
+
+| way | seconds for 100,000 offers | against gRPC in the same run | with the wider window |
+| --- | --- | --- | --- |
+| gRPC | 8.8, 9.1, 8.1 | | |
+| CSV | 10.4, 8.5, 10.1 | 1.2, 0.9, 1.2 | |
+| Python | 15.1, 12.9, 13.6 | 1.7, 1.4, 1.7 | |
+| JSON | 16.2, 12.6, 13.9 | 1.8, 1.4, 1.7 | |
+| The gateway, with many to a file | 21.4, 19.2, 18.7 | **2.4, 2.1, 2.3** | 2.2, 2.0, 2.0 |
+
+The wider window's gain is smaller than the spread, and would put four times as much ahead of other work. So it was not taken.
+A profile of the gateway, at 1,000 trades a second on a busy machine, shows no plain cause. Its largest item is `memmove` with 8%, and no other has 3%. The rest is XML, the JSON of its state, and that state's B-tree.
+
+## The lag of the feed and the gateway
+
+`checks/bulk/lag BINARY 2000 300` has one member instruct through its gateway, with many messages to a file, while its feed fills PostgreSQL. The aim is 2 s.
+This is one run at `1ba98fdc`, on 16 quiet cores and a real disk. PostgreSQL ran without syncs. All 600,000 trades were confirmed once, in 300.1 s.
+
+| | median | p99 | worst | CPU for a trade |
+| --- | --- | --- | --- | --- |
+| from a commit to its confirmation in the outbox | 0.07 s | 0.12 s | 0.17 s | 0.34 ms |
+| the feed's offset, behind the clock | 0.04 s | 0.10 s | 0.46 s | 0.13 ms, without PostgreSQL |
+| from an instruction's file to its commit | 0.11 s | 0.19 s | 0.35 s | |
+
+A run beside it, with the wider window, gave the same. With four to six times as much work as cores, only 1,070 trades a second got through, and the gateway was up to 3.1 s behind.
 
 ## Options that lost
 

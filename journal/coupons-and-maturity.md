@@ -41,12 +41,13 @@ at six members, of which the one with 1,000 is down. Meanwhile another member ma
 | the issuer | 99,000 accounts are paid after | other trades' p50 and p99, against 6 ms when quiet |
 | --- | --- | --- |
 | keeps its disk, one run | 13.3 s | 15 and 49 ms |
+| loses its disk when a fifth are paid, three runs at `1ba98fdc` | 16.2, 16.2 and 16.3 s | 22 to 24, and 93 to 98 ms |
 
-The last 1,000 followed 1.2 s after their node was back, and every account had its cash exactly once. The issuer's node took 0.25 ms of CPU for a payment,
+The last 1,000 followed within 1.2 s once their node was back, and every account had its cash exactly once. In the first run the issuer's node took 0.25 ms of CPU for a payment,
 of which its decider had 0.05. The test `a_coupon_reaches_each_account_once_...` does the same with fewer members, at any size, and wipes the issuer.
 
-**The aim of 30 s with an issuer that loses its disk is not shown.** That part of the quiet runs failed for a slip in their script. On a machine with twice as much
-work as cores, the wiped issuer was paying again within 7 s, but only 45,400 accounts had been paid after 50 s. The rate there was no better than 1,500 a second before the loss either.
+**So the aim of 30 s is met.** The second row is `checks/bulk/coupon BINARY 100000`, whose other trades each include a new TLS connection. The wiped issuer was ready again after about 2 s.
+The aim needs the cores: on a machine with six times as much work as cores the same check took 122 s, and still paid each account once.
 
 **A wrong guess.** At first a payment's allegement waited for a burst to end, as any other does. But the payments were the burst, and no holder
 instructs until it is told. On a busy machine they went in fits, 64 at a time, and 20,000 took over 30 s. They now wait only for the node's window, and took 19 s there.
@@ -90,7 +91,7 @@ is a combined one, and coupons pay later. Five of the first 80 such seeds still 
 | 79000000017, 79000000119, 79000000188 | a trade, an instruction and a change of mandates | [9300](bugs/9300-each-try-of-a-setting-cost-quota.md). Tries of settings had used up a quota of 20,000 bytes a second |
 
 Of 467 such seeds after that, one failed. In 79000000728 a backup had 117 parts, of which a node reads back two every 0.7 s, and the damaged one was mended after 30.8 s.
-So runs with custodians and damage now get one such round, if that is longer than the usual 30 s. No other run's limit has changed.
+So runs with custodians and damage now get one such round, if that is longer than the usual 30 s. No other run's limit has changed. Then 451 new seeds passed, of which a third were combined.
 
 The test demands again that some event is paid after a resumption, and some left frozen. The second was met in none of its 40 seeds, until issuers also announced coupons just before a disaster. It then was 7 times.
 
