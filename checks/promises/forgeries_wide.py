@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from rules_contention import leaves_an_earlier_one_short
 from rules_instructions import only_waits
 from sides import sides_of
 from world import ISSUER, NEVER, Leg
@@ -44,7 +45,7 @@ def _postponed(seen):
 
 
 def needlessly_postponed(f):
-    """One attempt that paid, with enough for all else in flight, now followed one that was postponed just before."""
+    """One attempt that paid, with enough for all else that was in flight or ahead of it, now followed one that was postponed just before."""
     books, ends = f.books, [(key, next(iter(told.values()))) for key, told in f.books.ends]
 
     def debits(key):
@@ -58,7 +59,8 @@ def needlessly_postponed(f):
             for leg in debits(key):
                 due[leg.sender, leg.instrument, False] += leg.amount
         own = {(leg.sender, leg.instrument, False) for leg in debits(seen["key"])}
-        return all(min(books.balances_between(holding, asked - 2, asked)) >= due[holding] for holding in own)
+        is_covered = all(min(books.balances_between(holding, asked - 2, asked)) >= due[holding] for holding in own)
+        return is_covered and not leaves_an_earlier_one_short(books, seen["key"], asked - 1, asked - 1)
 
     seen = f.first("instruction", covered)
     *earlier, last = seen["attempts"]

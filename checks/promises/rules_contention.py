@@ -93,7 +93,7 @@ def _contends(life, offset):
     return last["state"] == "PENDING" and {kind for kind, *_ in last["waiting_for"]} <= {"FUNDS", "OTHERS", "NEXT_ATTEMPT", "SIDE"}
 
 
-def _leaves_an_earlier_one_short(books, key, asked, ended):
+def leaves_an_earlier_one_short(books, key, asked, ended):
     """docs/integrate/dates.md: whether the sender could pay its older or smaller instructions, but not after this one."""
     for (owner, instrument, lot), due in _debits(books.trades[key]["terms"][0]).items():
         balances = books.balances_between((owner, instrument, False), asked - 1, ended)
@@ -116,7 +116,7 @@ def postponed(books):
             debits = _debits(books.trades[key]["terms"][0]).items()
             short = any(min(books.balances_between((*what[:2], False), asked - 1, ended)) < due for what, due in debits)
             short = short or _crowded_out(books, claims, key, asked, ended)
-            yield short or _leaves_an_earlier_one_short(books, key, asked, ended), ("its funds were there, but", attempt)
+            yield short or leaves_an_earlier_one_short(books, key, asked, ended), ("its funds were there, but", attempt)
 
 
 @promise("H4", "A payment consumes the oldest contracts, whole, and no more of them than cover it")
