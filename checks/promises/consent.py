@@ -17,7 +17,7 @@ FORTUNE = 10**7
 class Consent:
     def __init__(self, api, trading):
         self.api, self.record, self.trading = api, api.record, trading
-        self.turn, self.expiries = threading.Lock(), {}
+        self.turn, self.expiries, self.rounds = threading.Lock(), {}, 0
 
     def change(self, rng, grantor, grantee, instrument=None, terms=None, node=None):
         """A grant, or without terms a revocation of all. It is sent until it is confirmed, and takes effect once."""
@@ -85,8 +85,10 @@ class Consent:
         instrument = rng.choice(INSTRUMENTS)
         grantee = rng.choice([ISSUER[instrument], rng.choice(TRADERS), *[BROKER] * 2 * (instrument == "FUND")])
         grantors = [WARD, ISSUER["FUND"]] if grantee == BROKER else [WARD]
+        self.rounds += 1
         for grantor in grantors:
-            terms = self.terms(rng, grantor, grantee, instrument) if rng.random() < 0.9 else None
+            is_granted = rng.random() < 0.9 and self.rounds != 4  # So that even a brief run has a revocation.
+            terms = self.terms(rng, grantor, grantee, instrument) if is_granted else None
             self.change(rng, grantor, grantee, instrument, terms)
         for _ in range(2):
             trades = [[self._leg(rng, grantee, instrument) for _ in range(rng.choice([1, 1, 2]))] for _ in range(3)]
