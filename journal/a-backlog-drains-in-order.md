@@ -84,7 +84,8 @@ The return of a site refused nothing in either build, here or in simulated time,
 - **A lower aim.** At 50 ms a counterparty had 2,439, 3,656 and 1,676, and the mix 3,923, 3,708 and 4,491, which is a fifth less than at 80. At 30 ms both were worse than at 50. An aim that follows the work might serve both.
 
 The new tests of pauses first ran at 75% of capacity. A pause of the log then gave a longest wait of 3,004 ms, against the trades' 3,000, so they run at the 70% that was asked for.
-At 75%, the old control refused 15 and 59 calls in the two tests of the log, and passed the other five. The model lacks the scheduler and the clients, and shows far less than real nodes do.
+At 75%, the old control refused 15 and 59 calls in the two tests of the log, and passed the other five. At 70% it passes all seven, so an eighth demands no refusal at 75%, and fails without the fix.
+The model lacks the scheduler and the clients, and shows far less than real nodes do.
 
 ## What it costs, and what it leaves
 

@@ -36,19 +36,33 @@ fn market() -> Market {
     market
 }
 
-/// At seven tenths of capacity, no call is refused, every trade settles in its time, and all is calm by the end.
-fn is_ridden_out(for_ms: u64, set_stalled: impl Fn(&mut World, usize, bool)) {
+fn stalled(percent: u64, for_ms: u64, set_stalled: impl Fn(&mut World, usize, bool)) -> Market {
     let mut market = market();
-    market.offer(CAPACITY * 7 / 10 * 12, 0..12_000, false);
+    market.offer(CAPACITY * percent / 100 * 12, 0..12_000, false);
     market.run_until(STALL_AT_MS);
     let leader = market.world.leader();
     for (is_stalled, until_ms) in [(true, STALL_AT_MS + for_ms), (false, 13_000)] {
         set_stalled(&mut market.world, leader, is_stalled);
         market.run_until(until_ms);
     }
+    market
+}
+
+/// At seven tenths of capacity, no call is refused, every trade settles in its time, and all is calm by the end.
+fn is_ridden_out(for_ms: u64, set_stalled: impl Fn(&mut World, usize, bool)) {
+    let market = stalled(70, for_ms, set_stalled);
     let (all, last) = (market.worst(|_| true), market.worst(|it| it.due_ms >= 11_000));
     println!("all {all:?}, last {last:?}");
     assert!(matches!((all, last), ((..3000, 0), (..250, 0))));
+}
+
+fn freeze_the_log(world: &mut World, _: usize, is_stalled: bool) {
+    world.machines.iter_mut().for_each(|it| it.is_frozen = is_stalled);
+}
+
+fn delay_an_election(world: &mut World, leader: usize, is_stalled: bool) {
+    world.lose_power(leader);
+    freeze_the_log(world, leader, is_stalled);
 }
 
 fn freeze(id: u16) -> impl Fn(&mut World, usize, bool) {
@@ -72,17 +86,19 @@ fn a_pause_of_the_mediator_refuses_nothing() {
 
 #[test]
 fn a_pause_of_the_log_refuses_nothing() {
-    is_ridden_out(1000, |world, _, is_stalled| {
-        world.machines.iter_mut().for_each(|it| it.is_frozen = is_stalled);
-    });
+    is_ridden_out(1000, freeze_the_log);
 }
 
 #[test]
 fn a_long_election_refuses_nothing() {
-    is_ridden_out(700, |world, leader, is_stalled| {
-        world.lose_power(leader);
-        world.machines.iter_mut().for_each(|it| it.is_frozen = is_stalled);
-    });
+    is_ridden_out(700, delay_an_election);
+}
+
+/// Bug 9500. At this load the backlog takes longer to drain than a controller would wait for its own member.
+#[test]
+fn at_three_quarters_of_capacity_a_stall_of_the_log_still_refuses_nothing() {
+    let markets = [stalled(75, 1000, freeze_the_log), stalled(75, 700, delay_an_election)];
+    assert_eq!(markets.map(|it| it.worst(|_| true).1), [0, 0]);
 }
 
 #[test]
