@@ -474,7 +474,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4491: a sealed trade is dropped after a rotation](4491-a-sealed-trade-is-dropped-after-a-rotation.md)
 - [9400: a claim of keys waited for its own node to read](9400-a-claim-of-keys-waited-for-its-own-node.md)
 
-## Backups, the archive and the object store (90)
+## Backups, the archive and the object store (91)
 
 - [105: an altered archive made a party show a committed trade as aborted](105-altered-archive-splits-a-trade.md)
 - [111: a backup's object that could not be read was never replaced](111-an-unreadable-part-is-never-replaced.md)
@@ -564,6 +564,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [8901: the decider gave up on a slow backup](8901-the-decider-gave-up-on-a-slow-backup.md)
 - [8902: a node was ready 44 s behind the log](8902-a-node-was-ready-44-seconds-behind.md)
 - [9100: damage stayed unseen until the backups were lost](9100-damage-stayed-unseen-until-the-backups-were-lost.md)
+- [9404: the scrub of a growing backup never came round](9404-the-scrub-never-came-round.md)
 - [9800: pruning failed another replica's job, which raised `ARCHIVE_FAILING`](9800-pruning-failed-another-replicas-job.md)
 - [9801: an object that was deleted from `kept/` raised no alarm](9801-a-deleted-kept-object-raised-no-alarm.md)
 

@@ -87,7 +87,7 @@ pub struct Writer {
     sound_runs: Vec<RunHead>,
     under_way: Option<Attempt>,
     is_restoring: bool,
-    /// How many objects the scrub has read.
+    /// The place of the part that the scrub read last, counted from one.
     checked: usize,
     /// Since the last tidying: how many backups there have been, and the size of the parts that they gave up.
     untidied: (usize, u64),
@@ -697,7 +697,8 @@ impl Writer {
         }
         let count = parts_of(&runs).count();
         for _ in 0..CHECKED_AT_ONCE.min(count) {
-            self.checked = if self.checked < count { self.checked + 1 } else { 1 };
+            // Backwards, or a round would never end while each backup adds more parts than this reads.
+            self.checked = if self.checked > 1 { count.min(self.checked - 1) } else { count };
             let part = parts_of(&runs).nth(self.checked - 1).expect("it is among those counted");
             let part = self.uploads.best_copy(part);
             if let Err(damage) = backup_store.get_part(part).await? {

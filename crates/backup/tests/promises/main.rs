@@ -208,6 +208,26 @@ fn a_missing_part_is_noticed_within_eight_backups_though_the_scrub_takes_longer(
     }
 }
 
+/// Bug 9404. A round of the first parts takes about 55 backups, and most of one has passed.
+#[test]
+fn an_altered_part_is_found_although_each_backup_adds_more_than_the_scrub_reads() {
+    let is_found = |added: u32| {
+        let objects = Objects::new();
+        let (mut node, parts) = node_with_history(&objects);
+        node.work(45);
+        objects.write(&parts[0], vec![0; objects.read(&parts[0]).len()]);
+        (0..150).any(|backup| {
+            let key = |row: u32| [&[OWN_ROWS][..], b"later\0", &row.to_be_bytes()].concat();
+            let rows = (0..added).map(|it| (key(backup * added + it), Some(vec![7; 8 << 10])));
+            node.store.write(&rows.collect()).unwrap();
+            node.read(3);
+            !node.back_up().is_empty()
+        })
+    };
+    assert!(is_found(0));
+    assert!(is_found(4));
+}
+
 #[test]
 fn once_a_part_is_found_missing_nothing_is_promised_while_others_are() {
     let objects = Objects::new();
