@@ -286,6 +286,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 - [Three sites, on separate machines](three-sites-on-machines.md) has format 5 with six sequencers, a counterparty and a lost site.
 - [Runs on separate machines](runs-on-separate-machines.md) has the layouts, runs 19 to 46, and the faults on each role.
 - [Format 5 against format 4](format-5-against-format-4.md) has every run of the first comparison after the speed work.
+- [New seeds under format 7](new-seeds-under-format-7.md) has the tally, what a seed costs, and each failure.
 - [The simulator with fixes taken out](the-simulator-with-fixes-taken-out.md) says which faults of the scheduler its rules catch.
 - [Format 6 against format 5](format-6-against-format-5.md) has what the fixes of format 6 cost the main job.
 - [Format 7 against format 6](format-7-against-format-6.md) has the same for format 7.

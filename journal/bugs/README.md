@@ -326,7 +326,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [8203: a sequencer could revive a lapsed proposal](8203-a-sequencer-could-revive-a-lapsed-proposal.md)
 - [8205: a member's old change displaced a governor's newer one](8205-a-members-old-change-displaced-a-governors-newer-one.md)
 
-## Sequencers' old disks and snapshots (56)
+## Sequencers' old disks and snapshots (57)
 
 - [102: a replaced sequencer made a second majority](102-replaced-sequencer-makes-a-second-majority.md)
 - [103: old disks went on when no witness answered](103-old-sequencer-disks-spend-cash-twice.md)
@@ -383,6 +383,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4441: a real disk that is back just before old ones elect is outvoted](4441-a-real-disk-is-back-just-before-an-election.md)
 - [5100: crashed members vouched for old disks](5100-crashed-members-vouched-for-old-disks.md)
 - [6150: a revived tail passes for a lost commit](6150-a-revived-tail-passes-for-a-lost-commit.md)
+- [9405: an old machine ended a healthy replica](9405-an-old-machine-ended-a-healthy-replica.md) **(open)**
 - [9803: a cold start waits for a replica that dies before its first stamp](9803-a-cold-start-waits-for-a-replica-that-dies-before-its-first-stamp.md) **(open)**
 
 ## Keys, governance and bundles (86)
