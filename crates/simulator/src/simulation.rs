@@ -159,16 +159,16 @@ impl Simulation<'_> {
             self.clients.plan_what_must_settle(&mut self.env, None, TIME_TO_SETTLE);
         }
         // The nodes may make another attempt at any time, such as with funds that have since left.
-        let unsettled = |it: &mut Self| {
-            // A node finds a damaged part only when its turn comes to be read back.
-            let is_damaged = it.env.scenario.damages_objects();
-            it.unsettled().or_else(|| is_damaged.then(|| it.lost_backup())?)
-        };
+        // A node finds a damaged part only when its turn comes to be read back.
+        let lost_backup =
+            |it: &mut Self| it.env.scenario.damages_objects().then(|| it.lost_backup())?;
         loop {
-            self.wait_for(unsettled)?;
+            let found_by = self.calm_at + TIME_TO_END.max(self.time_to_find_damage());
+            self.wait_for(|it| it.unsettled())?;
+            self.wait_until(found_by, lost_backup)?;
             let head = self.env.witness.log.head().offset;
-            self.wait_for(|it| it.node_behind(head))?;
-            if unsettled(self).is_none() {
+            self.wait_until(found_by, |it| it.node_behind(head))?;
+            if self.unsettled().or_else(|| lost_backup(self)).is_none() {
                 return Ok(());
             }
         }
@@ -219,7 +219,7 @@ impl Simulation<'_> {
 
     /// Runs until `obstacle` finds none.
     fn wait_for(&mut self, obstacle: impl Fn(&mut Self) -> Option<String>) -> Checked {
-        self.wait_until(self.calm_at + TIME_TO_END.max(self.time_to_find_damage()), obstacle)
+        self.wait_until(self.calm_at + TIME_TO_END, obstacle)
     }
 
     /// A node reads back two parts with each backup. Custodians make so many that one round can outlast [`TIME_TO_END`].
