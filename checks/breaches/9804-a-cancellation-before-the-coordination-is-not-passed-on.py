@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""docs/integrate/instructions.md: "If one of more than two sides cancels, the coordinator's node withdraws the trade from the rest". This is what the fix of 3204 leaves.
+"""docs/integrate/instructions.md: "If one of more than two sides cancels, the coordinator's node withdraws the trade from the rest".
 
 Trigger: no fault. In a chain, a pays b with high priority, and b pays c. All three instruct, c cancels, and only then b coordinates.
-At a the trade still shows as matched and goes on collecting, and a's funded payment expires.
-Cause: `assess` in participant/src/core/instruction/life_cycle.rs passes on only a cancellation that is new among the obstacles,
-and b's own instruction had that one before b knew the sides. CONTROL=1 coordinates before the cancellation.
+Unless a is told, its instruction goes on collecting, and its funded payment expires.
+CONTROL=1 coordinates before the cancellation.
 """
 import os
 import time

@@ -764,7 +764,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [9200: a coordination that had ended its id was told of a conflict](9200-a-coordination-that-had-ended-its-id-was-told-of-a-conflict.md)
 - [9300: each try of an account's setting cost quota](9300-each-try-of-a-setting-cost-quota.md)
 
-## What sides tell each other (83)
+## What sides tell each other (84)
 
 - [208: after a pause, an instruction without an expiry got 3 s](208-an-instruction-got-three-seconds.md)
 - [209: funded trades were told `EXPIRED` under overload](209-expiry-said-under-overload.md)
@@ -849,6 +849,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [5102: a side missed its counterparty's expiry](5102-a-side-misses-its-counterpartys-expiry.md)
 - [7400: a direct upgrade lost a confirmed cancellation](7400-a-direct-upgrade-lost-a-confirmed-cancellation.md)
 - [7401: a moved day showed its old opening again](7401-a-moved-day-showed-its-old-opening-again.md)
+- [9804: a cancellation from before the coordination was not passed on](9804-a-cancellation-before-the-coordination-was-not-passed-on.md)
 
 ## Overload and quotas (32)
 

@@ -419,6 +419,24 @@ fn a_side_is_not_told_that_the_coordinator_has_cancelled_if_another_side_has() {
     assert_eq!(objections, ["another side, which has cancelled", "c, which has cancelled"]);
 }
 
+/// Bug 9804. The coordinator's own instruction knew of the cancellation before it knew the sides.
+#[test]
+fn a_cancellation_from_before_the_coordination_is_passed_on() {
+    let mut stage = Stage::default();
+    for name in ["a", "b", "c"] {
+        let mut own = trade("b/t", "a pays b 5 EUR, b pays c 1 EUR");
+        own.legs.retain(|leg| leg.has_side(&party(name)));
+        stage.instruct_within(Some(HOUR), name, own).unwrap();
+    }
+    pass(&mut stage, SECOND);
+    stage.cancel("c", "b/t").unwrap();
+    pass(&mut stage, SECOND);
+    stage.coordinate_within(Some(HOUR), "b/t", &["a", "b", "c"]).unwrap();
+    pass(&mut stage, SECOND);
+    let status = stage.instruction("a", "b/t").unwrap();
+    assert!(status.waiting_for.contains(&Obstacle::SideCancelled), "{:?}", status.waiting_for);
+}
+
 #[test]
 fn a_cancellation_that_was_passed_on_outlasts_the_deadline_which_its_coordinator_had_then() {
     let mut stage = Stage::default();

@@ -101,7 +101,11 @@ impl Step<'_> {
             }
         }
         self.effects.touched.push(Topic::Trade(key.clone()));
-        self.carry_on(&case, life, now)
+        // A cancellation that its own instruction has seen is no news to it, but is to the other sides.
+        let has_seen = life.waiting_for.iter().any(|it| matches!(it, Obstacle::CancelledBy(_)));
+        let seen = (has_seen && self.context.is_live()).then(|| life.clone());
+        self.carry_on(&case, life, now)?;
+        seen.map_or(Ok(()), |it| self.pass_on_cancellation(&case, &it, &it.waiting_for, now))
     }
 
     /// Returns the life with the new time, if a coordination with this `term` may [correct](InstructionRecord::awaits_correction) it.
