@@ -297,7 +297,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | subject | entries |
 | --- | --- |
 | The protocol | [the protocol](reviews/attacking-the-protocol.md), [instructions](reviews/attacking-instructions.md), [the first fixes](reviews/attacking-the-fixes.md), [the later fixes](reviews/attacking-the-later-fixes.md), [the participant's core and the lanes](reviews/attacking-the-core-and-the-lanes.md) |
-| The API | [the API](reviews/attacking-the-api.md), [what clients are told](reviews/attacking-what-clients-are-told.md), [the fixes of format 7, by cause](reviews/review-the-fixes-by-cause.md) |
+| The API | [the API](reviews/attacking-the-api.md), [what clients are told](reviews/attacking-what-clients-are-told.md), [the fixes of format 7, by cause](reviews/review-the-fixes-by-cause.md), [the end of the known wrong answers](reviews/the-end-of-the-known-wrong-answers.md), whose drivers are in [a patch](trying-each-cause.patch) |
 | Governance | [governors and early verdicts](reviews/attacking-governors-and-early-verdicts.md), [keys](reviews/attacking-keys.md) |
 | Recovery | [where the ways of recovering meet](reviews/attacking-recovery.md), [the quorum rule](reviews/review-the-quorum-rule.md), [the sequencers' recovery](reviews/attacking-the-sequencers-recovery.md), [the last fixes to recovery](reviews/attacking-the-last-fixes-to-recovery.md), [the proofs of the limits](reviews/review-the-proofs-of-the-limits.md), [following the manual under format 7](reviews/following-recovery-under-format-7.md), [the end of the known losses](reviews/the-end-of-the-known-losses.md) |
 | Storage | [the store](reviews/attacking-the-store.md), [backups](reviews/attacking-backups.md), [the archive](reviews/attacking-the-archive.md), [pruning by files](reviews/attacking-pruning-by-files.md) |

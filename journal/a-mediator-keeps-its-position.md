@@ -36,7 +36,7 @@ The file is replaced only once the mediator has caught up with a log that is ser
 ## What is left
 
 The fork of 2353 still happens if every mediator that ran in the lost time is away or wiped, or if that time is within a mediator's last second. One that is back halts it then.
-The simulator's mediators keep no file, so only tests on real processes run this shell. The cost was not measured: it is one small sync a second, off the loop.
+The simulator's mediators keep no file, so only tests on real processes run this shell. It costs one small sync a second, off the loop, which [a profile](reviews/the-end-of-the-known-losses.md#freezing-the-ticket-and-a-mediators-position) did not show.
 
 **Tests:** `a_mediator_that_has_restarted_halts_old_disks_and_none_needs_an_operator_afterwards`, `a_mediator_with_a_position_that_is_old_or_not_of_this_ledger_decides`,
 `a_mediator_of_a_branch_that_was_given_up_calls_for_no_further_order`, and the script of 2353, which now demands the halt first, and then stages what is left.

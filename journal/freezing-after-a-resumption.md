@@ -40,6 +40,7 @@ Two runs can leave the same bytes: one in which a party took something back in t
 ## What it costs
 
 After `resume-log`, every party must send its open business again, even if nothing was lost. Deadlines run on meanwhile. A lost cancellation no longer comes back: its instruction stays frozen, and is a fail at a close in the lost time.
+A ledger that has been resumed goes on spending [3 to 4% of its participants' CPU](reviews/the-end-of-the-known-losses.md#freezing-the-ticket-and-a-mediators-position) on these checks. Any other spends next to nothing.
 
 The repair of [2607](bugs/2607-twins-diverge-and-a-cancelled-offer-settles.md) that compared the journal with the offers went with the journal. It ran at each start under format 6, so only a ledger that goes from format 5 straight to 7 is without it.
 What applies the old notices is in `participant/src/legacy/repetitions.rs`, so old logs replay as they did.

@@ -1,6 +1,6 @@
 # 9804: a cancellation from before the coordination was not passed on
 
-**Who found it.** A model-run attempt to break the rules of priorities on real processes. Format 6 has it too.
+**Who found it.** [A model-run attempt](../reviews/the-end-of-the-known-wrong-answers.md#trying-to-break-each-cause) to break the sides' records on real processes. Format 6 has it too.
 
 **How it showed.** In a chain of three, the coordinator had instructed, and its counterparty cancelled before it coordinated. The third side was never told. If that had a high priority it went on collecting, and its other, funded payments expired.
 
