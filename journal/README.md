@@ -279,6 +279,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 
 - [Ten minutes, and a lost site](ten-minutes-and-a-lost-site.md) has the long runs on separate machines, with a loss of power.
 - [Ten minutes of format 7](ten-minutes-of-format-7.md) has 8,000 a second over three sites, a lost site, and TCP's first window.
+- [Figures on one machine](figures-on-one-machine.md) has every run of format 7 against format 6, and ten minutes that did not hold.
 - [The figures of earlier builds](figures-of-earlier-builds.md) are those that the manual used to give.
 - [What formats 5 and 6 changed](what-formats-5-and-6-changed.md) has the lists that the changelog used to give.
 - [Where the time goes](where-the-time-goes.md) sets each phase of a trade on separate machines beside its limit, after each big change.
