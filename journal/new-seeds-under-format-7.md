@@ -1,16 +1,19 @@
 # New seeds under format 7
 
-The aims were 30,000 new seeds, half of them combined, and then 100,000. **Both were missed.** 19,330 ran, of which 9,830 were combined. Five failed, and none of those showed a loss or a wrong answer.
+The aims were 30,000 new seeds, half of them combined, and then 100,000. **The first was met, and the second missed.** 38,496 ran, of which 19,116 were combined. Five failed, and none of those showed a loss or a wrong answer.
 The diagnoses are a model's.
 
 ## The tally
 
-| build | seeds | combined | `--skip`, 86 seeds each | consecutive seeds, 66 each, from 80 or 180 billion and | failed |
-| --- | --- | --- | --- | --- | --- |
-| `6c8389d8` | 12,854 | 6,394 | 41,000,000 to 41,000,168 | 50,000,100 to 50,016,700 | 3 |
-| `fa567a03` | 3,734 | 1,834 | 41,000,170 to 41,000,218 | 50,016,900 to 50,022,300 | 1 |
-| `35426572` | 2,742 | 1,602 | 41,000,228 to 41,000,282 | 50,022,500 to 50,027,900 | 1 |
+| build | seeds | combined | failed |
+| --- | --- | --- | --- |
+| `6c8389d8` | 12,854 | 6,394 | 3 |
+| `fa567a03` | 4,256 | 2,128 | 1 |
+| `35426572` | 5,168 | 2,584 | 1 |
+| `2c03f3a4` | 5,928 | 2,964 | 0 |
+| `cc84e3ab` | 10,290 | 5,046 | 0 |
 
+They ran in chunks: 86 seeds for each `--skip` from 41,000,000, and 66 consecutive ones from 80 or 180 billion and 50,000,100.
 Every second `--skip` and every two hundredth first seed was taken, and only chunks that had ended count. A later sweep should begin beyond 42,000,000 and 51,000,000.
 
 ## The failures
@@ -27,7 +30,7 @@ The older seed 78000000197 was traced on its own build, and is [9400](bugs/9400-
 
 ## What a seed costs
 
-A seed of every kind in turn took 1.3 s of CPU, and a combined one 2.0 s. So 100,000 need about 40 hours of one core. The sweep had about five cores of a machine whose load was 100 to 200, for 110 minutes.
+A seed of every kind in turn took 1.3 s of CPU, and a combined one 2.0 s. So 100,000 need about 40 hours of one core. The sweep had about five cores of a machine whose load was 100 to 200, for most of 140 minutes.
 At the lowest priority alone it got less than one.
 
 The profile is flat. These shares are of one profile of 24 seeds, and overlap little:

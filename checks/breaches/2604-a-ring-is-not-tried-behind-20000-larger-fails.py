@@ -13,7 +13,7 @@ That is 16,384 in 16 s, so with more there is always a larger one ready. `Candid
 small one only once all the large ones have been tried so often that their weight, which each try divides by four, is below its
 own. Here that takes 13 passes of 20 s. With 524,288 waiting, each pass takes over 8 minutes.
 
-CONTROL=1 has 300 trades waiting.
+CONTROL=1 has 300 trades waiting. This case is fixed.
 """
 
 from bulk import many

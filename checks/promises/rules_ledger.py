@@ -52,7 +52,9 @@ def one_outcome(books):
         if answer["terms"] is not None and answer["status"] == "COMMITTED" and answer["key"] in books.commits:
             yield terms[answer["terms"]] == books.commits[answer["key"]][1], ("other terms committed:", answer)
         if answer["error"] == "ID_CONFLICT":
-            yield len(terms) > 1, ("a faithful retry was called a conflict:", answer)
+            trade = books.trades[answer["key"]]  # A correction has other sides, so it conflicts once the first has expired.
+            is_late = trade.get("muddle") == "corrected" and books.state_at(answer["key"], answer["party"], int(answer["at"] * 1e6)) == "EXPIRED"
+            yield len(terms) > 1 or (is_late and answer["method"] == "Coordinate"), ("a faithful retry was called a conflict:", answer)
 
 
 @promise("C4", "No contract is consumed by more than one committed trade")

@@ -35,7 +35,7 @@ That is [a documented limit](../../docs/limits.md#availability-and-time), and it
 That share never closed its books, and was stopped. On its live streams C1 to C5, C7, C9, C13, R1, R3 to R5, A1, A2 and P1 held. C6 and R2 failed there for want of the closing reads, and the other rules were not tried. The other share had no breach, and 113 rules held in it.
 
 **C3.** Twice a coordinator named too few sides, was told of the mismatch, and corrected that only as its first coordination expired. It got `ID_CONFLICT`, which is true: the sides differ, and the id stays used.
-The rule took the correction for a faithful retry. [A patch](../the-outside-check.late-correction.patch) tells them apart, and with it the same record holds. It came after the last code, so it is not applied, and nobody else has read it.
+The rule took the correction for a faithful retry. It now tells them apart, and the same record then holds. That mend has [a second reading](review-the-outside-checks-own-changes.md).
 
 **Not run:** any run at full size or on separate machines, the scenarios, the scripts of known bugs, and an upgrade from format 4 or 5. So most verdicts of the list that no rule judges are as old as they were.
 A coupon's register always fitted one page. No client closed an account, booked a file of offers or met an event after `resume-log`.

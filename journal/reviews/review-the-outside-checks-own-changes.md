@@ -18,3 +18,5 @@ each change to `checks/promises` from `6c8389d8` to `e6d01814`, and set it besid
 | the load's ticket after a lost log | Yes. The load no longer runs against frozen accounts, and N208 now asserts what those do |
 | the slow bucket's pieces | Yes. The rate is the same, and is now kept |
 | shares of one run | Yes. A breach in any share counts, and each forgery must be caught in one |
+| later: C3, a late correction | Yes. It excuses only a `Coordinate` of a trade that was given two lists of sides, once that party's instruction has expired |
+| later: `62b9036b`, `2ca207f2` and `ec5cb604` | I16 is narrower, and its forgery avoids only what the rule rightly excuses. An upgrade run now begins only at format 6 |
