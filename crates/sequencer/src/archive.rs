@@ -138,7 +138,7 @@ fn path(folder: &str, time: Timestamp) -> Path {
 }
 
 enum Presence {
-    Stored,
+    At(Path),
     Pruned,
     Missing,
 }
@@ -159,49 +159,35 @@ struct Archive<'a> {
 }
 
 impl Archive<'_> {
-    /// Returns how many of `segments`, from the first on, the archive is confirmed to have or no longer needs.
-    async fn store_all(&self, segments: &[Arc<Segment>], may_upload: bool) -> Result<usize, Error> {
+    /// Returns how many of `segments`, from the first on, the archive has or no longer needs, and where
+    /// those are that it has.
+    async fn store_all(
+        &self,
+        segments: &[Arc<Segment>],
+        may_upload: bool,
+    ) -> Result<(usize, Vec<Path>), Error> {
         let filled = OnceCell::new();
         let weight = segments.iter().map(|it| it.weight() as u64).max().unwrap_or(0);
         let store = async |segment: &Arc<Segment>| match self.look_for(segment).await? {
             Presence::Missing if may_upload => {
                 filled.get_or_try_init(|| self.fill_reserve(weight)).await?;
                 self.upload(segment).await?;
-                Ok(Presence::Stored)
+                Ok(Presence::At(path(SEGMENTS, segment.after().offset())))
             }
             presence => Ok::<_, Error>(presence),
         };
         let each = Vec::from_iter(segments.iter().map(&store));
         let mut each = futures::stream::iter(each).buffered(UPLOADS_IN_FLIGHT);
-        let (mut count, mut stored) = (0, Vec::new());
+        let (mut count, mut paths) = (0, Vec::new());
         while let Some(presence) = each.try_next().await? {
             match presence {
-                Presence::Stored => stored.push(&*segments[count]),
+                Presence::At(path) => paths.push(path),
                 Presence::Pruned => {}
                 Presence::Missing => break,
             }
             count += 1;
         }
-        drop(each);
-        if let Some(last) = segments[..count].last() {
-            self.confirm(&stored, last.through().offset).await?;
-        }
-        Ok(count)
-    }
-
-    /// Sees `stored` in the ledger's own store, but for the first few if the leader has pruned those meanwhile.
-    async fn confirm(&self, mut stored: &[&Segment], through: Timestamp) -> Result<(), Error> {
-        loop {
-            let paths = Vec::from_iter(stored.iter().map(|it| path(SEGMENTS, it.after().offset())));
-            match (self.guard.confirm(self.store, self.serial, through.0, &paths).await, stored) {
-                (Err(object_store::Error::NotFound { .. }), [first, rest @ ..])
-                    if self.is_needless(first.through().offset).await? =>
-                {
-                    stored = rest;
-                }
-                (confirmed, _) => return Ok(confirmed?),
-            }
-        }
+        Ok((count, paths))
     }
 
     async fn look_for(&self, segment: &Segment) -> Result<Presence, Error> {
@@ -209,7 +195,7 @@ impl Archive<'_> {
         let path = path(SEGMENTS, after);
         match self.open_if_sound(after).await? {
             Some(opened) if opened.directory.through != through => Err(Error::Foreign(path)),
-            Some(opened) if !opened.is_cut_short => Ok(Presence::Stored),
+            Some(opened) if !opened.is_cut_short => Ok(Presence::At(path)),
             _ if self.is_needless(through.offset).await? => Ok(Presence::Pruned),
             _ => Ok(Presence::Missing),
         }
@@ -407,8 +393,7 @@ impl Archive<'_> {
         let Some(Content { bytes: header, size }) = if_found(header)? else { return Ok(None) };
         let Some(length) = checked::record_bytes(&header) else { return Err(Error::Damaged(path)) };
         let body_start = length as u64;
-        let directory = self.record::<Directory>(Place::start_of(&path), Some(0..body_start)).await;
-        let Some(directory) = if_found(directory)? else { return Ok(None) };
+        let directory: Directory = self.record(Place::start_of(&path), Some(0..body_start)).await?;
         let is_cut_short = size < body_start.saturating_add(directory.body_bytes());
         let opened = Arc::new(Opened { path, directory, body_start, is_cut_short });
         self.directories.insert(after, opened.clone());

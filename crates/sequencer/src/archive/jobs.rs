@@ -11,7 +11,7 @@ use stream::{Batch, MemberId, Run, StreamError, Timestamp};
 
 use super::kept::{Beginnings, Direction};
 use super::patrol::Patrol;
-use super::records::{FailedRead, relisting};
+use super::records::FailedRead;
 use super::{Archive, Boundary, Directories, End, Error, Findings, Key, PartialEnd, Pruning};
 use crate::ConnectionId;
 use crate::entry::{Base, Stamp};
@@ -175,8 +175,11 @@ impl Session {
                 for segment in segments {
                     archive.set_aside_abandoned(segment, end).await?;
                 }
-                let count = archive.store_all(segments, *may_upload).await?;
+                let (count, paths) = archive.store_all(segments, *may_upload).await?;
                 let through = segments[..count].last().map(|segment| segment.through().offset);
+                if let Some(through) = through {
+                    guard.confirm(store, found, through.0, &paths).await?;
+                }
                 // It follows the mark, or a log that went on from it would take the store for an older copy.
                 let has_checkpoint = count == segments.len() && archive.store_end(end).await?;
                 Ok(Outcome::Stored(Ok(Stored { serial: found, through, has_checkpoint })))
@@ -188,7 +191,7 @@ impl Session {
                 Ok(Outcome::Stored(Ok(Stored { serial: found, through, has_checkpoint: true })))
             }
             Task::FindEnd => {
-                let end = match relisting(|| archive.end()).await {
+                let end = match archive.end().await {
                     Err(error @ Error::Unreadable(_)) => {
                         let end = archive.partial_end().await?;
                         return Ok(Outcome::PartialEnd { problem: report(error), end });
@@ -222,10 +225,7 @@ impl Session {
                         archive.look_for_gap().await.map(|()| Findings::default())
                     }
                     Some(pruning) => archive.prune(pruning).await,
-                    None => {
-                        patrol.forget_kept();
-                        Ok(Findings::default())
-                    }
+                    None => Ok(Findings::default()),
                 };
                 Ok(Outcome::Reviewed(Ok(Review {
                     serial: found,

@@ -98,7 +98,7 @@ impl Archive<'_> {
     }
 
     /// Returns `None` if the object cannot say.
-    pub(super) async fn envelope_before(&self, first: Kept) -> Result<Option<Timestamp>, Error> {
+    async fn envelope_before(&self, first: Kept) -> Result<Option<Timestamp>, Error> {
         let beginnings = || self.beginnings.lock().expect("no holder of this lock panics");
         if let Some(known) = beginnings().get(&first.member).filter(|it| it.0 == first.after) {
             return Ok(Some(known.1));

@@ -18,7 +18,7 @@ use shell::objects::Unreadable;
 use stream::{EpochHistory, Position, Timestamp};
 
 use super::key::Place;
-use super::records::relisting;
+use super::records::if_found;
 use super::{Archive, Error, path};
 use crate::branches;
 use crate::entry::Stamp;
@@ -27,6 +27,8 @@ use crate::lineage::{self, Epoch, Placement};
 
 pub(super) const HEADS: &str = "heads";
 const SEATS: u64 = 8;
+/// A leader may replace a note between the listing and the read.
+const LISTINGS: usize = 3;
 
 /// Whether any leader has ever noted a head in this archive.
 pub async fn has_notes(store: &dyn ObjectStore) -> object_store::Result<bool> {
@@ -94,7 +96,12 @@ impl Archive<'_> {
     }
 
     pub(super) async fn notes(&self) -> Result<Notes, Error> {
-        relisting(|| self.read_notes()).await
+        for _ in 1..LISTINGS {
+            if let Some(notes) = if_found(self.read_notes().await)? {
+                return Ok(notes);
+            }
+        }
+        self.read_notes().await
     }
 
     async fn read_notes(&self) -> Result<Notes, Error> {

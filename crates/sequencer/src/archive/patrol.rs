@@ -3,9 +3,6 @@
 //! A segment's name says only where it begins. So the leader opens each once, and from then on a listing
 //! shows whether they still follow one another. It writes no marker: a segment may be put back, and the
 //! next leader finds the same hole.
-//!
-//! The names of [kept](super::kept) objects show a hole among them or after them. One before them looks just as
-//! if a backup had made the oldest needless, so only a leader that has listed that object can miss it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
@@ -14,17 +11,13 @@ use stream::{MemberId, Position, Timestamp};
 
 use super::kept::Kept;
 use super::scrub::Scrub;
-use super::{Archive, Backups, Boundary, Error, Findings, Pruning, SEGMENTS, is_covered};
+use super::{Archive, Error, Findings, Pruning, SEGMENTS, is_covered};
 
 /// So that a long archive holds up no pruning.
 const MAX_OPENED_AT_ONCE: usize = 8;
 
 #[derive(Default)]
-pub(super) struct Patrol {
-    seen: Mutex<Seen>,
-    /// For each member that needs kept objects, the time from which this leader knows that it does.
-    kept_from: Mutex<BTreeMap<MemberId, Timestamp>>,
-}
+pub(super) struct Patrol(Mutex<Seen>);
 
 #[derive(Default)]
 struct Seen {
@@ -37,56 +30,11 @@ struct Seen {
 
 impl Patrol {
     fn lock(&self) -> MutexGuard<'_, Seen> {
-        self.seen.lock().expect("no holder of this lock panics")
-    }
-
-    fn kept_from(&self) -> MutexGuard<'_, BTreeMap<MemberId, Timestamp>> {
-        self.kept_from.lock().expect("no holder of this lock panics")
-    }
-
-    /// Another leader may delete them, for backups of which this replica never hears.
-    pub(super) fn forget_kept(&self) {
-        self.kept_from().clear();
+        self.0.lock().expect("no holder of this lock panics")
     }
 }
 
 impl Archive<'_> {
-    /// The members that lack a `kept` object, each with an envelope that it held. What is `pruned` was read before that listing.
-    pub(super) async fn patrol_kept(
-        &self,
-        kept: &[Kept],
-        pruned: &Boundary,
-        backups: &Backups,
-    ) -> Result<BTreeMap<MemberId, Timestamp>, Error> {
-        let last_of = |member| pruned.last_envelopes.get(&member).copied().unwrap_or_default();
-        let needs = {
-            let mut needs = self.patrol.kept_from();
-            kept.iter().for_each(|it| _ = needs.entry(it.member).or_insert(it.after));
-            needs.retain(|member, from| {
-                *from = backups.get(member).copied().unwrap_or_default().max(*from);
-                *from < last_of(*member)
-            });
-            needs.clone()
-        };
-        let mut lacking = BTreeMap::new();
-        for (member, mut reached) in needs {
-            let mut wanted = last_of(member);
-            for next in kept.iter().filter(|it| it.member == member) {
-                // A stretch between two objects may have had nothing for the member.
-                if next.after > reached
-                    && let Some(before) = self.envelope_before(*next).await?
-                    && before > reached
-                {
-                    wanted = before;
-                    break;
-                }
-                reached = reached.max(next.through);
-            }
-            lacking.extend((reached < wanted).then_some((member, wanted)));
-        }
-        Ok(lacking)
-    }
-
     /// Adds those whose backups lack what is missing or damaged after `from`, or damaged in `kept`, and the first missing segment that this replica has.
     pub(super) async fn patrol(
         &self,

@@ -19,7 +19,7 @@ use object_store::path::Path;
 use stream::{MemberId, Timestamp};
 
 use super::kept::Kept;
-use super::records::{if_found, relisting};
+use super::records::if_found;
 use super::{Archive, Error, Opened, SEGMENTS, path};
 use crate::entry::Boundary;
 use crate::segment::Segment;
@@ -130,7 +130,6 @@ impl Archive<'_> {
         let mut pruned = marked.clone();
         let (segments, mut findings) = self.choose(pruning, &kept, &mut pruned).await?;
         let kept = self.review_kept(kept, anchors, &pruned).await?;
-        let lacking_kept = self.patrol_kept(&kept, &marked, backups).await?;
         let mut gone = marked.last_envelopes;
         gone.retain(|member, _| anchors.contains_key(member));
         // This comes first, since a new kept object may absorb the one that has to be read.
@@ -143,7 +142,6 @@ impl Archive<'_> {
         gone.retain(|member, _| !lost.contains_key(member));
         findings.pruned_through = gone.into();
         lost.retain(|member, last| !is_covered(backups, *member, *last));
-        lost.extend(lacking_kept);
         findings.exposed = lost.into_keys().collect();
         if pruned.at > marked.at {
             was_full |= self.put_marker(&pruned, kept_before).await?;
@@ -397,10 +395,6 @@ impl Archive<'_> {
     }
 
     pub(super) async fn pruned(&self) -> Result<Boundary, Error> {
-        relisting(|| self.read_marker()).await
-    }
-
-    async fn read_marker(&self) -> Result<Boundary, Error> {
         for time in self.list(PRUNED).await?.into_iter().rev() {
             // Beyond this replica's start, one of an abandoned history has yet to be set aside.
             if let Some(marker) = self.get_value::<Boundary>(&path(PRUNED, time)).await?

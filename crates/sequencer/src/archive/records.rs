@@ -17,7 +17,6 @@ use super::key::Place;
 use super::{Archive, Error};
 
 const WRITE_ATTEMPTS: usize = 3;
-const LISTINGS: usize = 3;
 
 /// A read that has failed while the store's label could be read, and has not succeeded since.
 #[derive(Default)]
@@ -112,19 +111,6 @@ impl Archive<'_> {
     pub(super) async fn delete(&self, path: &Path) -> Result<(), Error> {
         if_found(self.store.delete(path).await.map_err(Error::from)).map(drop)
     }
-}
-
-/// For a `read` that lists a folder, in which another replica may replace an object before it is fetched.
-pub(super) async fn relisting<T, F>(read: impl Fn() -> F) -> Result<T, Error>
-where
-    F: Future<Output = Result<T, Error>>,
-{
-    for _ in 1..LISTINGS {
-        if let Some(found) = if_found(read().await)? {
-            return Ok(found);
-        }
-    }
-    read().await
 }
 
 pub(super) fn if_found<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {

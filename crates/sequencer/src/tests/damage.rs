@@ -42,7 +42,7 @@ pub fn get(world: &World, path: &Path) -> Bytes {
     block_on(async { world.store.get(path).await?.bytes().await }).unwrap()
 }
 
-pub fn put(world: &World, path: &Path, bytes: impl Into<Bytes>) {
+fn put(world: &World, path: &Path, bytes: impl Into<Bytes>) {
     block_on(world.store.put(path, bytes.into().into())).unwrap();
 }
 

@@ -10,7 +10,7 @@ use object_store::path::Path;
 use stream::{Class, MemberId, Policy, Promise, Start, Timestamp};
 
 use super::archive::{alarm, pruned_through, trade};
-use super::damage::{get, names, put, review, review_at, review_cut_short};
+use super::damage::{names, review, review_at, review_cut_short};
 use super::disk::FakeDisk;
 use super::old_disks::admit;
 use super::world::{KEY, LEDGER, World};
@@ -247,69 +247,6 @@ fn a_reader_is_never_served_past_kept_envelopes_that_are_missing() {
     world.members[restored].may_lose = true;
     world.until("it is told", |world| world.members[restored].lost_through.is_some());
     assert!(!world.members[restored].has_read("second"));
-}
-
-/// Three objects are kept for member 3, which is down. Returns the member that trades.
-fn with_three_objects_kept() -> (World, usize) {
-    let mut world = World::new(3, SMALL, 0);
-    let [active, down] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
-    world.say(active, "backed up");
-    trade(&mut world, active, 1);
-    let anchor = world.members[down].position.offset;
-    world.members[down].outbox.backed_up(anchor);
-    trade(&mut world, active, 1);
-    world.members[down].is_frozen = true;
-    for _ in 0..3 {
-        world.say(active, &"x".repeat(80 << 10));
-        trade(&mut world, active, 3);
-    }
-    trade(&mut world, active, 125);
-    (world, active)
-}
-
-/// Bug 9801. Only a leader that has seen the oldest can tell it from one that a backup has made needless.
-#[test]
-fn kept_objects_that_are_deleted_while_their_member_is_down_raise_an_alarm_until_they_are_back() {
-    let (mut world, active) = with_three_objects_kept();
-    let kept = names(&world, "kept");
-    assert_eq!(kept.len(), 4);
-    let losses = [&kept[..1], &kept[1..2], &kept[..3]].map(|it| (it, false));
-    for (lost, has_new_leader) in losses.into_iter().chain([(&kept[1..2], true)]) {
-        assert_eq!(alarm(&mut world, "ARCHIVE_GAP"), None);
-        let copies = Vec::from_iter(lost.iter().map(|it| get(&world, it)));
-        delete(&world, lost);
-        if has_new_leader {
-            let leader = world.leader();
-            world.restart(leader, |_, _| {});
-        }
-        trade(&mut world, active, 4);
-        assert!(alarm(&mut world, "ARCHIVE_GAP").unwrap().ends_with("of member-3"), "{lost:?}");
-        lost.iter().zip(copies).for_each(|(path, copy)| put(&world, path, copy.to_vec()));
-        trade(&mut world, active, 3);
-    }
-    assert_eq!(alarm(&mut world, "ARCHIVE_GAP"), None);
-    delete(&world, &names(&world, "kept"));
-    trade(&mut world, active, 3);
-    assert!(alarm(&mut world, "ARCHIVE_GAP").is_some());
-}
-
-#[test]
-fn kept_objects_that_another_leader_has_let_go_of_are_not_missed() {
-    let (mut world, active) = with_three_objects_kept();
-    let first = world.leader();
-    world.machines[first].is_cut_off = true;
-    world.members[1].is_frozen = false;
-    trade(&mut world, 1, 5);
-    world.until("nothing is kept", |world| names(world, "kept").is_empty());
-    (world.members[1].is_frozen, world.machines[first].is_cut_off) = (true, false);
-    while let leader = world.leader()
-        && leader != first
-    {
-        world.restart(leader, |_, _| {});
-        trade(&mut world, active, 3);
-    }
-    trade(&mut world, active, 3);
-    assert_eq!(alarm(&mut world, "ARCHIVE_GAP"), None);
 }
 
 #[test]

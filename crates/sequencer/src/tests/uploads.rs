@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
 use futures::executor::block_on;
-use futures::future::{join, join_all, poll_fn};
+use futures::future::{join_all, poll_fn};
 use futures::stream::BoxStream;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -23,7 +23,7 @@ use stream::{MemberId, Timestamp};
 use super::archive::segment;
 use super::world::{KEY, LEDGER};
 use crate::ConnectionId;
-use crate::archive::{Backups, Job, Outcome, Pruning, Session, Stretch, Task};
+use crate::archive::{Job, Outcome, Session, Stretch, Task};
 use crate::entry::{Base, Checkpoint};
 use crate::segment::Segment;
 
@@ -35,16 +35,9 @@ const READER: u16 = 2;
 struct Unsteady {
     inner: InMemory,
     rng: Mutex<ChaCha8Rng>,
-    failures_in_ten: u32,
 }
 
 impl Unsteady {
-    fn new(seed: u64, failures_in_ten: u32) -> Self {
-        let inner = InMemory::new();
-        block_on(Label::first(LEDGER).write(&inner, "")).unwrap();
-        Self { inner, rng: ChaCha8Rng::seed_from_u64(seed).into(), failures_in_ten }
-    }
-
     async fn dawdle(&self) {
         let mut turns = self.rng.lock().unwrap().random_range(0..20);
         poll_fn(|context| {
@@ -57,7 +50,7 @@ impl Unsteady {
 
     async fn dawdle_or_fail(&self) -> Result<()> {
         self.dawdle().await;
-        let fails = self.rng.lock().unwrap().random_ratio(self.failures_in_ten, 10);
+        let fails = self.rng.lock().unwrap().random_ratio(1, 10);
         if fails { Err(Error::Generic { store: "test", source: "away".into() }) } else { Ok(()) }
     }
 }
@@ -138,8 +131,12 @@ async fn upload(replica: u8, store: &Unsteady, chain: &Chain) -> usize {
     let (session, mut stored, mut holes) = (Session::new(LEDGER, replica, KEY), 0, 0);
     while stored < chain.len() {
         let end = chain.len().min(stored + store.rng.lock().unwrap().random_range(1..=8));
-        let may_upload = replica == 0 || store.rng.lock().unwrap().random();
-        let task = store_task(&chain[stored..end], may_upload);
+        let task = Task::Store {
+            serial: 0,
+            segments: chain[stored..end].iter().map(|(segment, _)| segment.clone()).collect(),
+            end: Box::new(Base { checkpoint: chain[end - 1].1, ..Base::default() }),
+            may_upload: replica == 0 || store.rng.lock().unwrap().random(),
+        };
         if let Outcome::Stored(Ok(outcome)) = perform(&session, store, task).await {
             stored = outcome.through.map_or(stored, count_through);
         }
@@ -156,64 +153,17 @@ async fn upload(replica: u8, store: &Unsteady, chain: &Chain) -> usize {
     holes
 }
 
-fn chain() -> Vec<(Arc<Segment>, Checkpoint)> {
-    let mut chain = vec![segment(Checkpoint::default(), 1, READER)];
-    (1..SEGMENTS).for_each(|last| chain.push(segment(chain[last - 1].1, 1, READER)));
-    chain
-}
-
-fn store_task(chain: &Chain, may_upload: bool) -> Task {
-    Task::Store {
-        serial: 0,
-        segments: chain.iter().map(|(segment, _)| segment.clone()).collect(),
-        end: Box::new(Base { checkpoint: chain[chain.len() - 1].1, ..Base::default() }),
-        may_upload,
-    }
-}
-
 #[test]
 fn uploads_that_overlap_and_fail_never_vouch_for_a_hole() {
-    let (chain, mut holes) = (chain(), 0);
+    let mut chain = vec![segment(Checkpoint::default(), 1, READER)];
+    (1..SEGMENTS).for_each(|last| chain.push(segment(chain[last - 1].1, 1, READER)));
+    let mut holes = 0;
     for seed in 0..100 {
-        let store = Unsteady::new(seed, 1);
+        let rng = ChaCha8Rng::seed_from_u64(seed).into();
+        let store = Unsteady { inner: InMemory::new(), rng };
+        block_on(Label::first(LEDGER).write(&store.inner, "")).unwrap();
         let uploads = join_all((0..3).map(|replica| upload(replica, &store, &chain)));
         holes += block_on(uploads).iter().sum::<usize>();
     }
     assert!(holes > 20, "only {holes} times was a segment stored before an earlier one");
-}
-
-/// Bug 9800. Each job that fails raises `ARCHIVE_FAILING`.
-#[test]
-fn no_job_fails_because_the_leader_prunes_what_it_is_looking_at() {
-    let (chain, backups) = (chain(), Backups::from([(MemberId(READER), Timestamp::MAX)]));
-    for seed in 0..300 {
-        let (store, sessions) =
-            (Unsteady::new(seed, 0), [0, 1].map(|it| Session::new(LEDGER, it, KEY)));
-        block_on(perform(&sessions[0], &store, store_task(&chain[..4], true)));
-        let lead = async {
-            for (oldest, newest) in chain.iter().zip(chain[4..].chunks(1)) {
-                perform(&sessions[0], &store, store_task(newest, true)).await;
-                let pruning = Some(Pruning {
-                    backups: backups.clone(),
-                    anchors: backups.clone(),
-                    older_than: Timestamp(oldest.1.offset().0 + 1),
-                    ..Pruning::default()
-                });
-                perform(&sessions[0], &store, Task::Review { serial: Some(0), pruning }).await;
-            }
-        };
-        let follow = async {
-            for run in chain[..9].windows(4) {
-                for task in [store_task(run, true), Task::FindEnd] {
-                    if let Outcome::Stored(Err(problem)) | Outcome::End(Err(problem)) =
-                        perform(&sessions[1], &store, task).await
-                    {
-                        panic!("{problem}, with the seed {seed}");
-                    }
-                }
-            }
-        };
-        block_on(join(lead, follow));
-        assert_eq!(block_on(readable(&store.inner, &chain)), 0, "nothing was pruned");
-    }
 }
