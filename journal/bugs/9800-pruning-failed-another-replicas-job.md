@@ -1,5 +1,7 @@
 # 9800: pruning failed another replica's job, which raised `ARCHIVE_FAILING`
 
+**This is open.** The fix below is `f62edd23`, and was taken out with [that of 9801](9801-a-deleted-kept-object-raised-no-alarm.md), along with its test.
+
 **How it showed.** A sequencer that took the uploads over raised the alarm for a moment. Nothing was lost, and the job succeeded a quarter of a second later.
 
 **The cause.** A job reads in several steps, and the leader deletes between them. Four reads took an object that had just gone for a failure of the store:
