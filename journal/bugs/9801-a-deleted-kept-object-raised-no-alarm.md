@@ -1,7 +1,7 @@
 # 9801: an object that was deleted from `kept/` raised no alarm
 
 **This is open.** The fix below is `f62edd23`, and `c36427fb` took it out again with its tests. The script 009, which cuts the power again and again, saw `ARCHIVE_GAP` in three runs of four at `cc84e3ab`, and in none of three at `6c8389d8`.
-No commit was lost in any. We did not trace whether the patrol's alarm was false, or the fix of 9800 in the same commit had left a real hole, so both went. The full tests had passed twice with them, and so had 10,000 seeds.
+Debug builds then had it in one run of three with the fix, and in none of six without. No commit was lost in any. We did not trace whether the patrol's alarm was false, or the fix of 9800 in the same commit had left a real hole, so both went. The full tests had passed twice with them, and so had 10,000 seeds.
 
 **How it showed.** By reading. The patrol looked for holes among the segments, and the scrub read back the kept objects that were listed. One that was gone showed only when its member came back, which may be after the bucket's old versions have expired.
 

@@ -73,7 +73,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [5110 to 5112: the console said more than the node had](5110-the-console-said-more-than-the-node-had.md)
 - [5113 to 5116: the console left its user without a way on](5113-the-console-left-its-user-without-a-way-on.md)
 
-## Files that people write, and imports (38)
+## Files that people write, and imports (39)
 
 - [201: a repeated command said `REFUSED` of a trade that had committed](201-a-repeat-said-refused-of-a-commit.md)
 - [202: a replica that was cut off expired every command](202-a-cut-off-replica-expired-every-command.md)
@@ -113,6 +113,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4499: an import for one large issuer hangs under a token's quota](4499-an-import-for-one-large-issuer-hangs-under-a-tokens-quota.md)
 - [4502: a description with a currency and a year is refused](4502-a-description-with-a-currency-and-a-year-is-refused.md)
 - [9302: a booking and an import's check did not wait for their node](9302-a-booking-did-not-wait-for-its-node.md)
+- [9303: claims were refused just after the record time](9303-claims-were-refused-just-after-the-record-time.md)
 
 ## The ISO 20022 gateway and the feed (62)
 

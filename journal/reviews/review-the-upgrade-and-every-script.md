@@ -32,6 +32,9 @@ Sixty scripts ran twice more: those of the known issues of `1d234e7d`, and of 50
 - **4496 was broken once.** Both nodes had come back, and a trade had committed. But the wait for a backup of that trade ran out after 30 s, and by the times that was at the restored member. Its logs were not kept.
   The overload of 5003 had run on the same cores shortly before. It then held 69 times of 69, and reading the backups' loop found no cause.
 
+At `cc84e3ab` all ran once more, twenty at a time, and 468 held. 9301 failed as expected, and 985 could not make enough log. 941, 990 and 991 were stopped before they ended.
+**009 was broken,** which led to [taking a fix out](../bugs/9801-a-deleted-kept-object-raised-no-alarm.md).
+
 ## The upgrade
 
 Each run had a machine for each sequencer and each of four members, as loopback addresses. The members ran under `run --previous` from the start, and nobody touched them.

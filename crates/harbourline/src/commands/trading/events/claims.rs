@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::pin::pin;
+use std::time::Duration;
 
 use client::{Client, Show};
 use futures::TryStreamExt;
@@ -20,6 +21,9 @@ use crate::calls::render::align_right;
 use crate::failure::Failure;
 use crate::output::{Output, table};
 
+/// A ready node's word on the time may be this old.
+const USUAL_LAG: Duration = Duration::from_secs(1);
+
 pub async fn report(
     connection: &Connection,
     id: EventId,
@@ -27,7 +31,13 @@ pub async fn report(
     output: Output,
 ) -> Result<(), Failure> {
     let (client, party) = (&connection.client, connection.party()?);
-    let EventStatus { event, offset, cancelled_at, .. } = find(client, party, id, issuer).await?;
+    let mut status = find(client, party, id, issuer).await?;
+    let record_at = status.event.payout.record_at;
+    if status.offset < record_at && record_at <= client.now().await?.plus(USUAL_LAG) {
+        client.resume_from(record_at);
+        status = client.event(party, &status.event.key).await?;
+    }
+    let EventStatus { event, offset, cancelled_at, .. } = status;
     let Event { key, instrument, payout, .. } = &event;
     if cancelled_at.is_some() {
         let message =
