@@ -39,8 +39,9 @@ The two builds took turns, three times. "Refused" is for overload. "Steal" is th
 
 - **The peak is worse than in format 6,** by about 3 ms at the median and 6% of the CPU. [Syncing before telling](what-the-peak-lost.md) is the known cause. A trade takes 2,716 bytes of log, against 2,690.
 - **The usual mix shows no gain.** Format 6 had the best run and the two worst.
-- **With offers, 7, 17 and 52 fundable trades ended as `EXPIRED`,** which overload alone should never cause. It was not traced, nor did we note whether the driver had sent them late. Format 6's first run of the mix had 9, and no other run had any.
-- **`--due 60000:200000 --seconds 80` had not ended after 150 s,** in both runs of `cc84e3ab`, and was stopped. So it has no figure and no verdict. The third was left out for lack of time.
+- **With offers, 7, 17 and 52 fundable trades ended as `EXPIRED`,** which overload alone should never cause. It was not traced. A fourth run, on a disturbed host, had a goodput of 4,703 and 127 such trades, none of which the driver had sent late. Format 6's first run of the mix had 9, and no other run had any.
+- **With `--due 60000:200000 --seconds 80`, the last trade was final after 32.1 s,** against a target of 7. That is one run, with seed 200737269: all committed, their median was 22.3 s, and the others' p99 262 ms.
+  Format 6 once had 13 s and was not timed beside it, so this may be a regression. Two earlier runs were stopped after 150 s, and the command takes 155.
 - **At 20,000/s neither the counterparty's decider nor the machine was full on average.** Over 18 s the decider took 46 to 51% of a core (format 6: 71 to 73), the helpers 256 to 280% together, and the API's workers 103 to 110%. The machine was idle for 25 to 28%.
   The top of the swing was not sampled apart. The driver's own p99 lateness was 171 to 231 ms, so those runs partly measured the driver.
 
