@@ -55,7 +55,7 @@ impl Version {
     /// The oldest format whose stored data this build reads. It never goes up.
     pub const OLDEST: Self = Self(4);
     /// The format of this release. `tests/formats` says when it must go up.
-    pub const CURRENT: Self = Self(7);
+    pub const CURRENT: Self = Self(8);
     /// The format that last changed a sealed trade. A client seals in an earlier form for a ledger that is still older.
     pub const OF_SEALED_TRADES: Self = Self(5);
     /// The format that last changed how a receipt is hashed and signed. Every build since then verifies one.

@@ -71,8 +71,10 @@ pub enum Feature {
     BusinessDates,
     /// Each entry of a sequencer's log says how far that was known to be decided.
     DecidedIndex,
-    /// The rules by which this build trades. The log of an earlier format is replayed by those in `legacy`.
+    /// The rules of format 7, on which later formats build. The log of an earlier format is replayed by those in `legacy`.
     LiveRules,
+    /// The rules and the stored facts in which format 8 differs from format 7.
+    RevisedRules,
 }
 
 impl Feature {
@@ -108,6 +110,7 @@ impl Feature {
             Self::BusinessDates => Version(6),
             Self::DecidedIndex => Version(7),
             Self::LiveRules => Version(7),
+            Self::RevisedRules => Version(8),
         }
     }
 }

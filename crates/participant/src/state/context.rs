@@ -49,9 +49,14 @@ impl Context {
         self.keyring.protocol()
     }
 
-    /// Whether the ledger is under the rules by which this build trades. Until then, it is only [replayed](crate::legacy).
+    /// Whether the ledger is under format 7 or later. The log of an earlier format is [replayed](crate::legacy) by other rules.
     pub fn is_live(&self) -> bool {
         self.protocol().allows(Feature::LiveRules)
+    }
+
+    /// Whether the ledger is under format 8 or later. A log of format 7 must leave the votes and rows that it always did.
+    pub fn is_revised(&self) -> bool {
+        self.protocol().allows(Feature::RevisedRules)
     }
 
     pub(crate) fn check_takes_changes(&self) -> Result<(), Problem> {
