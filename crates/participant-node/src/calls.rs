@@ -1,6 +1,7 @@
 //! The shell of the calls that wait for the log: it supplies the clock, the link and the waiting.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use access::Account;
 use api::ReadAt;
@@ -8,11 +9,17 @@ use futures::future::{BoxFuture, OptionFuture};
 use ledger::{Code, Offset, Problem, Ticket};
 use participant::{CallError, Command, LedgerSnapshot, Node, PendingCommand, Poll, ReadBarrier};
 use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Work};
+use tokio::time::{sleep, timeout};
 
 use crate::metrics::count_stop;
 use crate::service::Caller;
 use crate::shared::{Shared, View, not_ready};
-use crate::shared_barriers::{Passing, stopping};
+use crate::shared_barriers::{Barriers, Passing, stopping};
+
+/// A read's barrier has this long to pass as new work.
+const HURRY_AFTER: Duration = Duration::from_millis(250);
+/// So no number of readers puts more than ten barriers a second into a log that refuses new work.
+const HURRY_EVERY: Duration = Duration::from_millis(100);
 
 /// The node as one caller's command sees it. What the command sends counts against that caller's quota.
 pub struct Metered<'a> {
@@ -116,7 +123,7 @@ impl Shared {
                 barrier = wanted.map(|class| self.pass_barrier(class));
             }
             tokio::select! {
-                _ = tokio::time::timeout(patience, listener.wait()) => {}
+                _ = timeout(patience, listener.wait()) => {}
                 Some(passed) = OptionFuture::from(barrier.as_mut()) => {
                     // The command may have sent something, so no other code would be true.
                     let what = "The node could not catch up with the log";
@@ -128,12 +135,34 @@ impl Shared {
     }
 
     /// Returns once the node has read all that was sequenced before this began.
+    ///
+    /// No overload holds that up, since a hold may be waiting for it. A barrier that is refused or kept waiting as new
+    /// work goes again as urgent, whatever the read is for, so that its class tells the sequencer nothing. Over the
+    /// member's quota it waits its turn, or readers could spend the overdraft that is kept for holds.
     pub async fn catch_up(self: &Arc<Self>) -> Result<(), Problem> {
-        self.pass_barrier(Class::NewWork).await
+        let mut ordinary = self.pass_barrier(Class::NewWork);
+        let is_refused = loop {
+            match (timeout(HURRY_AFTER, &mut ordinary).await, self.is_over_quota()) {
+                (Ok(Err(problem)), false) if problem.code != Code::NotReady => break true,
+                (Ok(passed), _) => return passed,
+                (Err(_), false) => break false,
+                (Err(_), true) => {}
+            }
+        };
+        let urgent = self.clone().pass_own_barrier(Class::Urgent);
+        let hurried = self.barriers.hurried.join(async {
+            sleep(HURRY_EVERY).await;
+            urgent.await
+        });
+        tokio::select! {
+            Ok(()) = ordinary, if !is_refused => Ok(()),
+            passed = hurried => passed,
+        }
     }
 
     fn pass_barrier(self: &Arc<Self>, class: Class) -> Passing {
-        let barriers = &self.barriers[usize::from(class == Class::Urgent)];
+        let Barriers { ordinary, urgent, .. } = &self.barriers;
+        let barriers = if class == Class::Urgent { urgent } else { ordinary };
         barriers.join(self.clone().pass_own_barrier(class))
     }
 

@@ -23,7 +23,7 @@ use crate::deferred_calls::{Deferred, DeferredCalls, Subject};
 use crate::flusher::Flusher;
 use crate::metrics::{METRICS, count_stop};
 use crate::reconciliation::Reconciliation;
-use crate::shared_barriers::SharedBarriers;
+use crate::shared_barriers::Barriers;
 use crate::signals::Signals;
 use crate::sweeper::Sweeper;
 use crate::threads::block_until;
@@ -52,8 +52,7 @@ pub struct Shared {
     pub workers: Workers,
     pub cursors: Cursors,
     pub deferred_calls: DeferredCalls,
-    /// The ordinary ones, and the urgent ones.
-    pub barriers: [Arc<SharedBarriers>; 2],
+    pub barriers: Barriers,
     started: Instant,
     clock: Mutex<LedgerClock>,
 }
@@ -145,7 +144,7 @@ impl Shared {
             workers: Workers::new(),
             cursors: Cursors::default(),
             deferred_calls: DeferredCalls::default(),
-            barriers: Default::default(),
+            barriers: Barriers::default(),
             started: Instant::now(),
             clock: Mutex::default(),
             periods: watch::Sender::default(),

@@ -13,6 +13,15 @@ use parking_lot::Mutex;
 pub type Passing = Shared<BoxFuture<'static, Result<(), Problem>>>;
 
 #[derive(Default)]
+pub struct Barriers {
+    pub ordinary: Arc<SharedBarriers>,
+    /// For the calls that hold or cancel.
+    pub urgent: Arc<SharedBarriers>,
+    /// For the reads whose ordinary barrier is held up.
+    pub hurried: Arc<SharedBarriers>,
+}
+
+#[derive(Default)]
 pub struct SharedBarriers {
     /// The one that has yet to be sent.
     next: Mutex<Option<Passing>>,

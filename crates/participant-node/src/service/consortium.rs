@@ -9,6 +9,7 @@ use ledger::{Party, Problem};
 use participant::LedgerSnapshot;
 use seal::Directory;
 
+use crate::service::changes::reach_present;
 use crate::service::paging::{Listing, PageSizes};
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
@@ -22,8 +23,10 @@ pub async fn get_registry(
     caller: Caller,
     body: v1::GetRegistryRequest,
 ) -> Result<v1::GetRegistryResponse, Problem> {
-    if body.catch_up {
-        shared.catch_up().await?;
+    match (body.catch_up, body.before_change) {
+        (true, true) => reach_present(shared, &caller, 0).await?,
+        (true, false) => shared.catch_up().await?,
+        (false, _) => {}
     }
     let (query, listing) = (body.query()?, Listing::new("registry", ()));
     let (first, listed_at) = listing.start(&body.page_token)?;
@@ -81,10 +84,10 @@ fn answer_with(
 /// A replica that lags would show days that governance has replaced, so it catches up first.
 pub async fn get_calendar(
     shared: &Arc<Shared>,
-    _: Caller,
+    caller: Caller,
     _: v1::GetCalendarRequest,
 ) -> Result<v1::Calendar, Problem> {
-    shared.catch_up().await?;
+    reach_present(shared, &caller, 0).await?;
     shared.ask(|snapshot| Ok(snapshot.context().calendar().into()))
 }
 
@@ -94,7 +97,7 @@ pub async fn get_public_keys(
     caller: Caller,
     body: v1::GetPublicKeysRequest,
 ) -> Result<v1::PublicKeys, Problem> {
-    shared.catch_up().await?;
+    reach_present(shared, &caller, 0).await?;
     let read = move |snapshot: &LedgerSnapshot, _| match body.without_names {
         true => Ok(snapshot.keys_without_names()?.into()),
         false => Ok(snapshot.public_keys()?.into()),
@@ -132,7 +135,7 @@ pub async fn get_offset(
                 "The token acts for no party",
             ));
         }
-        super::changes::reach_present(shared, &caller, 0).await?;
+        reach_present(shared, &caller, 0).await?;
     }
     let offset = shared.ask(|snapshot| Ok(snapshot.offset()))?;
     let lag_ms = shared.lag(offset)?.as_millis().try_into().unwrap_or(u32::MAX);
