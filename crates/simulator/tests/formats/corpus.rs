@@ -1,8 +1,8 @@
-//! Logs of whole simulated runs under formats 4 to 6, which that code wrote and which nothing can write again.
+//! Logs of simulated runs and stages under formats 4 to 7, which that code wrote and which nothing can write again.
 //!
 //! Between them they have offers, parts, dates, holds, priorities, netting, mandates, twins, thieves, rotated
-//! keys, upgrades and resumed logs. Beside each are the digests of the votes and rows that those rules made
-//! of it. Neither file ever changes.
+//! keys, upgrades, resumed logs, freezes, suspensions and events. Beside each are the digests of the votes and
+//! rows that those rules made of it. Neither file ever changes.
 
 use std::sync::Arc;
 
@@ -35,7 +35,8 @@ type Stored =
 
 pub fn recordings() -> Vec<PathBuf> {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/corpus");
-    let files = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    let folders = [folder.join("format-7"), folder];
+    let files = folders.iter().flat_map(|it| fs::read_dir(it).unwrap()).map(|it| it.unwrap().path());
     let logs = BTreeSet::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "bin")));
     assert!(!logs.is_empty());
     Vec::from_iter(logs)

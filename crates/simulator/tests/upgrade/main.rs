@@ -1,9 +1,11 @@
 //! Under an earlier format nothing trades, and what that format left open goes on after the upgrade with its meaning.
 //!
-//! Each test begins with a recording that the release of format 6 made on this stage, under the format in its name.
+//! Each test begins with a recording that a release made on this stage, under the format in its name.
 
 // Helpers may panic as freely as the tests that call them.
 #![allow(clippy::unwrap_used)]
+
+mod half_done;
 
 use std::time::Duration;
 
