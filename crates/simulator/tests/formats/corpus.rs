@@ -36,7 +36,8 @@ type Stored =
 pub fn recordings() -> Vec<PathBuf> {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/corpus");
     let folders = [folder.join("format-7"), folder];
-    let files = folders.iter().flat_map(|it| fs::read_dir(it).unwrap()).map(|it| it.unwrap().path());
+    let files =
+        folders.iter().flat_map(|it| fs::read_dir(it).unwrap()).map(|it| it.unwrap().path());
     let logs = BTreeSet::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "bin")));
     assert!(!logs.is_empty());
     Vec::from_iter(logs)
