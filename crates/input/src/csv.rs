@@ -3,8 +3,8 @@
 //! Its header is the first row that names every required column, between commas, semicolons or tabs.
 //! Titles above it, empty rows, spaces around cells and other columns are passed over.
 //!
-//! A comma between two digits, outside quotes, never parts a number from a column that is passed over.
-//! It may as well be within the number, so the row is refused.
+//! No row is wider than the header. One may leave out its last cells, so a number that a comma has split can still
+//! fit. Hence a bare comma between two digits never parts a number from a column that is passed over.
 //!
 //! Nothing in the text tells a cell of several lines from rows that stray quotes have joined. So a file with
 //! such a cell is read only if its user says how many rows it has.
@@ -12,15 +12,17 @@
 mod rows;
 
 use std::fmt::Display;
-use std::fs::File;
-use std::io::{BufRead, BufReader, Cursor, Read};
+use std::io::Cursor;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use self::rows::{LineFeeds, Row, Rows};
+use self::rows::{Row, Rows};
+use crate::BadEncoding;
 
 /// The header must be within this much of the file's beginning.
-const MAX_HEAD_BYTES: u64 = 64 << 10;
+const MAX_HEAD_BYTES: usize = 64 << 10;
+/// From each line up to the header, so many are read at most. Otherwise open quotes would take quadratic time.
+const MAX_LINES_AHEAD: usize = 64;
 
 /// The first of its names is the one that messages use. A header may have any, in either case.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,18 +68,49 @@ pub struct Shape {
     pub may_be_row: fn(Line) -> bool,
     /// How many rows the user says there are below the header, without the empty ones.
     pub rows: Option<u64>,
+    /// The headings of columns that are passed over, even if they name a known one.
+    pub ignored: Vec<String>,
 }
 
 impl Shape {
     pub fn with_rows(rows: Option<u64>) -> Self {
-        Self { least_headings: 1, may_be_row: |_| true, rows }
+        Self { least_headings: 1, may_be_row: |_| true, rows, ignored: Vec::new() }
     }
+
+    fn ignores(&self, heading: &str) -> bool {
+        let is_it =
+            |name: &str| [heading, &shown(heading)].iter().any(|it| it.to_lowercase() == name);
+        self.ignored.iter().any(|name| is_it(&name.trim().to_lowercase()))
+    }
+
+    /// Each heading of a header, and the column that it names.
+    fn header(&self, row: &Row, columns: &[Column]) -> Vec<(String, Option<Column>)> {
+        let with_column = |heading: String| {
+            let column = columns.iter().copied().find(|it| it.is_called(&heading));
+            let column = column.filter(|_| !self.ignores(&heading));
+            (heading, column)
+        };
+        row.cells().map(text_of).map(with_column).collect()
+    }
+}
+
+/// A heading as it can be typed, on one line.
+fn shown(heading: &str) -> String {
+    heading.escape_debug().to_string().replace("\\'", "'").replace("\\\"", "\"")
+}
+
+/// The first row of a text, as far as it has come after [`MAX_LINES_AHEAD`].
+fn first_row(text: &[u8], delimiter: u8) -> Row {
+    let lines = text.split_inclusive(|it| *it == b'\n').take(MAX_LINES_AHEAD);
+    let mut row = Row::default();
+    Rows::new(&text[..lines.map(<[u8]>::len).sum()], delimiter).read(&mut row);
+    row
 }
 
 pub struct CsvFile {
     shape: Shape,
     path: PathBuf,
-    reader: Rows<Box<dyn BufRead + Send>>,
+    reader: Rows<Cursor<Vec<u8>>>,
     /// Each heading, and the column that it names.
     header: Vec<(String, Option<Column>)>,
     header_line: u64,
@@ -87,7 +120,8 @@ pub struct CsvFile {
 }
 
 fn text_of(cell: &[u8]) -> String {
-    String::from_utf8_lossy(cell).trim().to_owned()
+    // Only the end of the first `MAX_HEAD_BYTES` can cut a letter.
+    cell.utf8_chunks().next().map_or("", |it| it.valid()).trim().to_owned()
 }
 
 /// A date is the one thing that begins with a digit, and is known to be no piece of a number.
@@ -101,70 +135,91 @@ fn is_date(text: &str) -> bool {
 
 impl CsvFile {
     pub fn open(path: &Path, columns: &[Column], shape: Shape) -> Result<Self, CsvError> {
-        let unreadable = |error| CsvError::new(path, format!("it cannot be read: {error}"));
-        let file = crate::decoding(File::open(path).map_err(unreadable)?);
-        let (mut text, mut head) = (BufReader::new(LineFeeds(BufReader::new(file))), Vec::new());
-        text.by_ref().take(MAX_HEAD_BYTES).read_to_end(&mut head).map_err(unreadable)?;
+        let bytes = std::fs::read(path)
+            .map_err(|error| CsvError::new(path, format!("it cannot be read: {error}")))?;
+        let text = crate::with_line_feeds(&crate::decode(&bytes).map_err(|BadEncoding { line }| {
+            let why = "its encoding is neither UTF-8, nor UTF-16 with a byte order mark. Save the file as CSV UTF-8";
+            CsvError::at(path, line, why)
+        })?);
+        let head = &text[..text.len().min(MAX_HEAD_BYTES)];
         let required = || columns.iter().filter(|it| matches!(it, Column::Required(_)));
+        if let Some(column) =
+            required().find(|it| it.names().iter().all(|name| shape.ignores(name)))
+        {
+            let why =
+                format!("every row needs its {}, so that cannot be ignored", column.names()[0]);
+            return Err(CsvError::new(path, why));
+        }
         let as_header = |start: usize, delimiter| {
-            let mut row = Row::default();
-            Rows::new(&head[start..], delimiter).read(&mut row).ok()?;
-            let column = |heading: &str| columns.iter().copied().find(|it| it.is_called(heading));
-            let header = Vec::from_iter(row.cells().map(|it| (text_of(it), column(&text_of(it)))));
+            let header = shape.header(&first_row(&head[start..], delimiter), columns);
             let has = |column: &Column| header.iter().any(|(_, it)| *it == Some(*column));
-            required().all(has).then_some((start, delimiter, header))
+            required()
+                .all(has)
+                .then(|| (start, delimiter, header.iter().flat_map(|it| it.1).count()))
         };
         // Each line is tried by itself, since a title may have a stray quote.
         let starts =
             (0..head.len()).filter(|&at| head[at] != b'\n' && (at == 0 || head[at - 1] == b'\n'));
         let mut found = starts.filter_map(|at| b",;\t".iter().find_map(|it| as_header(at, *it)));
-        let full = found
-            .clone()
-            .find(|(.., it)| it.iter().flat_map(|it| it.1).count() >= shape.least_headings);
-        let Some((start, delimiter, header)) = full.or_else(|| found.next()) else {
+        let full = found.clone().find(|(.., headings)| *headings >= shape.least_headings);
+        let Some((start, delimiter, _)) = full.or_else(|| found.next()) else {
             let names = Vec::from_iter(required().map(|it| it.names()[0])).join(",");
             let why =
                 format!("no line names the columns. Save it as CSV, with a header such as {names}");
             return Err(CsvError::new(path, why));
         };
-        let header_line = head[..start].split(|it| *it == b'\n').count() as u64;
-        let is_twice = |it: &&Column| header.iter().filter(|(_, of)| *of == Some(**it)).count() > 1;
-        if let Some(column) = columns.iter().find(is_twice) {
-            let why = format!("two columns give the {}. Rename one", column.names()[0]);
-            return Err(CsvError::at(path, header_line, why));
-        }
-        let rest: Box<dyn BufRead + Send> =
-            Box::new(Cursor::new(head.split_off(start)).chain(text));
-        let (path, reader) = (path.to_owned(), Rows::new(rest, delimiter));
-        let row = Row::default();
-        let mut this =
-            Self { shape, path, reader, header, header_line, delimiter, row, rows_read: 0 };
-        let mut onwards = &head[..];
-        for (line, title) in (1..).zip(head.split_inclusive(|it| *it == b'\n')) {
-            // A quote that the line leaves open may be a stray one, or be closed on a later line.
-            for text in [title, onwards] {
-                let mut row = Row::default();
-                Rows::new(text, delimiter).read(&mut row).map_err(|it| this.error(it))?;
-                if title != b"\n" && this.may_be_row(row.cells()) {
-                    let why = "it reads as a row, and stands above the header. Put the header first, or delete this line if it is a title";
-                    return Err(CsvError::at(&this.path, line, why));
-                }
-            }
-            onwards = &onwards[title.len()..];
-        }
+        let (titles, mut rest) = (head[..start].to_vec(), Cursor::new(text));
+        rest.set_position(start as u64);
+        let mut this = Self {
+            shape,
+            path: path.to_owned(),
+            reader: Rows::new(rest, delimiter),
+            header: Vec::new(),
+            header_line: titles.split(|it| *it == b'\n').count() as u64,
+            delimiter,
+            row: Row::default(),
+            rows_read: 0,
+        };
         // The header's quotes are checked like those of any row.
         this.read_row()?;
-        Ok(this)
+        this.header = this.shape.header(&this.row, columns);
+        let is_twice =
+            |it: &&Column| this.header.iter().filter(|(_, of)| *of == Some(**it)).count() > 1;
+        if let Some(column) = columns.iter().find(is_twice) {
+            return Err(
+                this.error(format!("two columns give the {}. Rename one", column.names()[0]))
+            );
+        }
+        this.check_titles(&titles).map(|()| this)
+    }
+
+    fn check_titles(&self, mut onwards: &[u8]) -> Result<(), CsvError> {
+        for (line, title) in (1..).zip(onwards.split_inclusive(|it| *it == b'\n')) {
+            // A quote that the line leaves open may be a stray one, or be closed on a later line.
+            let rows = [title, onwards].map(|it| first_row(it, self.delimiter));
+            onwards = &onwards[title.len()..];
+            let why = if title == b"\n" {
+                continue;
+            } else if rows.iter().any(|it| self.may_be_row(it.cells())) {
+                "it reads as a row, and stands above the header. Put the header first, or delete this line if it is a title"
+            } else if rows[1].has_open_quote() && self.header_line - line > MAX_LINES_AHEAD as u64 {
+                "a quote above the header is not closed, so it may hide rows"
+            } else {
+                continue;
+            };
+            return Err(CsvError::at(&self.path, line, why));
+        }
+        Ok(())
     }
 
     pub fn header_line(&self) -> u64 {
         self.header_line
     }
 
-    /// The headings that name no column. One may be a misspelling, so tell the user.
+    /// The headings that name no column, and are not ignored. One may be a misspelling, so tell the user.
     pub fn unused_headings(&self) -> Vec<String> {
-        let unused = self.header.iter().filter(|(heading, it)| it.is_none() && !heading.is_empty());
-        unused.map(|(heading, _)| heading.escape_debug().to_string()).collect()
+        let unused = self.header.iter().filter(|(_, column)| column.is_none()).map(|it| &it.0);
+        unused.filter(|it| !it.is_empty() && !self.shape.ignores(it)).map(|it| shown(it)).collect()
     }
 
     pub fn has(&self, column: Column) -> bool {
@@ -215,8 +270,7 @@ impl CsvFile {
 
     fn read_row(&mut self) -> Result<bool, CsvError> {
         loop {
-            let read = self.reader.read(&mut self.row);
-            if !read.map_err(|error| self.error(error))? {
+            if !self.reader.read(&mut self.row) {
                 return Ok(false);
             }
             if self.row.has_open_quote() {
@@ -235,10 +289,14 @@ impl CsvFile {
     }
 
     pub fn check_width(&self) -> Result<(), CsvError> {
-        let mut filled = self.row.cells().enumerate().filter(|(_, it)| !it.trim_ascii().is_empty());
-        // Even an empty cell too many may have been pushed out by one that nothing checks.
-        if self.row.len() > self.header.len() && filled.any(|it| self.is_passed_over(it.0)) {
+        let Some(lacking) = self.header.get(self.row.len()..) else {
             return Err(self.error("it has more cells than the header. Put quotes around a cell that has the separator in it"));
+        };
+        if self.reader.has_run_out()
+            && let Some(column) = lacking.iter().find_map(|it| it.1)
+        {
+            let name = column.names()[0];
+            return Err(self.error(format!("the file ends before this row's {name}, so it may be cut short. If it is whole, end the line")));
         }
         Ok(())
     }
@@ -332,10 +390,13 @@ mod tests {
     }
 
     fn read_expecting(count: Option<u64>, text: &str) -> Result<Vec<(u64, String, u8)>, String> {
+        read_as(Shape::with_rows(count), text.as_bytes())
+    }
+
+    fn read_as(shape: Shape, text: &[u8]) -> Result<Vec<(u64, String, u8)>, String> {
         let saved = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&saved, text).unwrap();
         let rows = || {
-            let shape = Shape::with_rows(count);
             let (mut file, mut rows) =
                 (CsvFile::open(saved.path(), &[NAME, COUNT], shape)?, Vec::new());
             while file.advance()? {
@@ -499,11 +560,51 @@ mod tests {
     }
 
     #[test]
+    fn a_file_that_is_no_text_is_refused_with_its_line() {
+        let read = read_as(Shape::with_rows(None), b"name,count\r\na,1\r\nZ\xfcrich,2\r\n");
+        assert!(
+            read.as_ref().is_err_and(|it| it.starts_with(", line 3: its encoding")),
+            "{read:?}"
+        );
+    }
+
+    #[test]
+    fn an_ignored_heading_names_no_column_however_it_is_spelt() {
+        let ignoring = |names: &[&str]| Shape {
+            ignored: names.iter().map(|it| it.to_string()).collect(),
+            ..Shape::with_rows(None)
+        };
+        let text = "Party;name;count;Client's WÄHRUNG;Desk's\nx;a;1;;\n";
+        assert_eq!(read_as(ignoring(&["party"]), text.as_bytes()), Ok(vec![(2, "a".into(), 1)]));
+        assert!(
+            read_as(ignoring(&["count"]), text.as_bytes())
+                .unwrap_err()
+                .contains("cannot be ignored")
+        );
+        let saved = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&saved, text).unwrap();
+        let file =
+            CsvFile::open(saved.path(), &[NAME], ignoring(&["party", "count", "client's währung"]));
+        assert_eq!(file.unwrap().unused_headings(), ["Desk's"]);
+    }
+
+    #[test]
+    fn open_quotes_before_the_header_are_followed_for_a_bounded_number_of_lines() {
+        let lines = "x\",\"\n".repeat(13_000);
+        assert!(first_row(lines.as_bytes(), b',').len() <= MAX_LINES_AHEAD + 1);
+        assert!(read(&lines).unwrap_err().starts_with(": no line names"));
+        let hidden = format!("name,\"{}\",1\nname,note,count\n", "a b\n".repeat(MAX_LINES_AHEAD));
+        assert!(read(&hidden).unwrap_err().starts_with(", line 1: a quote above"));
+    }
+
+    #[test]
     fn no_row_is_dropped_or_cut_short_in_silence() {
         for (text, beginning) in [
             ("name,count\na,1\nb,1,234\n", ", line 3: it has more cells"),
             ("name,count,note\na,1,\nb,1,234,\n", ", line 3: it has more cells"),
             ("name,price,count\na,1,234,\n", ", line 2: it has more cells"),
+            ("count,name\n1,5,\n", ", line 2: it has more cells"),
+            ("name,count\na,1\nb", ", line 3: the file ends before this row's count"),
             ("name,count\na,1\nb\n", ", line 3: it has no count"),
             ("name,count\n\na,x\n", ", line 3: the count \"x\""),
             ("name,count,note\na,1,\"open\nb,2,\n", ", line 2: a quote"),

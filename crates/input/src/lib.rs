@@ -13,8 +13,11 @@ use std::io::{self, Read};
 use std::path::Path;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("its encoding is neither UTF-8, nor UTF-16 with a byte order mark")]
-pub struct BadEncoding;
+#[error("its encoding is neither UTF-8, nor UTF-16 with a byte order mark, as line {line} shows")]
+pub struct BadEncoding {
+    /// The first that is no text, counted from 1.
+    pub line: u64,
+}
 
 impl From<BadEncoding> for io::Error {
     fn from(error: BadEncoding) -> Self {
@@ -25,7 +28,22 @@ impl From<BadEncoding> for io::Error {
 /// No other encoding is guessed at, since a wrong guess would change a memo.
 pub fn decode(bytes: &[u8]) -> Result<Cow<'_, str>, BadEncoding> {
     let (text, _, has_errors) = encoding_rs::UTF_8.decode(bytes);
-    if has_errors { Err(BadEncoding) } else { Ok(text) }
+    if !has_errors {
+        return Ok(text);
+    }
+    let mut sound = String::with_capacity(text.len() + 4);
+    let mut decoder = encoding_rs::UTF_8.new_decoder();
+    _ = decoder.decode_to_string_without_replacement(bytes, &mut sound, true);
+    Err(BadEncoding { line: with_line_feeds(&sound).split(|it| *it == b'\n').count() as u64 })
+}
+
+/// Makes a line feed of each carriage return that ends a line by itself, as on an old Mac.
+fn with_line_feeds(text: &str) -> Vec<u8> {
+    let next = text.bytes().skip(1).chain([0]);
+    text.bytes()
+        .zip(next)
+        .map(|it| if it.0 == b'\r' && it.1 != b'\n' { b'\n' } else { it.0 })
+        .collect()
 }
 
 /// This is for a list whose sound lines must count even if another is damaged.
@@ -73,8 +91,12 @@ mod tests {
     #[test]
     fn a_letter_in_another_encoding_is_never_replaced() {
         for bytes in [&b"Z\xfcrich"[..], b"\xef\xbb\xbfZ\xfcrich"] {
-            assert_eq!(decode(bytes), Err(BadEncoding));
+            assert_eq!(decode(bytes), Err(BadEncoding { line: 1 }));
             io::read_to_string(decoding(bytes)).unwrap_err();
+        }
+        let half_a_pair = b"\xff\xfea\0\n\0\n\0\x3d\xd8b\0";
+        for bytes in [&b"\xef\xbf\xbd\r\n\r\n\xfc\n\xfc"[..], b"a\rb\r\xc3", half_a_pair] {
+            assert_eq!(decode(bytes), Err(BadEncoding { line: 3 }));
         }
     }
 }

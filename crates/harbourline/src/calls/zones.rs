@@ -1,7 +1,7 @@
 //! Times as people write them, with a zone. Nodes know only offsets.
 
 use jiff::Timestamp;
-use jiff::civil::DateTime;
+use jiff::civil::{Date, DateTime};
 use jiff::fmt::temporal::{DateTimeParser, Pieces};
 use jiff::tz::{Disambiguation, TimeZone};
 use ledger::Offset;
@@ -10,7 +10,9 @@ use ledger::Offset;
 /// is in the `usual` one. A local time that a change of the clocks skips or repeats is refused, since either guess is an hour off.
 pub fn moment(text: &str, usual: Option<&TimeZone>) -> Result<Offset, String> {
     let explain = |error: jiff::Error| error.to_string();
-    let pieces = Pieces::parse(text).map_err(explain)?;
+    let text = &with_standard_hour(text).unwrap_or_else(|| text.to_owned());
+    let pieces = Pieces::parse(text)
+        .map_err(|why| format!("it is no time such as 2027-03-01T17:00+01:00 ({why})"))?;
     let time = pieces.time().ok_or("it has no time of day")?;
     let at = match (pieces.time_zone_annotation(), pieces.offset(), usual) {
         (Some(_), ..) => {
@@ -27,6 +29,19 @@ pub fn moment(text: &str, usual: Option<&TimeZone>) -> Result<Offset, String> {
     u64::try_from(at.as_microsecond()).map(Offset).map_err(|_| "it is before 1970".into())
 }
 
+/// People write `9:00` for `09:00`, and `24:00` for the midnight that ends a date.
+fn with_standard_hour(text: &str) -> Option<String> {
+    let (date, time) = text.split_once(['T', ' '])?;
+    let (hour, rest) = time.split_once(':').filter(|it| !it.0.is_empty())?;
+    if hour != "24" {
+        return Some(format!("{date}T{hour:0>2}:{rest}"));
+    }
+    let is_midnight =
+        !rest.trim_start_matches(['0', ':', '.']).starts_with(|it: char| it.is_ascii_digit());
+    let next = date.parse::<Date>().ok()?.tomorrow().ok()?;
+    is_midnight.then(|| format!("{next}T00:{rest}"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -37,6 +52,10 @@ mod tests {
         for (local, utc) in [
             ("2027-03-01T17:00", "2027-03-01T16:00:00Z"),
             ("2027-07-01T17:00", "2027-07-01T15:00:00Z"),
+            ("2027-07-01T9:05", "2027-07-01T07:05:00Z"),
+            ("2027-07-01 9:05:30+01:00", "2027-07-01T08:05:30Z"),
+            ("2027-03-28T24:00", "2027-03-28T22:00:00Z"),
+            ("2027-12-31T24:00:00Z", "2028-01-01T00:00:00Z"),
             ("2027-07-01 17:00:00.25[America/New_York]", "2027-07-01T21:00:00.25Z"),
             ("2027-10-31T02:30+01:00[Europe/Berlin]", "2027-10-31T01:30:00+00:00"),
         ] {
@@ -63,6 +82,9 @@ mod tests {
             "2027-07-01T17:00+01:00[Europe/Berlin]",
             "2027-07-01T17:00[Europe/Nowhere]",
             "2027-07-01",
+            "2027-07-01T24:01",
+            "2027-07-01T:30",
+            "2027-07-01T4:00 PM",
         ] {
             assert!(moment(text, Some(&berlin)).is_err(), "{text}");
         }

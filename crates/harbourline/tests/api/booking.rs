@@ -59,6 +59,25 @@ S-6;receive;bank-a;XS0001;3\r
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_row_is_never_booked_on_other_terms_than_its_file_has() {
+    let test = TestCluster::start().await;
+    let text = "reference,direction,counterparty,instrument,quantity,currency,cash,note,Hold
+S-1,deliver,bank-a,XS0001,100,EUR,9950,75,,
+Zürich,deliver,bank-a,XS0001,100,EUR,9950,,yes
+S-3,deliver,bank-a,XS0001,10";
+    let options = "--settle-within 1h --ignore-column hold --as bank-b";
+    fs::write(test.dir().join("o.csv"), Vec::from_iter(text.chars().map(|it| it as u8))).unwrap();
+    let (_, why) = failure(&mut command(&test, &format!("offers book o.csv {options}")));
+    assert!(why.contains("line 3: its encoding"), "{why}");
+
+    let wide = "reference,direction,counterparty,instrument,quantity,note\nS-1,deliver,bank-a,XS0001,1,500,\n";
+    assert_eq!(book(&test, wide, options).0, ["2 INVALID_REQUEST"]);
+    let (rows, _) = book(&test, text, options);
+    assert_eq!(rows, ["2 INVALID_REQUEST", "3 unmatched", "4 INVALID_REQUEST"]);
+    assert_eq!(success(&mut command(&test, "offers show Zürich --as bank-b"))["hold"], false);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_books_for_all_of_its_parties_and_the_results_keep_the_order_of_the_file() {
     let test = TestCluster::start().await;
     let party = |number: usize| ["bank-b", "pension-fund"][number % 2];

@@ -1,6 +1,6 @@
 //! The rows of CSV text. They come from the `csv` crate's parser, since its reader does not tell which cells had quotes.
 
-use std::io::{self, BufRead, Chain, Read};
+use std::io::{BufRead, Chain};
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder, Terminator};
 
@@ -52,28 +52,13 @@ fn is_enclosed(source: &[u8], content: &[u8]) -> bool {
     String::from_utf8_lossy(&source[1..]).starts_with(&content)
 }
 
-/// Makes a line feed of each carriage return that ends a line by itself, as on an old Mac.
-pub struct LineFeeds<R>(pub R);
-
-impl<R: BufRead> Read for LineFeeds<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.0.read(buffer)?;
-        let mut next = self.0.fill_buf()?.first().copied();
-        for byte in buffer[..count].iter_mut().rev() {
-            if next.replace(*byte) != Some(b'\n') && *byte == b'\r' {
-                *byte = b'\n';
-            }
-        }
-        Ok(count)
-    }
-}
-
 pub struct Rows<R> {
     text: Chain<R, &'static [u8]>,
     parser: Reader,
 }
 
 impl<R: BufRead> Rows<R> {
+    /// The text is in memory.
     pub fn new(text: R, delimiter: u8) -> Self {
         // A carriage return is left to the trimming of cells, so that the count of lines is exact.
         let parser =
@@ -88,14 +73,19 @@ impl<R: BufRead> Rows<R> {
         self.parser.line().saturating_sub(within + u64::from(!row.has_open_quote()))
     }
 
+    /// Whether the row that has just been read has no line end of its own.
+    pub fn has_run_out(&self) -> bool {
+        self.text.get_ref().1.len() < END.len()
+    }
+
     /// Replaces `row` with the next one. Returns false at the end of the text.
-    pub fn read(&mut self, row: &mut Row) -> io::Result<bool> {
+    pub fn read(&mut self, row: &mut Row) -> bool {
         row.bytes.clear();
         row.cells.clear();
         row.has_text_after_quote = false;
         let (mut piece, mut start, mut source) = ([0; 256], 0, Vec::new());
         loop {
-            let text = self.text.fill_buf()?;
+            let text = self.text.fill_buf().expect("reading memory does not fail");
             let (result, read, written) = self.parser.read_field(text, &mut piece);
             // The parser takes empty lines together with the cell that follows them.
             let is_new = source.is_empty();
@@ -104,7 +94,7 @@ impl<R: BufRead> Rows<R> {
             row.bytes.extend(&piece[..written]);
             match result {
                 ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull => {}
-                ReadFieldResult::End => return Ok(false),
+                ReadFieldResult::End => return false,
                 ReadFieldResult::Field { record_end } => {
                     let had_quotes = source.first() == Some(&b'"');
                     row.has_text_after_quote |=
@@ -113,7 +103,7 @@ impl<R: BufRead> Rows<R> {
                     row.cells.push(Cell { bytes: start..row.bytes.len(), had_quotes });
                     start = row.bytes.len();
                     if record_end {
-                        return Ok(true);
+                        return true;
                     }
                 }
             }

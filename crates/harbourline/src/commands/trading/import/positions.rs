@@ -18,12 +18,12 @@ const UNITS: Column = Column::Optional(&["units"]);
 
 fn shape(rows: Option<u64>) -> Shape {
     Shape {
-        rows,
         least_headings: 2,
         may_be_row: |text| {
             !(text(INSTRUMENT) + &text(ISIN)).is_empty()
                 && (text(AMOUNT) + &text(UNITS)).contains(|it: char| it.is_ascii_digit())
         },
+        ..Shape::with_rows(rows)
     }
 }
 

@@ -59,14 +59,13 @@ pub fn read(
 ) -> Result<Vec<Row>, CsvError> {
     let may_be_row =
         |text: input::csv::Line| text(QUANTITY).contains(|it: char| it.is_ascii_digit());
-    let shape = Shape { may_be_row, ..Shape::with_rows(arguments.rows) };
+    let ignored = arguments.ignore_column.clone();
+    let shape = Shape { may_be_row, ignored, ..Shape::with_rows(arguments.rows) };
     let mut file = CsvFile::open(&arguments.file, &COLUMNS, shape)?;
     // A misspelt `hold` or `cash` would make other offers than were meant.
-    let is_ignored =
-        |it: &String| arguments.ignore_column.iter().any(|name| name.eq_ignore_ascii_case(it));
-    if let Some(heading) = file.unused_headings().into_iter().find(|it| !is_ignored(it)) {
+    if let Some(heading) = file.unused_headings().first() {
         let why = format!(
-            "no term of an offer is called `{heading}`. Correct that, or give --ignore-column '{heading}'"
+            "no term of an offer is called `{heading}`. Correct that, or name it with --ignore-column"
         );
         return Err(CsvError::at(&arguments.file, file.header_line(), why));
     }
