@@ -221,6 +221,24 @@ async fn a_column_of_smallest_units_takes_no_amount_that_has_the_instruments_dec
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn consent_counts_as_given_only_if_the_mandate_has_room_for_what_is_still_to_be_issued() {
+    let test = TestCluster::start().await;
+    let import = |clients: &[u8], options: &str| {
+        let rows = String::from_iter(clients.iter().map(|it| format!("bank-a/c{it},XS0001,500\n")));
+        fs::write(test.dir().join("p.csv"), format!("owner,instrument,units\n{rows}")).unwrap();
+        command(&test, &format!("import p.csv {options}"))
+    };
+    let consent = |clients| import(clients, "--consent --as bank-a");
+    assert_eq!(counts(&success(&mut consent(&[1, 2]))), json!([2, 0, 0]));
+    success(&mut import(&[1], "--as registrar"));
+    assert_eq!(counts(&success(&mut consent(&[1, 2]))), json!([0, 2, 0]));
+    assert!(failure(&mut consent(&[2, 3])).1.contains("line 2: bank-a has given"));
+    success(&mut import(&[1, 2], "--as registrar"));
+    assert_eq!(counts(&success(&mut consent(&[1, 2]))), json!([0, 2, 0]));
+    assert!(failure(&mut consent(&[1, 3])).1.contains("line 3: bank-a has given"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_check_waits_for_a_node_that_has_no_leader() {
     let test = TestCluster::start().await;
     fs::write(test.dir().join("p.csv"), "owner,instrument,units\nregistrar,XS0001,1").unwrap();

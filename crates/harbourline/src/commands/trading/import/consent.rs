@@ -1,9 +1,9 @@
 //! The holders' consent: a mandate to receive each position from its issuer, and no more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use client::{AsOf, Client};
+use client::{Accounts, AsOf, Client, Holdings};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{
     AccountName, Amount, Code, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, Offset,
@@ -61,9 +61,12 @@ pub async fn give(
 ) -> Result<usize, Failure> {
     let all = needs(&positions.rows);
     let list = async |it: &Need| client.mandates(it.owner(), Some(it.issuer())).await;
-    let mut due = uncovered(&all, list).await?;
+    let (standing, mut due): (Vec<_>, Vec<_>) =
+        uncovered(&all, list).await?.into_iter().partition(|it| it.has_mandate);
+    // A mandate under which some positions have been issued needs room only for the others.
+    let rest = needs(unused(positions, &standing, client).await?);
     if let Some(it) =
-        due.iter().filter(|it| it.has_mandate).map(|it| it.need.first).min_by_key(|it| it.line)
+        uncovered(&rest, list).await?.iter().map(|it| it.need.first).min_by_key(|it| it.line)
     {
         let Position { owner: AccountName { party: owner, .. }, issuer, instrument, .. } = it;
         let why = format!(
@@ -108,6 +111,26 @@ pub async fn give(
     let owners = stream::iter(due.chunk_by(|a, b| a.need.owner() == b.need.owner()));
     owners.map(Ok).try_for_each_concurrent(4 * CALLS_AT_ONCE, &grant_all).await?;
     Ok(count(&due))
+}
+
+/// The positions of these needs whose accounts have never held their instrument. No import issues any other.
+async fn unused<'a>(
+    positions: &'a Positions,
+    needs: &[Uncovered<'_>],
+    client: &Client,
+) -> Result<Vec<&'a Position>, Problem> {
+    let wanted =
+        BTreeSet::from_iter(needs.iter().map(|it| (it.need.owner(), &it.need.first.instrument)));
+    let mut used = BTreeSet::new();
+    for owner in BTreeSet::from_iter(wanted.iter().map(|it| it.0)) {
+        let mut pages = client.accounts_ever_used(&Holdings::of(owner).in_accounts(Accounts::All));
+        while let Some(page) = once_there_is_room(async || pages.try_next().await).await? {
+            used.extend(page.value.into_iter().map(|it| (it.owner, it.instrument)));
+        }
+    }
+    let rows =
+        positions.rows.iter().filter(|it| wanted.contains(&(&it.owner.party, &it.instrument)));
+    Ok(rows.filter(|it| !used.contains(&(it.owner.clone(), it.instrument.clone()))).collect())
 }
 
 /// A conflict's own message speaks of one call, and the command may have made many.
@@ -175,12 +198,10 @@ async fn uncovered<'a>(
     stream::iter(relations).map(&of_relation).buffered(CALLS_AT_ONCE).try_concat().await
 }
 
-/// A mandate under which positions have already been issued needs no room for them again.
+/// Only the holder is shown how much of a mandate has been used.
 fn covers(MandateStatus { mandate, used, is_frozen }: &MandateStatus, need: &Need) -> bool {
     let MandateTerms { rights, limit, total_limit, .. } = mandate.terms;
-    let (amount, received) = (need.amount.into(), used.map_or(0, |it| u128::from(it.received)));
-    let is_issued = received == amount || need.positions > 1 && received < amount;
-    let total = if is_issued { amount } else { amount + received };
+    let total = u128::from(need.amount.get()) + used.map_or(0, |it| u128::from(it.received));
     !is_frozen
         && rights.include(Right::Receive)
         && need.amount <= limit
