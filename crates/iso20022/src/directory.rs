@@ -24,6 +24,8 @@ pub struct Holder {
     /// What messages call its main account.
     number: String,
     pub sub_account: Option<SubAccount>,
+    /// Neither its BIC nor the account's id tells it from other parties.
+    pub needs_name: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -178,19 +180,34 @@ impl Directory {
     pub async fn holder_named(&self, ids: &[PartyId]) -> Result<Result<Holder, String>, Problem> {
         let mut by_sureness = Vec::from_iter(ids);
         by_sureness.sort_by_key(|it| matches!(it, PartyId::Bic(_)));
-        let mut why = "needs an AnyBIC, a PrtryId or a SfkpgAcct".to_owned();
+        let (mut why, mut mismatch) =
+            ("needs an AnyBIC, a PrtryId or a SfkpgAcct".to_owned(), None);
         for id in by_sureness {
             match &self.find(self.key_of(id)).await?.holders[..] {
                 [] => why = format!("is unknown: no party has {id}"),
-                [holder] => return Ok(holder.clone().checked_against(ids)),
+                [holder] => match holder.clone().checked_against(ids) {
+                    Ok(holder) => return Ok(Ok(holder)),
+                    Err(why) => _ = mismatch.get_or_insert(why),
+                },
                 _ => return Ok(Err(format!("needs a SfkpgAcct, since several parties have {id}"))),
             }
-            // A sub-account's own name stands beside another id of its party.
+            // A sub-account's own name stands beside another id of its party, and may be the name of another party too.
             if !matches!(id, PartyId::Account(_)) {
                 break;
             }
         }
-        Ok(Err(why))
+        Ok(Err(mismatch.unwrap_or(why)))
+    }
+
+    /// A party with one of its accounts, named so that [`holder_named`](Self::holder_named) finds just that.
+    pub async fn holder_of(&self, account: &AccountName) -> Result<Holder, Problem> {
+        let mut holder = self.holder(&account.party).await?;
+        holder.sub_account = account.sub_account.clone();
+        if holder.sub_account.is_some() && holder.account_id(35) != account.to_string() {
+            let sharers = self.find(holder.bic.clone().map(Key::Bic)).await?;
+            holder.needs_name = sharers.holders.len() > 1;
+        }
+        Ok(holder)
     }
 
     fn key_of(&self, id: &PartyId) -> Option<Key> {
@@ -232,6 +249,7 @@ impl Directory {
             bic: found.details.bics.get(&party).cloned(),
             number: self.accounts.get(&party).cloned().unwrap_or_else(|| party.to_string()),
             sub_account: None,
+            needs_name: false,
         });
         let assets = found.instruments.iter().map(|(instrument, listing)| Asset {
             instrument: instrument.clone(),

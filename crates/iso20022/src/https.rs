@@ -22,9 +22,8 @@ use tokio::sync::watch;
 
 use crate::folder::Folder;
 use crate::read::{MAX_MESSAGE_BYTES, Unreadable};
-use crate::requests::{tasks_of, withholds};
 use crate::session::{MAX_BACKLOG, Session};
-use crate::state::{StatementOrder, Task};
+use crate::state::{Incoming, StatementOrder};
 use crate::{GatewayError, blocking};
 
 const NAMES_PER_LISTING: usize = 10_000;
@@ -89,16 +88,13 @@ impl FromRequestParts<Sessions> for Caller {
 }
 
 impl Caller {
-    async fn accept(&self, tasks: Vec<Task>) -> Result<Response, Refusal> {
-        let most = if tasks.iter().any(withholds) { MAX_BACKLOG } else { BUSY_BACKLOG };
+    async fn accept(&self, message: Incoming) -> Result<Response, Refusal> {
+        let most = if message.withholds { MAX_BACKLOG } else { BUSY_BACKLOG };
         if self.session.backlog() >= most {
             let retry_after = Some(Duration::from_secs(1));
             return Err(Refusal(Problem { retry_after, ..Code::Overloaded.into() }));
         }
-        self.session
-            .state
-            .change(move |tables| tasks.iter().try_for_each(|it| tables.accept(it)))
-            .await?;
+        self.session.state.change(move |tables| tables.accept(message)).await?;
         Ok(StatusCode::ACCEPTED.into_response())
     }
 
@@ -112,7 +108,7 @@ impl Caller {
 
 fn check_name(name: &str) -> Result<(), Problem> {
     let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b".-".contains(&it));
-    match is_plain && name.ends_with(".xml") && name.len() < 64 {
+    match is_plain && name.ends_with(".xml") && name.len() < 80 {
         true => Ok(()),
         false => Err(Problem::new(Code::InvalidName, "Give a name that the outbox has listed")),
     }
@@ -126,8 +122,8 @@ async fn receive(caller: Caller, body: Body) -> Result<Response, Refusal> {
     let bytes = axum::body::to_bytes(body, MAX_MESSAGE_BYTES).await;
     let why = || format!("The body broke off, or has more than {} KiB", MAX_MESSAGE_BYTES >> 10);
     let bytes = bytes.map_err(|_| Unreadable { id: None, why: why() });
-    match bytes.and_then(|it| tasks_of(&it, Some(&caller.party))) {
-        Ok(tasks) => caller.accept(tasks).await,
+    match bytes.and_then(|it| Incoming::of_whole(Some(&caller.party), &it)) {
+        Ok(message) => caller.accept(message).await,
         Err(why) => {
             let receipt = caller.session.refusal(Some(&caller.party), "NONREF", why).await?;
             Ok(xml(StatusCode::BAD_REQUEST, receipt.to_xml(caller.session.gateway.bic.as_ref())))
@@ -139,8 +135,7 @@ async fn ask_for_statements(
     caller: Caller,
     Path((_, date)): Path<(String, String)>,
 ) -> Result<Response, Refusal> {
-    let asked_at = caller.session.present().await?;
-    let order = StatementOrder { party: caller.party, date, asked_at };
+    let order = StatementOrder { party: caller.party, date, asked_at: None };
     caller.session.state.change(move |tables| tables.order(&order)).await?;
     Ok(StatusCode::ACCEPTED.into_response())
 }

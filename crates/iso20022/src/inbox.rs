@@ -5,8 +5,10 @@
 //!
 //! XML with one root is whole once that root has ended. So a file that reads well is taken at once, and any other
 //! only once it has stopped changing.
+//!
+//! Nothing here waits for the node longer than a hold would, since one may be in the next file.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::convert::Infallible;
 use std::ffi::{OsStr, OsString};
 use std::io::{self, ErrorKind, Read};
@@ -15,24 +17,26 @@ use std::time::{Duration, Instant};
 
 use ledger::Party;
 
+use crate::directory::Holder;
 use crate::folder::{Folder, Stamp};
 use crate::read::many::{MAX_FILE_BYTES, Piece, split};
 use crate::read::{MAX_MESSAGE_BYTES, Unreadable, decode_within, read};
-use crate::requests::tasks_of;
 use crate::session::Session;
-use crate::state::{StatementOrder, Task};
+use crate::state::{Incoming, StatementOrder};
 use crate::write::answers::receipt;
 use crate::write::{MessageId, Outgoing};
 use crate::{Gateway, GatewayError, blocking};
 
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 const FILES_PER_CLAIM: usize = 1024;
+/// A claim takes no more files once it has so many.
+const MESSAGES_PER_CLAIM: usize = 16_384;
 const FILES_PER_THREAD: usize = 64;
 const CLAIM: &str = ".claim-";
 const STATEMENTS: &str = ".statements";
 
 /// What a file's message is called unless it has an id, and what it asks for.
-type Taken = (String, Result<Vec<Task>, Unreadable>);
+type Taken = (String, Result<Incoming, Unreadable>);
 
 /// Work on files holds this, and may outlive its session. So the next session waits for it.
 pub type HeldInbox = tokio::sync::OwnedMutexGuard<Inbox>;
@@ -60,19 +64,24 @@ impl Inbox {
         Ok(files)
     }
 
-    fn is_ready(&mut self, inbox: &Folder, stamp: Stamp, name: &OsString) -> bool {
+    /// How many answers a file needs at least, if it is ready to be taken.
+    fn messages_in(&mut self, inbox: &Folder, stamp: Stamp, name: &OsString) -> Option<usize> {
         if let Some((_, since)) = self.unfinished.get(name).filter(|it| it.0 == stamp) {
-            return since.elapsed() >= self.patience
+            let has_stopped = since.elapsed() >= self.patience
                 && inbox.stamp(name).is_ok_and(|it| it == Some(stamp));
+            return has_stopped.then_some(1);
         }
-        let is_whole = name.to_string_lossy().ends_with(STATEMENTS)
-            || self.bytes_of(inbox, name).is_ok_and(|bytes| {
-                self.pieces_of(&bytes).is_ok_and(|it| !it.is_empty()) || read(&bytes).is_ok()
-            });
-        if !is_whole {
+        if name.to_string_lossy().ends_with(STATEMENTS) {
+            return Some(1);
+        }
+        let count = self.bytes_of(inbox, name).ok().and_then(|bytes| {
+            let pieces = self.pieces_of(&bytes).map_or(0, |it| it.len());
+            (pieces > 0 || read(&bytes).is_ok()).then_some(pieces.max(1))
+        });
+        if count.is_none() {
             self.unfinished.insert(name.clone(), (stamp, Instant::now()));
         }
-        is_whole
+        count
     }
 
     fn bytes_of(&self, folder: &Folder, name: &OsStr) -> Result<Vec<u8>, Unreadable> {
@@ -98,36 +107,54 @@ impl Inbox {
 
     fn read(&self, folder: &Folder, name: &OsStr) -> Vec<Taken> {
         let (bytes, name) = (self.bytes_of(folder, name), name.to_string_lossy().into_owned());
-        let tasks_in = |bytes: &[u8]| tasks_of(bytes, self.party.as_ref());
+        let whole = |bytes: &[u8]| Incoming::of_whole(self.party.as_ref(), bytes);
         let bytes = match bytes {
-            Ok(bytes) if !name.ends_with(STATEMENTS) => bytes,
-            unread => return vec![(name, unread.map(|_| Vec::new()))],
+            Ok(bytes) => bytes,
+            Err(unread) => return vec![(name, Err(unread))],
         };
         let pieces = match self.pieces_of(&bytes) {
-            Ok(pieces) if pieces.is_empty() => return vec![(name, tasks_in(&bytes))],
+            Ok(pieces) if pieces.is_empty() => return vec![(name, whole(&bytes))],
             Ok(pieces) => pieces,
             // A lone message may have its header last.
             Err(why) => {
-                return vec![(
-                    name,
-                    tasks_in(&bytes).map_err(|it| Unreadable { id: it.id, ..why }),
-                )];
+                return vec![(name, whole(&bytes).map_err(|it| Unreadable { id: it.id, ..why }))];
             }
         };
-        let taken = (1..).zip(pieces).map(|(number, Piece { line, xml })| {
+        let taken = (1..).zip(pieces).map(|(number, piece)| {
+            let line = piece.line;
             let placed = |Unreadable { id, why }| Unreadable {
                 id,
                 why: format!("Message {number}, from line {line} of its file: {why}"),
             };
-            (format!("{name} #{number}"), tasks_in(xml.as_bytes()).map_err(placed))
+            (
+                format!("{name} #{number}"),
+                Incoming::of_piece(self.party.as_ref(), &piece).map_err(placed),
+            )
         });
         taken.collect()
     }
 
-    /// It gets the first number after `last` whose name is free. There is none if no file is ready.
-    fn claim(&mut self, files: &[(Stamp, OsString)], last: u64) -> io::Result<Option<Claim>> {
+    /// Claims those of the first files that are ready, and leaves the rest in `files`. The claim gets the first number
+    /// after `last` whose name is free.
+    fn claim(
+        &mut self,
+        files: &mut VecDeque<(Stamp, OsString)>,
+        last: u64,
+    ) -> io::Result<Option<Claim>> {
         let (inbox, mut number) = (Folder::open(&self.folder)?, last.wrapping_add(1));
-        let ready = Vec::from_iter(files.iter().filter(|it| self.is_ready(&inbox, it.0, &it.1)));
+        let (mut ready, mut messages, mut bytes) = (Vec::new(), 0, 0);
+        // A claim's files and their answers are all in memory at once.
+        while let Some((stamp @ (_, length), name)) = files.front()
+            && ready.len() < FILES_PER_CLAIM
+            && messages < MESSAGES_PER_CLAIM
+            && (ready.is_empty() || bytes + length <= MAX_FILE_BYTES as i128)
+        {
+            if let Some(count) = self.messages_in(&inbox, *stamp, name) {
+                (messages, bytes) = (messages + count, bytes + length);
+                ready.push(name.clone());
+            }
+            files.pop_front();
+        }
         if ready.is_empty() {
             return Ok(None);
         }
@@ -137,7 +164,7 @@ impl Inbox {
         // A move could otherwise reach the disk without the name of the folder that it leads to.
         inbox.sync()?;
         let folder = inbox.folder(claim_name(number))?;
-        for (_, name) in ready {
+        for name in &ready {
             match inbox.rename(name, &folder, name) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 moved => moved?,
@@ -188,17 +215,6 @@ fn claim_name(number: u64) -> String {
     format!("{CLAIM}{number}")
 }
 
-/// A claim's files are all in memory at once.
-fn in_claims(mut files: &[(Stamp, OsString)]) -> impl Iterator<Item = &[(Stamp, OsString)]> {
-    std::iter::from_fn(move || {
-        let totals = files.iter().take(FILES_PER_CLAIM).scan(0, |total, ((_, length), _)| {
-            *total += length;
-            Some(*total)
-        });
-        files.split_off(..totals.take_while(|it| *it <= MAX_FILE_BYTES as i128).count().max(1))
-    })
-}
-
 fn list_into(folder: &Folder, files: &mut HashMap<OsString, Stamp>) -> io::Result<()> {
     for name in folder.names()? {
         let name = name?;
@@ -235,11 +251,13 @@ impl Session {
         loop {
             let files;
             (files, inbox) = blocking(move || (inbox.list(), inbox)).await;
-            for files in in_claims(&files?).map(<[_]>::to_vec) {
+            let mut files = VecDeque::from(files?);
+            while !files.is_empty() {
                 self.wait_for_room().await;
                 let last = self.state.place().claim.unwrap_or_default();
                 let claim;
-                (claim, inbox) = blocking(move || (inbox.claim(&files, last), inbox)).await;
+                (claim, files, inbox) =
+                    blocking(move || (inbox.claim(&mut files, last), files, inbox)).await;
                 let Some(claim) = claim? else { continue };
                 inbox = self.take_claim(inbox, claim).await?;
             }
@@ -256,21 +274,27 @@ impl Session {
             io::Result::Ok((contents, files, claim, inbox))
         };
         let (contents, files, claim, inbox) = blocking(read).await?;
-        let (mut tasks, mut orders, mut receipts) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut messages, mut orders, mut refused) = (Vec::new(), Vec::new(), Vec::new());
         for (name, asked) in contents {
             let taken = match name.strip_suffix(STATEMENTS) {
-                Some(stem) => self.statements_named(stem).await?.map(|it| orders.push(it)),
-                None => asked.map(|it| tasks.extend(it)),
+                Some(stem) => self.statements_named(stem).map(|it| orders.push(it)),
+                None => asked.map(|it| messages.push(it)),
             };
-            if let Err(unreadable) = taken {
-                receipts.push(self.refusal(inbox.party.as_ref(), &name, unreadable).await?);
-            }
+            refused.extend(taken.err().map(|it| (name, it)));
         }
+        let to = match inbox.party.as_ref().filter(|_| !refused.is_empty()) {
+            Some(party) => Some(self.persist(|| self.directory_for_holds.holder(party)).await?),
+            None => None,
+        };
+        let at = self.state.place().offset.max(self.opened_at);
         let take = self.state.change(move |tables| {
             if tables.place.claim.replace(number) != Some(number) {
-                tasks.iter().try_for_each(|it| tables.accept(it))?;
+                messages.into_iter().try_for_each(|it| tables.accept(it))?;
                 orders.iter().try_for_each(|it| tables.order(it))?;
-                receipts.iter().try_for_each(|it| tables.send(it))?;
+                for (name, why) in refused {
+                    let id = MessageId::new(at, format_args!("unreadable {number} {name}"), 0);
+                    tables.send(&refusal(id, to.as_ref(), &name, why))?;
+                }
             }
             Ok(())
         });
@@ -279,34 +303,64 @@ impl Session {
     }
 
     /// A file's name is `DATE.statements`, or `PARTY.DATE.statements`.
-    async fn statements_named(
-        &self,
-        stem: &str,
-    ) -> Result<Result<StatementOrder, Unreadable>, GatewayError> {
+    fn statements_named(&self, stem: &str) -> Result<StatementOrder, Unreadable> {
         let (party, date) = match stem.split_once('.') {
             Some((party, date)) => (party.parse().ok().filter(|it| self.gateway.serves(it)), date),
             None => (self.gateway.party.clone(), stem),
         };
-        let Some(party) = party else {
-            return Ok(Err(Unreadable {
-                id: None,
-                why: "Name the file PARTY.DATE.statements".into(),
-            }));
-        };
-        let asked_at = self.present().await?;
-        Ok(Ok(StatementOrder { party, date: date.into(), asked_at }))
+        let why = "Name the file PARTY.DATE.statements".into();
+        let party = party.ok_or(Unreadable { id: None, why })?;
+        Ok(StatementOrder { party, date: date.into(), asked_at: None })
     }
 
-    /// The admi.007 for what came under this name.
+    /// The admi.007 for what came under this name, for a caller that may wait.
     pub async fn refusal(
         &self,
         party: Option<&Party>,
         name: &str,
-        Unreadable { id, why }: Unreadable,
+        why: Unreadable,
     ) -> Result<Outgoing, GatewayError> {
-        let (subject, to) = (id.as_deref().unwrap_or(name), self.addressee(party).await?);
+        let to = self.addressee(party).await?;
         let id = MessageId::new(self.now().await?, format_args!("unreadable {name}"), 0);
-        let document = receipt(&id, subject, "RJCT", &why);
-        Ok(Outgoing::new(id, to.as_ref(), subject, document))
+        Ok(refusal(id, to.as_ref(), name, why))
+    }
+}
+
+fn refusal(
+    id: MessageId,
+    to: Option<&Holder>,
+    name: &str,
+    Unreadable { id: own, why }: Unreadable,
+) -> Outgoing {
+    let subject = own.as_deref().unwrap_or(name);
+    let document = receipt(&id, subject, "RJCT", &why);
+    Outgoing::new(id, to, subject, document)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_claim_is_bounded_by_its_messages_and_leaves_the_other_files_in_their_order() {
+        let folder = tempfile::tempdir().unwrap();
+        let text = format!("<All>{}</All>", "<Document/>".repeat(MESSAGES_PER_CLAIM / 2));
+        (0..5)
+            .for_each(|it| std::fs::write(folder.path().join(format!("{it}.xml")), &text).unwrap());
+        let mut inbox = Inbox {
+            folder: folder.path().into(),
+            party: None,
+            patience: Duration::MAX,
+            takes_many: true,
+            unfinished: HashMap::new(),
+        };
+        let mut files = VecDeque::from(inbox.list().unwrap());
+        let claims = std::iter::from_fn(|| inbox.claim(&mut files, 0).unwrap());
+        let names =
+            claims.map(|it| Vec::from_iter(list(&it.folder).unwrap().into_iter().map(|it| it.1)));
+        assert_eq!(
+            Vec::from_iter(names),
+            [&["0.xml", "1.xml"][..], &["2.xml", "3.xml"], &["4.xml"]]
+        );
     }
 }

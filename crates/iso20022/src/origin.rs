@@ -14,7 +14,7 @@ const NO_DATE: &str = "-";
 #[derive(Debug, PartialEq)]
 pub struct Origin {
     /// Of all that was read of the message. If a later release prints that otherwise, the node judges a repeat.
-    digest: u64,
+    pub digest: u64,
     pub particulars: Particulars,
 }
 

@@ -11,11 +11,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::{Offset, Party};
+use ledger::Party;
 use tokio::sync::watch;
 
 use crate::folder::Folder;
-use crate::state::State;
+use crate::state::{Place, State};
 use crate::write::Outgoing;
 use crate::{Gateway, GatewayError, blocking};
 
@@ -34,8 +34,12 @@ impl Gateway {
         }
     }
 
-    /// `epoch` is an offset that is later for a later state, whose `messages` are numbered afresh.
-    fn files_of(&self, epoch: Offset, messages: Vec<(u64, Outgoing)>) -> Vec<Parcel> {
+    /// Files of many sort in the order in which they are written. A later state has a later `doubted_through`.
+    fn files_of(
+        &self,
+        Place { doubted_through, starts, .. }: Place,
+        messages: Vec<(u64, Outgoing)>,
+    ) -> Vec<Parcel> {
         let Some(most) = self.messages_per_file else {
             let alone =
                 |(_, it): (_, Outgoing)| Parcel { name: it.file_name(), messages: vec![it] };
@@ -46,9 +50,12 @@ impl Gateway {
             by_party.entry(it.1.to.clone().filter(|_| self.party.is_none())).or_default().push(it);
         }
         let parcels = by_party.values().flat_map(|it| it.chunks(most.get().into())).map(|part| {
-            // A restart may group them otherwise, and a file must replace none that has other messages.
+            // The letter sorts after the names of earlier releases, which did not count their starts.
             let (first, last) = (part[0].0, part[part.len() - 1].0);
-            let name = format!("{:016}-{first:012}-{last:012}.messages.xml", epoch.0);
+            let name = format!(
+                "{:016}-s{starts:010}-{first:012}-{last:012}.messages.xml",
+                doubted_through.0
+            );
             Parcel { name, messages: part.iter().map(|it| it.1.clone()).collect() }
         });
         parcels.collect()
@@ -104,12 +111,12 @@ pub async fn keep_publishing(
         loop {
             let (gateway, mut batch) = (gateway.clone(), state.outgoing(&mut next, BATCH).await?);
             let first = *first.get_or_insert(batch.first().map_or(next, |it| it.0));
-            let epoch = state.place().doubted_through;
+            let place = state.place();
             let write = move || {
                 for (number, message) in &mut batch {
                     message.is_possible_duplicate |= *number < first_new;
                 }
-                gateway.publish(&gateway.files_of(epoch, batch))
+                gateway.publish(&gateway.files_of(place, batch))
             };
             blocking(write).await?;
             published.send_replace(first..next);

@@ -3,6 +3,7 @@
 //! **Invariant: no element is dropped unseen.** Each is read, or is listed here as one that changes no terms.
 //! Any other rejects the request by its name. So other versions of the three messages are safe to take too.
 
+mod envelope;
 mod fields;
 mod instruction;
 pub mod many;
@@ -76,7 +77,19 @@ pub struct Unreadable {
 }
 
 pub fn read(bytes: &[u8]) -> Result<Message, Unreadable> {
-    read_text(&decode(bytes)?)
+    read_whole(&decode(bytes)?)
+}
+
+/// For a whole file or call, whose envelope must hide no second message.
+pub(crate) fn read_whole(text: &str) -> Result<Message, Unreadable> {
+    let message = read_text(text)?;
+    let parts = envelope::parts(text).unwrap_or_default();
+    let Some(stray) = parts.iter().find(|it| it.kind == envelope::Kind::Stray) else {
+        return Ok(message);
+    };
+    let line = text[..stray.span.start].split('\n').count();
+    let why = format!("Line {line} has a second message, so none is taken. {}", many::NO_DOCUMENT);
+    Err(Unreadable { id: message.id, why })
 }
 
 pub(crate) fn decode(bytes: &[u8]) -> Result<String, Unreadable> {

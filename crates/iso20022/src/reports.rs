@@ -18,9 +18,11 @@ use futures::{StreamExt, TryStreamExt};
 use jiff::civil::Date;
 use ledger::{
     Calendar, InstructionState, Instrument, InstrumentKind, OfferFilter, Offset, Outcome, Party,
-    Problem, TradeKey,
+    Problem, Reference, TradeKey,
 };
 
+pub use self::events::FirstIssuers;
+use self::events::{EventChange, event_changes, stretches};
 use crate::GatewayError;
 use crate::branch::Branch;
 use crate::requests::cancellation_verdict;
@@ -57,6 +59,8 @@ struct Change {
 #[derive(Default)]
 struct News {
     changes: Vec<Change>,
+    /// The moves between own accounts, each with its offset.
+    moves: Vec<(Party, Reference, Offset)>,
     notifications: Vec<Outgoing>,
     statements: Vec<StatementOrder>,
 }
@@ -73,10 +77,22 @@ impl News {
         let order = |party| StatementOrder {
             party,
             date: date.to_string(),
-            asked_at: Offset(closing.0 + 1),
+            asked_at: Some(Offset(closing.0 + 1)),
         };
         self.statements.extend(parties.into_iter().map(order));
         Ok(())
+    }
+}
+
+/// Takes from a batch all that the gateway reports of it up to that offset.
+fn take_through(batch: &mut UpdateBatch, offset: Offset) -> UpdateBatch {
+    UpdateBatch {
+        updates: batch.updates.extract_if(.., |it| it.offset <= offset).collect(),
+        offers: batch.offers.extract_if(.., |it| it.offset <= offset).collect(),
+        allegements: Vec::new(),
+        instructions: Vec::new(),
+        account_changes: Vec::new(),
+        offset: offset.min(batch.offset),
     }
 }
 
@@ -108,6 +124,9 @@ fn closes_to_state(
 impl Tables<'_> {
     fn report_news(&mut self, news: News) -> Result<(), GatewayError> {
         news.changes.into_iter().try_for_each(|it| self.report_change(it))?;
+        for (party, reference, at) in &news.moves {
+            self.note_move((party, reference), |it| (it.changed_at, it.is_void) = (*at, false))?;
+        }
         news.notifications.iter().try_for_each(|it| self.send(it))?;
         news.statements.iter().try_for_each(|it| self.order(it))
     }
@@ -139,7 +158,7 @@ impl Tables<'_> {
         };
         let party = about.own.party.clone();
         let key = (party.as_str(), reference.as_str());
-        let mut note = self.notes.get(key)?.unwrap_or_default();
+        let mut note = self.notes.get(key)?.filter(|it| !it.is_move).unwrap_or_default();
         about.particulars = about.particulars.or_else(|| note.particulars.clone());
         let (offer, statuses) = (&about.offer, digest(&about.statuses().text));
 
@@ -196,14 +215,11 @@ impl Tables<'_> {
 }
 
 impl Session {
-    pub async fn keep_reporting(&self) -> Result<Infallible, GatewayError> {
-        let Err(error) = self.follow().await;
-        self.pass_over(error).await
-    }
-
-    async fn follow(&self) -> Result<Infallible, GatewayError> {
+    /// Returns the problem with which the stream ends. No other says anything about the gateway's place in it.
+    pub async fn keep_reporting(&self) -> Result<Problem, GatewayError> {
         self.skip_earlier_formats().await?;
         self.take_on_parties().await?;
+        self.report_passed_events().await?;
         let after = self.state.place().offset;
         let batches = match self.gateway.party.clone() {
             Some(party) => (self.client.follow_offers(&party, after))
@@ -222,7 +238,9 @@ impl Session {
             let chunk = chunks.next().await.expect("the stream ends only with a problem");
             let ending = chunk.into_iter().try_for_each(|it| it.map(|batch| sound.push(batch)));
             self.report_batches(sound).await?;
-            ending?;
+            if let Err(problem) = ending {
+                return Ok(problem);
+            }
         }
     }
 
@@ -234,16 +252,35 @@ impl Session {
         };
         self.check_branches(through).await?;
         self.renew_names();
-        let (calendar, mut news, mut parties) =
-            (self.calendar().await?, News::default(), Vec::new());
-        for (party, batch) in batches.into_iter().flat_map(|it| it.parties) {
+        let mut batches = Vec::from_iter(batches.into_iter().flat_map(|it| it.parties));
+        let events = self.changed_events(place.offset).await?;
+        let mut events = event_changes(&events);
+        events.retain(|it| place.offset < it.at && it.at <= through);
+        let told = if events.is_empty() { Vec::new() } else { self.parties().await? };
+        let mut stretches = stretches(&events, told.len());
+        let last = stretches.pop().unwrap_or_default();
+        for events in stretches {
+            let end = events[events.len() - 1].at;
+            let earlier =
+                batches.iter_mut().map(|(party, it)| (party.clone(), take_through(it, end)));
+            self.report_stretch(earlier.collect(), (&told, events), end).await?;
+        }
+        self.report_stretch(batches, (&told, last), through).await
+    }
+
+    /// Moves the gateway's offset in one transaction. The events are `told` to these parties.
+    async fn report_stretch(
+        &self,
+        batches: Vec<(Party, UpdateBatch)>,
+        (told, events): (&[Party], &[EventChange<'_>]),
+        through: Offset,
+    ) -> Result<(), GatewayError> {
+        let (place, calendar) = (self.state.place(), self.calendar().await?);
+        let (mut news, mut parties) = (News::default(), Vec::new());
+        self.gather_events(&mut news, told, events).await?;
+        for (party, batch) in batches {
             self.gather(&mut news, &party, batch, &calendar).await?;
             parties.push(party);
-        }
-        let events = self.changed_events(place.offset).await?;
-        if !events.is_empty() {
-            self.gather_events(&mut news, &self.parties().await?, &events, (place.offset, through))
-                .await?;
         }
         let closes = closes_to_state(&place, &calendar, through)?;
         for (date, _) in &closes {
@@ -279,6 +316,11 @@ impl Session {
             // An offer's securities are confirmed with its change.
             if !is_cash && it.is_of_offer {
                 continue;
+            }
+            if let Some(reference) =
+                it.reference.clone().filter(|_| it.is_credit && !it.is_of_offer)
+            {
+                news.moves.push((party.clone(), reference, it.at));
             }
             let (branch, TradeKey { submitter, id }) = (Branch::at(&self.keys, it.at), &it.trade);
             let kind = if is_cash { "cash" } else { "securities" };

@@ -15,15 +15,18 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
-use ledger::{Amendment, Code, Offset, Party, Problem};
+use ledger::{Amendment, Code, OfferStatus, Offset, Party, Problem};
 
 pub(crate) use self::changes::cancellation_verdict;
 use self::queue::{Kind, Queue};
 use crate::GatewayError;
 use crate::directory::{Directory, Holder};
-use crate::read::{Action, PartyId, Reason, Request, Unreadable, decode, read_text};
+use crate::read::many::Piece;
+use crate::read::{
+    Action, Message, PartyId, Reason, Request, Unreadable, decode, read_text, read_whole,
+};
 use crate::session::Session;
-use crate::state::{Passer, Tables, Task, broken};
+use crate::state::{Incoming, Passer, Tables, Task, broken};
 use crate::write::answers::{Verdict, cancellation_status, modification_status};
 use crate::write::{Document, MessageId, Outgoing};
 
@@ -31,23 +34,33 @@ const TASKS_PER_READ: usize = 256;
 /// A hold that has waited this long passes an instruction or a priority with its own reference.
 const PASS_AFTER: Duration = Duration::from_secs(1);
 
-pub fn tasks_of(bytes: &[u8], party: Option<&Party>) -> Result<Vec<Task>, Unreadable> {
-    let xml = decode(bytes)?;
-    let count = read_text(&xml)?.requests.len();
-    let task = |index| Task {
-        party: party.cloned(),
-        xml: xml.to_string(),
-        index,
-        offer: None,
-        revision: None,
-        change_id: client::new_change_id(),
-    };
-    Ok((0..count).map(task).collect())
+impl Incoming {
+    /// For all that a file or a call has.
+    pub fn of_whole(party: Option<&Party>, bytes: &[u8]) -> Result<Self, Unreadable> {
+        let xml = decode(bytes)?;
+        Ok(Self::new(party, &xml, read_whole(&xml)?))
+    }
+
+    /// For one of a file's many messages.
+    pub fn of_piece(party: Option<&Party>, piece: &Piece) -> Result<Self, Unreadable> {
+        let xml = decode(piece.text()?.as_bytes())?;
+        Ok(Self::new(party, &xml, read_text(&xml)?))
+    }
+
+    fn new(party: Option<&Party>, xml: &str, Message { requests, .. }: Message) -> Self {
+        let withholds = requests.iter().any(|it| kind_of(it) == Kind::Withholds);
+        Self { party: party.cloned(), xml: xml.into(), requests: requests.len(), withholds }
+    }
 }
 
-/// Whether it is a hold or a cancellation.
-pub fn withholds(task: &Task) -> bool {
-    Case::of((0, task.clone())).is_ok_and(|it| it.withholds())
+fn kind_of(request: &Request) -> Kind {
+    match &request.action {
+        Action::Cancel(_) | Action::Modify(Ok(Amendment { hold: Some(true), .. })) => {
+            Kind::Withholds
+        }
+        Action::Modify(Ok(Amendment { hold: Some(false), .. })) => Kind::Releases,
+        Action::Instruct(_) | Action::Modify(_) => Kind::Other,
+    }
 }
 
 /// One request of a message, with its task.
@@ -94,25 +107,17 @@ impl From<Problem> for Stop {
 }
 
 impl Case {
-    fn of((number, task): (u64, Task)) -> Result<Self, GatewayError> {
-        let message = read_text(&task.xml).map_err(|it| broken(it.why))?;
+    fn of((number, mut task): (u64, Task)) -> Result<Self, GatewayError> {
+        let shared = task.shared_xml.take();
+        let message =
+            read_text(shared.as_ref().unwrap_or(&task.xml)).map_err(|it| broken(it.why))?;
         let request = message.requests.into_iter().nth(task.index);
         let request = request.ok_or_else(|| broken("a task names no request"))?;
         Ok(Self { number, task, message_id: message.id, ticket: message.ticket, request })
     }
 
     fn withholds(&self) -> bool {
-        self.kind() == Kind::Withholds
-    }
-
-    fn kind(&self) -> Kind {
-        match &self.request.action {
-            Action::Cancel(_) | Action::Modify(Ok(Amendment { hold: Some(true), .. })) => {
-                Kind::Withholds
-            }
-            Action::Modify(Ok(Amendment { hold: Some(false), .. })) => Kind::Releases,
-            Action::Instruct(_) | Action::Modify(_) => Kind::Other,
-        }
+        kind_of(&self.request) == Kind::Withholds
     }
 
     fn answer(&self, at: Offset, to: Option<&Holder>, document: Document) -> Outgoing {
@@ -151,8 +156,8 @@ impl Session {
             tokio::select! {
                 Some((batch, next)) = batches.next() => {
                     for case in batch?.into_iter().map(Case::of) {
-                        let case = case?;
-                        queue.add(case.number, case.request.reference.clone(), case.kind());
+                        let Case { number, request, .. } = case?;
+                        queue.add(number, request.reference.clone(), kind_of(&request));
                     }
                     read = Some(next);
                 }
@@ -231,15 +236,23 @@ impl Session {
             Err(Stop::Failed(error)) => return Err(error),
             Err(Stop::Rejected(reason)) => reason,
         };
+        let verdict = match &owner {
+            Some(owner) if reason.code == "NRGN" => {
+                Box::pin(self.verdict_on_move(request, owner)).await?
+            }
+            _ => None,
+        };
         let (name, reference) = (case.name(), request.reference.as_str());
         let document = match request.action {
             Action::Instruct(_) => {
-                let answer = Box::pin(self.answer_unmade(case, owner.as_ref(), reason)).await?;
-                return self.finish(case.number, move |tables| tables.send(&answer)).await;
+                return Box::pin(self.finish_unmade(case, owner.as_ref(), reason)).await;
             }
-            Action::Cancel(_) => cancellation_status(name, reference, &Verdict::Rejected(reason)),
+            Action::Cancel(_) => {
+                cancellation_status(name, reference, &verdict.unwrap_or(Verdict::Rejected(reason)))
+            }
             Action::Modify(_) => {
-                modification_status(name, reference, Default::default(), &Verdict::Rejected(reason))
+                let verdict = verdict.unwrap_or(Verdict::Rejected(reason));
+                modification_status(name, reference, Default::default(), &verdict)
             }
         };
         let answer = case.answer(self.now().await?, owner.as_ref(), document);
@@ -255,18 +268,35 @@ impl Session {
 
     /// A request that names a sub-account must mean an instruction in that one.
     async fn check_account(&self, request: &Request, owner: &Holder) -> Result<(), Stop> {
-        let offer = self.latest_through(&self.client.before_change(), request, owner).await;
-        if offer.is_ok_and(|it| it.terms.particulars.account == owner.sub_account) {
-            return Ok(());
+        match self.latest_through(&self.client.before_change(), request, owner).await {
+            Ok(offer) if !self.is_in_account(request, owner, &offer)? => {
+                let why =
+                    format!("No instruction with this TxId is in the account {}", owner.name());
+                Err(Reason::new("SAFE", why).into())
+            }
+            // The request itself finds out what else the reference is.
+            Ok(_) | Err(Problem { code: Code::UnknownOffer, .. }) => Ok(()),
+            Err(problem) => Err(problem.into()),
         }
-        // The main account may have had this number when it was instructed.
+    }
+
+    /// Whether the offer is in the account that the request names.
+    fn is_in_account(
+        &self,
+        request: &Request,
+        owner: &Holder,
+        offer: &OfferStatus,
+    ) -> Result<bool, GatewayError> {
+        if offer.terms.particulars.account == owner.sub_account {
+            return Ok(true);
+        }
+        // The id may have stood for another account when it was instructed, since `--account` can change.
+        let ids =
+            Vec::from_iter(request.owner.iter().filter(|it| matches!(it, PartyId::Account(_))));
         let names_it = |(party, earlier): &(Party, Vec<PartyId>)| {
-            let mut accounts = request.owner.iter().filter(|it| matches!(it, PartyId::Account(_)));
-            *party == owner.party && accounts.all(|it| earlier.contains(it))
+            *party == owner.party && ids.iter().all(|it| earlier.contains(it))
         };
-        let why = format!("No instruction with this TxId is in the account {}", owner.name());
-        let is_named = self.state.owners(&request.reference)?.iter().any(names_it);
-        if is_named { Ok(()) } else { Err(Reason::new("SAFE", why).into()) }
+        Ok(!ids.is_empty() && self.state.owners(&request.reference)?.iter().any(names_it))
     }
 
     async fn owner(&self, known: Option<Holder>, case: &Case) -> Result<Holder, Stop> {

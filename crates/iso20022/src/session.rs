@@ -17,6 +17,7 @@ use crate::branch::Branch;
 use crate::directory::{Asset, Directory, Holder};
 use crate::inbox::HeldInbox;
 use crate::origin::Origin;
+use crate::reports::FirstIssuers;
 use crate::state::State;
 use crate::write::offers::Described;
 use crate::{Gateway, GatewayError};
@@ -27,6 +28,7 @@ pub const RETRY_AFTER: Duration = Duration::from_millis(250);
 pub const MAX_BACKLOG: u64 = 1 << 20;
 
 const CACHED_EVENTS: usize = 1024;
+const CACHED_PARTIES: usize = 16_384;
 
 pub struct Session {
     pub gateway: Arc<Gateway>,
@@ -49,6 +51,11 @@ pub struct Session {
     pub active: Mutex<BTreeSet<Party>>,
     /// The terms of events that have paid lately.
     pub events: Cache<EventKey, Event>,
+    pub first_issuers: tokio::sync::Mutex<FirstIssuers>,
+    /// Whether a party had ever opened one, when the node was asked.
+    pub has_sub_accounts: Cache<Party, bool>,
+    /// The node had read this far when the session began.
+    pub opened_at: Offset,
     /// The parties that were served when the node was last asked.
     served: Mutex<BTreeSet<Party>>,
     is_delayed: AtomicBool,
@@ -61,7 +68,9 @@ impl Session {
         profile: &Profile,
     ) -> Result<Self, GatewayError> {
         let client = Client::connect(profile).await?;
-        client.catch_up().await?;
+        // A hold may be in the inbox, so no quota must keep the gateway from starting.
+        let urgent = client.before_change();
+        urgent.catch_up().await?;
         let owner = match &gateway.party {
             Some(party) => party.to_string(),
             None => format!("*{}", client.participant().await?),
@@ -70,14 +79,15 @@ impl Session {
         let present = client.offset().await?;
         let (history_begins, upgraded_at) = match state.place().identity {
             None => {
-                (start_of_history(gateway, &client, identity.0).await?, client.upgraded_at().await?)
+                (start_of_history(gateway, &client, identity.0).await?, urgent.upgraded_at().await?)
             }
             Some(_) => Default::default(),
         };
         let check = state.change(move |tables| {
             if tables.place.identity.is_none() {
                 tables.place.stated_after = Some(history_begins.max(upgraded_at));
-                tables.place.begins_after = upgraded_at;
+                (tables.place.begins_after, tables.place.events_checked) =
+                    (upgraded_at, Offset::MAX);
                 (tables.place.identity, tables.place.doubted_through) = (Some(identity), present);
             }
             Ok(tables.place.identity == Some(identity))
@@ -101,6 +111,9 @@ impl Session {
             first_new_order: state.place().next_order,
             active: Mutex::default(),
             events: Cache::new(CACHED_EVENTS),
+            first_issuers: Default::default(),
+            has_sub_accounts: Cache::new(CACHED_PARTIES),
+            opened_at: present,
             served: Mutex::default(),
             begun: watch::Sender::new(state.place().next_task),
             is_delayed: false.into(),
@@ -111,17 +124,20 @@ impl Session {
         tracing::info!(after = %self.state.place().offset, "the gateway is running");
         // No request may be answered from what the state remembers of a history that has been given up.
         if let Some(problem) = self.abandonment() {
-            return self.pass_over(problem.into()).await;
+            return self.pass_over(problem).await;
         }
         let Err(error) = tokio::select! {
-            error = self.keep_reporting() => return error,
+            ending = self.keep_reporting() => match ending {
+                Ok(problem) => return self.pass_over(problem).await,
+                Err(error) => Err(error),
+            },
             error = self.keep_reading_inbox(inbox) => error,
             error = self.keep_working() => error,
             error = self.keep_stating() => error,
             error = self.keep_reviewing() => error,
         };
         Err(match error {
-            // The client remembers an offset that has been given up. Only the stream can say whether that was reported.
+            // A read has met an offset that has been given up. Only the stream can say whether that was reported.
             GatewayError::Node(Problem { code: Code::OffsetAbandoned, .. }) => {
                 GatewayError::Moved(self.state.place().offset)
             }
@@ -190,9 +206,7 @@ impl Session {
     }
 
     pub async fn holder_of(&self, account: AccountName) -> Result<Holder, Problem> {
-        let mut holder = self.holder(&account.party).await?;
-        holder.sub_account = account.sub_account;
-        Ok(holder)
+        self.persist(|| self.directory_as_read.holder_of(&account)).await
     }
 
     pub async fn asset(&self, instrument: &ledger::Instrument) -> Result<Asset, Problem> {

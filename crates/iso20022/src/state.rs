@@ -19,6 +19,7 @@ use crate::write::Outgoing;
 
 const PLACE: TableDefinition<(), &[u8]> = TableDefinition::new("place");
 const TASKS: TableDefinition<u64, &[u8]> = TableDefinition::new("tasks");
+const TEXTS: TableDefinition<u64, &[u8]> = TableDefinition::new("texts");
 const ORDERS: TableDefinition<u64, &[u8]> = TableDefinition::new("orders");
 const OUTGOING: TableDefinition<u64, &[u8]> = TableDefinition::new("outgoing");
 const NOTES: TableDefinition<(&str, &str), &[u8]> = TableDefinition::new("notes");
@@ -54,6 +55,22 @@ pub struct Place {
     /// Nothing up to here is reported. The state began after an upgrade, and cannot give an earlier release's ids.
     #[serde(default)]
     pub begins_after: Offset,
+    /// Up to here, no event is left that a gateway of format 6 may have passed over.
+    #[serde(default)]
+    pub events_checked: Offset,
+    /// How often the state has been opened.
+    #[serde(default)]
+    pub starts: u32,
+}
+
+/// A message that has been read, and has not been accepted.
+pub struct Incoming {
+    /// It is `None` if only the message can say.
+    pub party: Option<Party>,
+    pub xml: String,
+    pub requests: usize,
+    /// Whether any of them is a hold or a cancellation.
+    pub withholds: bool,
 }
 
 /// A request that has been accepted, and has not been answered.
@@ -61,7 +78,11 @@ pub struct Place {
 pub struct Task {
     /// It is `None` if only the message can say.
     pub party: Option<Party>,
+    /// It is empty if the message has several requests, for which it is stored once.
     pub xml: String,
+    /// That text, in a task that has just been read.
+    #[serde(skip)]
+    pub shared_xml: Option<String>,
     /// Which of the message's requests this is.
     pub index: usize,
     /// The `MakeOfferRequest` in hex, from before its first send. So a restart repeats the very same call.
@@ -74,12 +95,12 @@ pub struct Task {
 }
 
 /// A date's statements that are owed to a party. They have a queue of their own, so that they hold up no request.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct StatementOrder {
     pub party: Party,
     pub date: String,
-    /// The period ends here at the latest.
-    pub asked_at: Offset,
+    /// The period ends here at the latest. A bank's order gets it in its turn, since that takes a call which may wait.
+    pub asked_at: Option<Offset>,
 }
 
 /// What the gateway knows of one of a party's offers.
@@ -109,6 +130,9 @@ pub struct Note {
     /// By their tasks.
     #[serde(default)]
     pub passers: BTreeMap<u64, Passer>,
+    /// The reference is that of a move between own accounts, and of no offer.
+    #[serde(default)]
+    pub is_move: bool,
 }
 
 /// A hold or a cancellation that was let pass other requests.
@@ -150,9 +174,42 @@ impl<'t, K: redb::Key + 'static, V: Serialize + DeserializeOwned> Table<'t, K, V
     }
 }
 
+pub struct Tasks<'t> {
+    rows: Table<'t, u64, Task>,
+    /// The messages that have several requests, each under the number of its first task.
+    texts: Table<'t, u64, String>,
+}
+
+impl Tasks<'_> {
+    pub fn get(&self, number: u64) -> Result<Option<Task>> {
+        self.rows.get(number)
+    }
+
+    pub fn put(&mut self, number: u64, task: &Task) -> Result<()> {
+        self.rows.put(number, task)
+    }
+
+    /// A message's text goes with the last of its tasks.
+    pub fn remove(&mut self, number: u64) -> Result<()> {
+        self.rows.remove(number)?;
+        let text = self.texts.0.range(..=number).map_err(broken)?.next_back();
+        let Some(first) = text.transpose().map_err(broken)?.map(|it| it.0.value()) else {
+            return Ok(());
+        };
+        let is_needed = match self.rows.0.range(first..).map_err(broken)?.next() {
+            Some(row) => {
+                let (next, task) = row.map_err(broken)?;
+                first + decode::<Task>(task.value())?.index as u64 == next.value()
+            }
+            None => false,
+        };
+        if is_needed { Ok(()) } else { self.texts.remove(first) }
+    }
+}
+
 pub struct Tables<'t> {
     pub place: Place,
-    pub tasks: Table<'t, u64, Task>,
+    pub tasks: Tasks<'t>,
     pub orders: Table<'t, u64, StatementOrder>,
     pub outgoing: Table<'t, u64, Outgoing>,
     /// By party and reference.
@@ -166,9 +223,26 @@ pub struct Tables<'t> {
 }
 
 impl Tables<'_> {
-    pub fn accept(&mut self, task: &Task) -> Result<()> {
-        self.place.next_task += 1;
-        self.tasks.put(self.place.next_task - 1, task)
+    /// Makes a task of each request.
+    pub fn accept(&mut self, Incoming { party, mut xml, requests, .. }: Incoming) -> Result<()> {
+        if requests > 1 {
+            self.tasks.texts.put(self.place.next_task, &std::mem::take(&mut xml))?;
+        }
+        for index in 0..requests {
+            let (party, xml, change_id) = (party.clone(), xml.clone(), client::new_change_id());
+            let task = Task {
+                party,
+                xml,
+                shared_xml: None,
+                index,
+                offer: None,
+                revision: None,
+                change_id,
+            };
+            self.tasks.put(self.place.next_task, &task)?;
+            self.place.next_task += 1;
+        }
+        Ok(())
     }
 
     pub fn order(&mut self, order: &StatementOrder) -> Result<()> {
@@ -224,7 +298,11 @@ impl State {
     pub fn open(file: &Path) -> Result<(Self, impl Future<Output = GatewayError> + use<>)> {
         let database = Database::builder().set_cache_size(CACHE_BYTES).create(file);
         let database = Arc::new(database.map_err(broken)?);
-        let (committed, place) = watch::channel(commit(&database, Vec::new())?.0);
+        let start: Change = Box::new(|tables| {
+            tables.place.starts += 1;
+            Ok(Box::new(|| ()))
+        });
+        let (committed, place) = watch::channel(commit(&database, vec![start])?.0);
         let (changes, mut queue) = mpsc::unbounded_channel();
         let state = Self { database: database.clone(), changes, place };
         let writer = async move {
@@ -273,7 +351,19 @@ impl State {
     pub fn task(&self, number: u64) -> Result<Task> {
         let tasks =
             self.database.begin_read().map_err(broken)?.open_table(TASKS).map_err(broken)?;
-        decode(tasks.get(number).map_err(broken)?.ok_or_else(|| broken("a task is gone"))?.value())
+        let row = tasks.get(number).map_err(broken)?.ok_or_else(|| broken("a task is gone"))?;
+        self.with_text(number, decode(row.value())?)
+    }
+
+    fn with_text(&self, number: u64, mut task: Task) -> Result<Task> {
+        if task.xml.is_empty() {
+            let texts =
+                self.database.begin_read().map_err(broken)?.open_table(TEXTS).map_err(broken)?;
+            let row = texts.get(number - task.index as u64).map_err(broken)?;
+            task.shared_xml =
+                Some(decode(row.ok_or_else(|| broken("a message is gone"))?.value())?);
+        }
+        Ok(task)
     }
 
     /// Returns once the change is on the disk.
@@ -295,7 +385,8 @@ impl State {
 
     /// Waits for tasks from the number `next` on, and moves that past those which it returns.
     pub async fn tasks(&self, next: &mut u64, most: usize) -> Result<Vec<(u64, Task)>> {
-        self.rows(TASKS, |it| it.next_task, next, most).await
+        let rows = self.rows(TASKS, |it| it.next_task, next, most).await?;
+        rows.into_iter().map(|(number, task)| Ok((number, self.with_text(number, task)?))).collect()
     }
 
     /// The same for the statements that are owed.
@@ -340,7 +431,10 @@ fn commit(database: &Database, changes: Vec<Change>) -> Result<(Place, Replies)>
         let mut place = Table::open(&transaction, PLACE)?;
         let mut tables = Tables {
             place: place.get(())?.unwrap_or_default(),
-            tasks: Table::open(&transaction, TASKS)?,
+            tasks: Tasks {
+                rows: Table::open(&transaction, TASKS)?,
+                texts: Table::open(&transaction, TEXTS)?,
+            },
             orders: Table::open(&transaction, ORDERS)?,
             outgoing: Table::open(&transaction, OUTGOING)?,
             notes: Table::open(&transaction, NOTES)?,
@@ -362,4 +456,35 @@ fn decode<V: DeserializeOwned>(row: &[u8]) -> Result<V> {
 
 pub fn broken(error: impl std::fmt::Display) -> GatewayError {
     GatewayError::Folder(format!("its state cannot be used ({error})"))
+}
+
+#[cfg(test)]
+mod tests {
+    use redb::ReadableTableMetadata;
+
+    use super::*;
+
+    #[test]
+    fn a_message_is_stored_once_and_for_as_long_as_any_of_its_requests_is_open() {
+        let backend = redb::backends::InMemoryBackend::new();
+        let database = Database::builder().create_with_backend(backend).unwrap();
+        let change: Change = Box::new(|tables| {
+            for requests in [3, 1, 2] {
+                tables.accept(Incoming {
+                    party: None,
+                    xml: "<a/>".into(),
+                    requests,
+                    withholds: true,
+                })?;
+            }
+            let copies = (0..6).filter(|it| tables.tasks.get(*it).unwrap().unwrap().xml == "<a/>");
+            assert_eq!(Vec::from_iter(copies), [3]);
+            for (number, texts) in [(0, 2), (3, 2), (2, 2), (5, 2), (1, 1), (4, 0)] {
+                tables.tasks.remove(number)?;
+                assert_eq!(tables.tasks.texts.0.len().unwrap(), texts, "after {number}");
+            }
+            Ok(Box::new(|| ()))
+        });
+        commit(&database, vec![change]).map(drop).unwrap();
+    }
 }

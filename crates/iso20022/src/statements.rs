@@ -253,18 +253,32 @@ impl Session {
     pub async fn keep_stating(&self) -> Result<Infallible, GatewayError> {
         let mut next = 0;
         loop {
-            let orders = self.state.orders(&mut next, ORDERS_AT_ONCE).await?;
-            try_join_all(orders.iter().map(|(number, order)| self.send_statements(*number, order)))
-                .await?;
+            let mut sends = Vec::new();
+            for (number, order) in self.state.orders(&mut next, ORDERS_AT_ONCE).await? {
+                let asked_at = self.asked_at(number, &order).await?;
+                sends.push(self.send_statements(number, order, asked_at));
+            }
+            try_join_all(sends).await?;
         }
+    }
+
+    /// It is stored before any page is sent, since their ids follow from it.
+    async fn asked_at(&self, number: u64, order: &StatementOrder) -> Result<Offset, GatewayError> {
+        if let Some(asked_at) = order.asked_at {
+            return Ok(asked_at);
+        }
+        let asked_at = self.present().await?;
+        let order = StatementOrder { asked_at: Some(asked_at), ..order.clone() };
+        self.state.change(move |tables| tables.orders.put(number, &order).map(|()| asked_at)).await
     }
 
     async fn send_statements(
         &self,
         number: u64,
-        order: &StatementOrder,
+        order: StatementOrder,
+        asked_at: Offset,
     ) -> Result<(), GatewayError> {
-        let &StatementOrder { ref party, ref date, asked_at } = order;
+        let StatementOrder { party, date, .. } = &order;
         let mut is_repeat =
             number < self.first_new_order || asked_at < self.state.place().doubted_through;
         let problem = loop {

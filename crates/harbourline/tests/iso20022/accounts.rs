@@ -1,11 +1,13 @@
 //! Sub-accounts, freezes, and matching on `CmonId` and `TradDt`.
 
-use crate::bank::{BUY, Bank, HOLD, SELL, command, field, market, modification, run, with};
+use crate::bank::{
+    BUY, Bank, HOLD, SELL, cancellation, command, field, market, modification, run, with,
+};
 use crate::support::trading::fund;
 use crate::support::{TestCluster, success};
 
 /// `bank-b/c7` has the bonds, and `bank-a` the cash and the empty account `bank-a/f1`.
-async fn custodians() -> TestCluster {
+pub async fn custodians() -> TestCluster {
     let test = market().await;
     fund(test.cluster(), "bank-a", "EUR", 10_000_000).await;
     fund(test.cluster(), "bank-b", "XS0001", 100_000).await;
@@ -19,6 +21,13 @@ async fn custodians() -> TestCluster {
 fn naming(xml: &str, bic: &str, account: &str) -> String {
     let id = format!("<AnyBIC>{bic}</AnyBIC></Id>");
     xml.replace(&id, &format!("{id}<SfkpgAcct><Id>{account}</Id></SfkpgAcct>"))
+}
+
+/// A move of so many bonds from `bank-b/c7` to the main account.
+pub fn own_move(reference: &str, quantity: &str) -> String {
+    let free = [("Pmt", "FREE"), ("SttlmAmt/Amt", "0"), ("SctiesTxTp/Cd", "OWNI")];
+    let fields = [("TxId", reference), ("SfkpgAcct/Id", "c7"), ("FaceAmt", quantity)];
+    with(&with(SELL, &free), &fields).replace("AAAADEFF", "BBBBFRPP")
 }
 
 fn of_deal(xml: &str, common_id: &str) -> String {
@@ -90,4 +99,73 @@ async fn a_move_between_own_accounts_needs_one_message_and_happens_once() {
     bank.send(&with(&free, &[("TxId", "again")]));
     bank.expect("sese.024", &["again", "<Rjctd>", "INSUFFICIENT_FUNDS"]).await;
     assert_eq!(run(&test, "balances --as bank-b")["balances"][0]["amount"], 60_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_txid_is_taken_for_no_other_account_than_its_first() {
+    let test = custodians().await;
+    run(&test, "accounts open bank-b/c8 --as bank-b");
+    let mut bank = Bank::start(&test, "bank-b", "");
+    let sell = |account| with(SELL, &[("SfkpgAcct/Id", account)]);
+    bank.send(&sell("c7"));
+    bank.expect("sese.024", &["<AckdAccptd>"]).await;
+    for other in ["c8", "never-opened", "bank-b"] {
+        bank.send(&sell(other));
+        bank.expect("sese.024", &["<Rjctd>", "REFE"]).await;
+    }
+    bank.send(&sell("bank-b/c7"));
+    bank.expect("sese.024", &["<AckdAccptd>"]).await;
+    let hold = modification("hold", "unknown", HOLD);
+    bank.send(&hold.replace("<ReqDtls>", "<SfkpgAcct><Id>c7</Id></SfkpgAcct><ReqDtls>"));
+    bank.expect("sese.031", &["<Rjctd>", "NRGN"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_txid_of_a_move_stays_taken_also_without_the_state() {
+    let test = custodians().await;
+    let mut bank = Bank::start(&test, "bank-b", "");
+    bank.send(&own_move("S/204", "10"));
+    bank.expect("sese.024", &["S/204", "It has settled"]).await;
+    bank.send(&own_move("failed", "999999"));
+    bank.expect("sese.024", &["failed", "INSUFFICIENT_FUNDS"]).await;
+    for round in ["first", "second"] {
+        for (reference, code) in [("S/204", "DSET"), ("failed", "DCAN")] {
+            for isin in ["XS0000000017", "US0378331005"] {
+                bank.send(&with(SELL, &[("TxId", reference), ("ISIN", isin)]));
+                bank.expect("sese.024", &[reference, "<Rjctd>", "REFE"]).await;
+            }
+            bank.send(&cancellation(round, reference, "DELI"));
+            bank.expect("sese.027", &[round, reference, "<Dnd>", code]).await;
+            bank.send(&modification(round, reference, HOLD));
+            bank.expect("sese.031", &[round, reference, "<Dnd>", code]).await;
+        }
+        bank.lose_state();
+        bank.start_again();
+    }
+    assert_eq!(run(&test, "offers list --all --as bank-b")["offers"], serde_json::json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_allegement_names_a_sub_account_so_that_a_copy_of_it_matches() {
+    const CLIENT: &str = "northern-teachers-pension-fund";
+    let test = custodians().await;
+    run(&test, &format!("govern add-party {CLIENT} --host custodian"));
+    run(&test, &format!("accounts open bank-b/{CLIENT} --as bank-b"));
+    let mut buyer = Bank::start(&test, "bank-a", "");
+    for (reference, quantity) in [("alone", "7"), ("shared", "8")] {
+        let terms = format!("--account bank-b/{CLIENT} --to bank-a --settle-within 1h --as bank-b");
+        run(&test, &format!("offer deliver {quantity} XS0001 --reference {reference} {terms}"));
+        let alleged = buyer.expect("sese.028", &[&format!(">{quantity}<")]).await;
+        let changes = [
+            ("TxId", reference),
+            ("FaceAmt", quantity),
+            ("Pmt", "FREE"),
+            ("SttlmAmt/Amt", "0"),
+            ("SttlmDt", field(&alleged, "SttlmDt")),
+            ("DlvrgSttlmPties", field(&alleged, "DlvrgSttlmPties")),
+        ];
+        buyer.send(&with(BUY, &changes));
+        buyer.expect("sese.024", &[reference, "<Mtchd>"]).await;
+        run(&test, &format!("govern add-party {CLIENT} --host custodian --bic BBBBFRPP"));
+    }
 }

@@ -49,3 +49,23 @@ async fn announcements_cancellations_and_payments_are_reported_and_alike_after_a
     assert_eq!(field(&again, "BizMsgIdr"), field(&paid, "BizMsgIdr"));
     holder.expect("seev.039", &[">C2<", "PssblDplct"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_issuers_events_never_share_an_id() {
+    let test = market().await;
+    run(&test, "govern add-instrument XS0002 --kind bond --issuer central-bank");
+    let mut bank = Bank::start(&test, "bank-a", "");
+    let at = test.client("registrar").await.now().await.unwrap().plus(Duration::from_secs(600));
+    for (bond, issuer) in [("XS0001", "registrar"), ("XS0002", "central-bank")] {
+        let terms = format!("--currency EUR --rate 2/1 --record-at {at} --pay-from {at}");
+        run(&test, &format!("events coupon Q1 {bond} {terms} --as {issuer}"));
+    }
+    run(&test, "events cancel Q1 --as central-bank");
+    for _ in 0..2 {
+        bank.expect("seev.031", &[">Q1<", ">XS0000000017<"]).await;
+        bank.expect("seev.031", &[">central-bank/Q1<", ">XS0002<"]).await;
+        bank.expect("seev.039", &[">central-bank/Q1<"]).await;
+        bank.lose_state();
+        bank.start_again();
+    }
+}

@@ -225,3 +225,24 @@ async fn a_gateway_takes_a_renewed_token_from_its_profile() {
     bank.send(&modification("after", "P-77", HOLD));
     bank.expect("sese.031", &["<Cmpltd>"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_file_waits_in_the_inbox_behind_a_statement_that_waits_for_the_log() {
+    let test = market().await;
+    let mut bank = Bank::start(&test, "bank-a", "--wait-for-writer 100ms");
+    bank.send(BUY);
+    let accepted = bank.expect("sese.024", &["<AckdAccptd>"]).await;
+    (0..3).for_each(|it| test.nodes.kill(&format!("sequencer-{it}")).unwrap());
+    let inbox = bank.folder.join("inbox");
+    let is_taken = async || std::fs::read_dir(&inbox).unwrap().next().is_none().then_some(());
+    bank.write(&format!("{:.10}.statements", field(&accepted, "CreDt")), "");
+    eventually("it takes the order", is_taken).await;
+    bank.send("no message");
+    bank.expect("admi.007", &["RJCT"]).await;
+    bank.send(&modification("hold", "P-77", HOLD));
+    eventually("it takes the hold", is_taken).await;
+
+    test.nodes.start_all().await.unwrap();
+    bank.expect("sese.031", &["<Cmpltd>"]).await;
+    bank.expect("semt.018", &["P-77"]).await;
+}

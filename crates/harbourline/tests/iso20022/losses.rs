@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use ledger::{BusinessDay, Code, Offset};
 
+use crate::accounts::{custodians, own_move};
 use crate::bank::{
     BUY, Bank, HOLD, RELEASE, SELL, cancellation, field, market, market_with_history, modification,
     run, ticketed, with,
@@ -392,4 +393,34 @@ async fn a_party_that_a_token_adds_gets_the_statements_that_it_has_missed() {
     std::fs::copy(profiles.join("custodian.toml"), profiles.join("gateway.toml")).unwrap();
     bank.restart();
     bank.expect("camt.053", &["pension-fund", "2090-01-02", ">1.00<"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_time_in_lost_history_stops_no_gateway() {
+    let test = market().await;
+    fund(test.cluster(), "bank-b", "XS0001", 4_009).await;
+    begin_to_lose(&test).await;
+    let lost = fund(test.cluster(), "pension-fund", "EUR", 1).await.offset;
+    resume_from_the_last_replica(&test).await;
+    has_the_resumed_log(&test, "bank-b").await;
+
+    let mut holder = Bank::start(&test, "bank-b", "");
+    fund(test.cluster(), "registrar", "EUR", 1_000).await;
+    let terms = format!("--currency EUR --rate 1/40 --record-at {lost} --pay-from {lost}");
+    run(&test, &format!("events coupon C1 XS0001 {terms} --as registrar"));
+    holder.expect("seev.036", &[">C1<", "<FaceAmt>4009<", r#""EUR">1.00<"#]).await;
+    assert!(holder.of_kind("admi.007").is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_that_the_ledger_gives_up_is_declared_void_and_frees_its_txid() {
+    let test = custodians().await;
+    let mut bank = Bank::start(&test, "bank-b", "--accept-gaps");
+    begin_to_lose(&test).await;
+    bank.send(&own_move("S/204", "10"));
+    bank.expect("sese.024", &["S/204", "It has settled"]).await;
+    resume_from_the_last_replica(&test).await;
+    bank.expect("sese.024", &["S/204", "VOID"]).await;
+    bank.send(&ticketed(&test, SELL));
+    bank.expect("sese.024", &["S/204", "<Umtchd>"]).await;
 }

@@ -128,6 +128,37 @@ async fn assert_gateway_goes_on(saved: Saved) {
     assert_eq!(confirmations("S/204"), 1);
 }
 
+#[tokio::test]
+async fn an_event_that_the_gateway_of_format_6_has_passed_over_is_announced() {
+    let saved = Saved::upgraded_from(6).await;
+    let issue = || success(&mut saved.command("issue 1 CHF --as central-bank"))["offset"].clone();
+    let at = issue().as_u64().unwrap() + 3_600_000_000;
+    let terms = format!("--currency CHF --rate 2/1 --record-at {at} --pay-from {at}");
+    success(&mut saved.command(&format!("events coupon C1 XS0002 {terms} --as registrar")));
+    let passed = issue();
+    {
+        // That release would have moved its offset, and done nothing else.
+        let state = redb::Database::open(saved.path("gateway/state/gateway.redb")).unwrap();
+        let change = state.begin_write().unwrap();
+        let mut table =
+            change.open_table(redb::TableDefinition::<(), &[u8]>::new("place")).unwrap();
+        let mut place: Value =
+            serde_json::from_slice(table.remove(()).unwrap().unwrap().value()).unwrap();
+        place["offset"] = passed;
+        table.insert((), place.to_string().as_bytes()).unwrap();
+        drop(table);
+        change.commit().unwrap();
+    }
+    let mut gateway = tokio::process::Command::from(saved.command("iso20022 --as broker"));
+    let _gateway = gateway.arg(saved.path("gateway")).kill_on_drop(true).spawn().unwrap();
+    let announcement = eventually("it announces the coupon", async || {
+        let files = fs::read_dir(saved.path("gateway/outbox")).ok()?.flatten();
+        files.flat_map(|it| fs::read_to_string(it.path())).find(|it| it.contains("seev.031"))
+    });
+    let announcement = announcement.await;
+    assert!(announcement.contains(">C1<") && announcement.contains("PssblDplct"), "{announcement}");
+}
+
 /// Format 5 made some ids from what only its state had, so a repeat would pass for news.
 #[tokio::test]
 async fn a_gateway_without_its_state_repeats_nothing_from_before_the_upgrade_and_says_so() {

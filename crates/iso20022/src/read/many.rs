@@ -2,18 +2,11 @@
 //!
 //! Only the envelope must be sound here. An `AppHdr` belongs to the `Document` that follows it.
 
-use std::error::Error;
-use std::ops::Range;
-
-use quick_xml::Reader;
-use quick_xml::events::{BytesStart, Event};
-
-use super::tree::MAX_DEPTH;
+use super::envelope::{self, Kind, MAX_MESSAGES, MAX_SCOPE_BYTES, Part};
+use super::{Unreadable, read_text};
 
 pub const MAX_FILE_BYTES: usize = 32 << 20;
-const MAX_MESSAGES: usize = 50_000;
-/// Each message gets a copy of the envelope's declarations.
-const MAX_DECLARATION_BYTES: usize = 1 << 10;
+pub(super) const NO_DOCUMENT: &str = "It is not within an element Document";
 
 #[derive(Debug)]
 pub struct Piece {
@@ -21,135 +14,99 @@ pub struct Piece {
     pub line: usize,
     /// It is a whole file of one message, whose lines count from that one.
     pub xml: String,
+    /// Why it cannot be read, whatever its XML has.
+    fault: Option<String>,
+}
+
+impl Piece {
+    pub fn text(&self) -> Result<&str, Unreadable> {
+        let Some(why) = self.fault.clone() else { return Ok(&self.xml) };
+        Err(Unreadable { id: read_text(&self.xml).map_or_else(|it| it.id, |it| it.id), why })
+    }
 }
 
 /// The error is a sentence for the sender.
 pub fn split(text: &str) -> Result<Vec<Piece>, String> {
     // The reader would pass over a second byte order mark, and leave it out of its positions.
     let text = text.trim_start_matches('\u{feff}');
-    let mut reader = Reader::from_str(text);
-    // A message's own tags are checked when it is read.
-    (reader.config_mut().check_end_names, reader.config_mut().allow_unmatched_ends) = (false, true);
-    reader.config_mut().expand_empty_elements = true;
-    let mut cutter = Cutter { text, ..Cutter::default() };
-    match cutter.cut(&mut reader) {
-        Ok(()) => Ok(cutter.pieces),
-        Err(why) => Err(format!(
-            "Line {}: {why}, so no message of the file is taken",
-            cutter.line_at(cutter.at)
-        )),
-    }
+    let mut lines = Lines { text, counted: 0, line: 1 };
+    envelope::parts(text).and_then(|parts| pieces(&parts, &mut lines)).map_err(|(at, why)| {
+        let line = Lines { text, counted: 0, line: 1 }.at(at);
+        format!("Line {line}: {why}, so no message of the file is taken")
+    })
 }
 
-#[derive(Default)]
-struct Cutter<'a> {
+struct Lines<'a> {
     text: &'a str,
-    /// Where the last event began.
-    at: usize,
-    /// So many line feeds are before that place.
-    counted: (usize, usize),
-    prolog: &'a str,
-    /// The name of each open element of the envelope, and its declarations of namespaces.
-    open: Vec<(Vec<u8>, String)>,
-    header: Option<Piece>,
-    pieces: Vec<Piece>,
+    counted: usize,
+    line: usize,
 }
 
-impl Cutter<'_> {
-    fn cut(&mut self, reader: &mut Reader<&[u8]>) -> Result<(), Box<dyn Error>> {
-        let mut has_root = false;
-        loop {
-            self.at = reader.buffer_position() as usize;
-            match reader.read_event()? {
-                Event::Start(_)
-                    if self.open.is_empty() && std::mem::replace(&mut has_root, true) =>
-                {
-                    Err("a second root begins, and all messages must be within one")?;
-                }
-                Event::Start(start)
-                    if matches!(start.local_name().as_ref(), b"AppHdr" | b"Document") =>
-                {
-                    reader.read_to_end(start.name())?;
-                    let is_header = start.local_name().as_ref() == b"AppHdr";
-                    self.add(self.at..reader.buffer_position() as usize, is_header)?;
-                }
-                Event::Start(start) => self.enter(&start)?,
-                Event::End(end) if self.open.pop().is_none_or(|it| it.0 != end.name().as_ref()) => {
-                    Err("an element ends that is not the last to have begun")?;
-                }
-                Event::Decl(_) => {
-                    self.prolog = &self.text[self.at..reader.buffer_position() as usize]
-                }
-                Event::DocType(_) => Err("a DOCTYPE is not allowed")?,
-                Event::Eof if !self.open.is_empty() => Err("it ends inside its envelope")?,
-                Event::Eof if self.header.is_some() => {
-                    Err("the last AppHdr has no Document after it")?
-                }
-                Event::Eof => return Ok(()),
-                _ => {}
-            }
-        }
-    }
-
-    fn enter(&mut self, start: &BytesStart) -> Result<(), Box<dyn Error>> {
-        let mut declarations = String::new();
-        for attribute in start.attributes() {
-            let attribute = attribute?;
-            if attribute.key.as_namespace_binding().is_some() {
-                let (key, value) =
-                    (str::from_utf8(attribute.key.as_ref())?, str::from_utf8(&attribute.value)?);
-                declarations += &format!(" {key}=\"{}\"", value.replace('"', "&quot;"));
-            }
-        }
-        self.open.push((start.name().as_ref().to_vec(), declarations));
-        let declared = self.prolog.len() + self.open.iter().map(|it| it.1.len()).sum::<usize>();
-        if self.open.len() > MAX_DEPTH || declared > MAX_DECLARATION_BYTES {
-            Err("the envelope is too deep, or declares too many namespaces")?;
-        }
-        Ok(())
-    }
-
-    fn add(&mut self, span: Range<usize>, is_header: bool) -> Result<(), String> {
-        let scopes = || self.open.iter().map(|it| &it.1).filter(|it| !it.is_empty());
-        let mut xml = String::from_iter(scopes().map(|it| format!("<Scope{it}>")));
-        xml += &self.text[span.clone()];
-        xml.extend(scopes().map(|_| "</Scope>"));
-        let piece = Piece { line: self.line_at(span.start), xml };
-        let (line, content) = match self.header.take() {
-            Some(_) if is_header => return Err("an AppHdr follows another".into()),
-            None if is_header => {
-                self.header = Some(piece);
-                return Ok(());
-            }
-            None => (piece.line, piece.xml),
-            Some(Piece { line, xml }) => {
-                let between = "\n"
-                    .repeat(piece.line - line - xml.matches('\n').count().min(piece.line - line));
-                (line, xml + &between + &piece.xml)
-            }
-        };
-        if self.pieces.len() == MAX_MESSAGES {
-            return Err(format!("a file has at most {MAX_MESSAGES} messages"));
-        }
-        self.pieces
-            .push(Piece { line, xml: format!("{}<Message>{content}</Message>", self.prolog) });
-        Ok(())
-    }
-
+impl Lines<'_> {
     /// It is never asked about an earlier place than before.
-    fn line_at(&mut self, place: usize) -> usize {
-        let (feeds, from) = self.counted;
-        let feeds =
-            feeds + self.text.as_bytes()[from..place].iter().filter(|it| **it == b'\n').count();
-        self.counted = (feeds, place);
-        feeds + 1
+    fn at(&mut self, place: usize) -> usize {
+        let between = &self.text.as_bytes()[self.counted..place];
+        (self.counted, self.line) = (place, self.line + feeds_in(between));
+        self.line
     }
+}
+
+fn feeds_in(text: &[u8]) -> usize {
+    text.iter().filter(|it| **it == b'\n').count()
+}
+
+fn pieces(parts: &[Part], lines: &mut Lines) -> Result<Vec<Piece>, (usize, String)> {
+    let (mut pieces, mut header) = (Vec::new(), None::<(&Part, usize)>);
+    for (index, part) in parts.iter().enumerate() {
+        let (at, line) = (part.span.start, lines.at(part.span.start));
+        let next = parts.get(index + 1).map(|it| it.kind);
+        let own_header = match part.kind {
+            Kind::Header if header.replace((part, line)).is_some() => {
+                return Err((at, "an AppHdr follows another".into()));
+            }
+            Kind::Header => continue,
+            // A document must not lose its header, which may mark it as a copy.
+            Kind::Stray | Kind::Other if next.is_some_and(|it| it != Kind::Header) => None,
+            _ => header.take(),
+        };
+        if pieces.len() == MAX_MESSAGES {
+            return Err((at, format!("a file has at most {MAX_MESSAGES} messages")));
+        }
+        pieces.push(piece(lines.text, own_header.into_iter().chain([(part, line)])));
+    }
+    match header {
+        Some((it, _)) => Err((it.span.start, "the last AppHdr has no Document after it".into())),
+        None => Ok(pieces),
+    }
+}
+
+/// Each part comes with its line.
+fn piece<'a>(text: &str, parts: impl Iterator<Item = (&'a Part, usize)>) -> Piece {
+    let (mut content, mut first_line, mut fault, mut prolog) = (String::new(), None, None, "");
+    for (part, line) in parts {
+        let reached = *first_line.get_or_insert(line) + feeds_in(content.as_bytes());
+        content.extend((reached..line).map(|_| '\n'));
+        let own = &text[part.span.clone()];
+        match (part.kind, part.scope.as_deref()) {
+            (Kind::Stray | Kind::Other, _) => fault = Some(NO_DOCUMENT.into()),
+            (_, Some("")) => content += own,
+            (_, Some(scope)) => content.extend(["<Scope", scope, ">", own, "</Scope>"]),
+            (_, None) => {
+                fault = Some(format!("Its namespaces have more than {MAX_SCOPE_BYTES} bytes"));
+            }
+        }
+        if part.is_in_other_encoding {
+            prolog = r#"<?xml version="1.0" encoding="other"?>"#;
+        }
+    }
+    let xml = format!("{prolog}<Message>{content}</Message>");
+    Piece { line: first_line.unwrap_or_default(), xml, fault }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::read::read_text;
+    use crate::read::{NAMESPACE, read};
 
     const SELL: &str = include_str!("../../../../examples/iso20022/sell.xml");
 
@@ -174,6 +131,81 @@ mod tests {
         assert!(read_text(&second.xml).unwrap_err().why.starts_with("Line 10: "));
     }
 
+    /// For each piece, whether it reads as the example does.
+    fn sound(file: &str) -> Vec<bool> {
+        let pieces = split(file).unwrap();
+        pieces.iter().map(|it| it.text().and_then(read_text) == read_text(SELL)).collect()
+    }
+
+    #[test]
+    fn no_character_that_is_added_to_a_message_or_left_out_of_it_reaches_another() {
+        let good =
+            message().replace("</FinInstrmId>", "<Desc>O'Brien's \"A\"; B</Desc></FinInstrmId>");
+        let inside =
+            good.find("<Document").unwrap() + "<Document ".len()..good.find("</Document>").unwrap();
+        for at in inside.filter(|it| good.is_char_boundary(*it)) {
+            let added = ["<", "<a b='", "\"", "&", "<!--", "<![CDATA[", "<?", "<SplmtryData>"];
+            let bad = added.map(|it| [&good[..at], it, &good[at..]].concat());
+            for bad in bad.into_iter().chain([[&good[..at], &good[at + 1..]].concat()]) {
+                let read = sound(&format!("<All>{good}{bad}{good}{good}</All>"));
+                assert!(matches!(read[..], [true, _, true, true]), "{bad}");
+            }
+        }
+        for end in ["", "</Documnt>", "</Document"] {
+            let bad = good.replace("</Document>", end);
+            assert_eq!(
+                sound(&format!("<All>{bad}{good}{bad}</All>")),
+                [false, true, false],
+                "{end}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_message_without_its_document_is_refused_and_never_taken_for_envelope() {
+        let document =
+            &SELL[SELL.find("<Document").unwrap()..SELL.find("</RequestPayload").unwrap()];
+        let strays = [
+            document.replace("Document", "Documnt"),
+            "<SctiesSttlmCondsModReq><ReqDtls/></SctiesSttlmCondsModReq>".into(),
+            format!("<CdtTrf xmlns='{NAMESPACE}pacs.008.001.08'><Id>1</Id></CdtTrf>"),
+            format!("<![CDATA[{document}]]>"),
+            document.replace('<', "&lt;").replace('>', "&gt;"),
+        ];
+        let (good, summary) = (message(), "<Summary><Count>3</Count></Summary>");
+        for stray in &strays {
+            assert_eq!(
+                sound(&format!("<All>{summary}{good}{stray}{good}</All>")),
+                [true, false, true]
+            );
+            assert!(read(format!("<All>{good}{stray}</All>").as_bytes()).is_err(), "{stray}");
+        }
+        let headed = split(&format!("<All>{}{good}</All>", good.replace(document, &strays[0])));
+        assert_eq!(headed.unwrap()[0].text().unwrap_err().id, read_text(SELL).unwrap().id);
+        for content in strays.iter().map(String::as_str).chain(["PERvY3VtZW50Lz4="]) {
+            let bare = format!("<RequestPayload>{content}</RequestPayload>");
+            assert_eq!(sound(&format!("<All>{bare}{good}</All>")), [false, true], "{content}");
+        }
+        assert_eq!(read(format!("<All>{summary}{good}</All>").as_bytes()), read_text(SELL));
+    }
+
+    #[test]
+    fn a_message_gets_only_what_it_uses_of_the_declarations_around_it() {
+        let unused =
+            String::from_iter((0..500).map(|it| format!(" xmlns:n{it}='{NAMESPACE}{it}'")));
+        let (own, long) = (format!("\"{NAMESPACE}sese.023.001.11\""), " ".repeat(200_000));
+        let (header, rest) = message().split_once("<Document").unwrap();
+        let (document, end) = rest.split_once("</Document>").unwrap();
+        let document = document.replace(&format!("xmlns={own}"), "").replace('<', "<s:");
+        let good =
+            format!("{header}<s:Document{}</s:Document>{end}", document.replace("<s:/", "</s:"));
+        let file = format!(
+            "<All{unused} xmlns:s={own} xmlns:l='{long}'><?xml version='1.0'{long}?>{good}<l:Document/>{good}</All>"
+        );
+        assert_eq!(sound(&file), [true, false, true]);
+        assert!(split(&file).unwrap().iter().all(|it| it.xml.len() < 2 * SELL.len()));
+    }
+
     #[test]
     fn a_second_byte_order_mark_shifts_no_cut() {
         let pieces = split("\u{feff}<All>éé<Document>éé</Document></All>").unwrap();
@@ -193,7 +225,9 @@ mod tests {
         for unfit in [
             "<All><Document/><AppHdr/><Document/><AppHdr/></All>",
             "<All><AppHdr/><AppHdr/><Document/></All>",
-            "<All><Document><Document/></All>",
+            "<All><Document><SplmtryData><Document/></All>",
+            "<All><Document><!-- </Document><Document> --></Document></All>",
+            "<All><Item a='><Document/></Item><Item b='><Document/></Item></All>",
             "<Document/><Document/>",
         ] {
             assert!(split(unfit).is_err(), "{unfit}");

@@ -1,19 +1,64 @@
 //! Reports coupons, dividends and redemptions. Their announcements and cancellations are not in the stream, so each
 //! stretch of it asks for those of the same offsets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use client::{Accounts, Holdings, ReadAt};
 use futures::TryStreamExt;
-use ledger::{Code, Event, EventKey, EventStatus, Offset, Party, PaymentId, Problem, Update};
+use ledger::{
+    Code, Event, EventId, EventKey, EventStatus, Offset, Party, PaymentId, Problem, Update,
+};
 
 use super::News;
+use crate::GatewayError;
 use crate::branch::Branch;
 use crate::session::Session;
 use crate::write::events::CorporateAction;
 use crate::write::statements::Posting;
 use crate::write::{Document, Outgoing};
+
+/// Every party is told of each event. About so many such messages go into one transaction.
+const MESSAGES_AT_ONCE: usize = 8192;
+
+/// An announcement or a cancellation.
+pub(super) struct EventChange<'a> {
+    pub at: Offset,
+    is_cancellation: bool,
+    event: &'a Event,
+}
+
+/// In the order of their offsets.
+pub(super) fn event_changes(events: &[EventStatus]) -> Vec<EventChange<'_>> {
+    let mut changes = Vec::new();
+    for EventStatus { event, announced_at, cancelled_at, .. } in events {
+        changes.push(EventChange { at: *announced_at, is_cancellation: false, event });
+        changes.extend(cancelled_at.map(|at| EventChange { at, is_cancellation: true, event }));
+    }
+    changes.sort_by_key(|it| it.at);
+    changes
+}
+
+/// Divides the changes into those of one transaction each. None ends within an offset.
+pub(super) fn stretches<'a, 'e>(
+    mut changes: &'a [EventChange<'e>],
+    parties: usize,
+) -> Vec<&'a [EventChange<'e>]> {
+    let (most, mut stretches) = (MESSAGES_AT_ONCE.div_ceil(parties.max(1)), Vec::new());
+    while let Some(last) = changes.get(most - 1).or(changes.last()) {
+        let (stretch, rest) = changes.split_at(changes.partition_point(|it| it.at <= last.at));
+        stretches.push(stretch);
+        changes = rest;
+    }
+    stretches
+}
+
+/// Who was the first to announce an event under each id, and when.
+#[derive(Default)]
+pub struct FirstIssuers {
+    by_id: HashMap<EventId, (Offset, Party)>,
+    listed_through: Offset,
+}
 
 impl Session {
     /// The events that were announced or cancelled since. The answer is no older than what the stream has shown.
@@ -25,33 +70,60 @@ impl Session {
         Ok(BTreeMap::from_iter(latest).into_values().collect())
     }
 
-    pub(super) async fn gather_events(
+    pub(super) async fn gather_events<'a, 'e: 'a>(
         &self,
         news: &mut News,
         parties: &[Party],
-        events: &[EventStatus],
-        (after, through): (Offset, Offset),
+        changes: impl IntoIterator<Item = &'a EventChange<'e>>,
     ) -> Result<(), Problem> {
-        for EventStatus { event, announced_at, cancelled_at, .. } in events {
-            let changes = [(0, Some(*announced_at)), (1, *cancelled_at)];
-            for (place, at) in changes {
-                let Some(at) = at.filter(|it| after < *it && *it <= through) else { continue };
-                let (it, EventKey { issuer, id }) =
-                    (self.with_names(event.clone()).await?, &event.key);
-                for party in parties {
-                    let document = if place == 0 { it.announcement() } else { it.cancellation() };
-                    let subject = format!("event {party} {issuer} {id}");
-                    let to = self.holder(party).await?;
-                    news.notifications.push(self.about_event(
-                        (at, &subject, place),
-                        &to,
-                        &it,
-                        document,
-                    ));
-                }
+        for &EventChange { at, is_cancellation, event } in changes {
+            let (it, EventKey { issuer, id }) = (self.with_names(event.clone()).await?, &event.key);
+            for party in parties {
+                let document = if is_cancellation { it.cancellation() } else { it.announcement() };
+                let (subject, to) =
+                    (format!("event {party} {issuer} {id}"), self.holder(party).await?);
+                let place = u32::from(is_cancellation);
+                news.notifications.push(self.about_event(
+                    (at, &subject, place),
+                    &to,
+                    &it,
+                    document,
+                ));
             }
         }
         Ok(())
+    }
+
+    /// A gateway of format 6 moved its offset past events without a word, and no state says how far. So one that
+    /// began before the ledger's upgrade tells all events behind its offset once more, as possible duplicates.
+    pub(super) async fn report_passed_events(&self) -> Result<(), GatewayError> {
+        let place = self.state.place();
+        if place.events_checked == Offset::MAX {
+            return Ok(());
+        }
+        if place.begins_after == Offset::ZERO
+            && self.persist(|| self.client.upgraded_at()).await? != Offset::ZERO
+        {
+            let (events, parties) =
+                (self.changed_events(place.events_checked).await?, self.parties().await?);
+            let mut changes = event_changes(&events);
+            changes.retain(|it| place.events_checked < it.at && it.at <= place.offset);
+            for changes in stretches(&changes, parties.len()) {
+                let (mut news, reached) = (News::default(), changes[changes.len() - 1].at);
+                self.gather_events(&mut news, &parties, changes).await?;
+                news.notifications.iter_mut().for_each(|it| it.is_possible_duplicate = true);
+                let report = self.state.change(move |tables| {
+                    tables.place.events_checked = reached;
+                    tables.report_news(news)
+                });
+                report.await?;
+            }
+        }
+        let finish = self.state.change(|tables| {
+            tables.place.events_checked = Offset::MAX;
+            Ok(())
+        });
+        finish.await
     }
 
     /// A seev.036 for each payment to the party among its postings.
@@ -88,12 +160,12 @@ impl Session {
     ) -> Outgoing {
         let branch = Branch::at(&self.keys, at);
         let id = branch.id(at, format_args!("{subject} {}", branch.count()), place);
-        let mut message = Outgoing::new(id, Some(to), event.id(), document);
+        let mut message = Outgoing::new(id, Some(to), &event.id, document);
         message.is_possible_duplicate = at <= self.state.place().doubted_through;
         message
     }
 
-    /// Under a rate of one or more, the cash says it. Otherwise history does, and once that is pruned it is the least that earns the cash.
+    /// Under a rate of one or more, the cash says it. Otherwise history does, and without that it is the least that earns the cash.
     async fn position_paid(
         &self,
         Event { instrument, payout, .. }: &Event,
@@ -108,11 +180,23 @@ impl Session {
         }
         let account =
             Holdings::of(&cash.owner.party).in_accounts(Accounts::Only(cash.owner.name()));
-        let holdings = account.only(instrument).at(ReadAt::Exactly(payout.record_at));
-        match self.persist(|| self.client.balances(&holdings)).await {
-            Ok(balances) => Ok(balances.value.iter().map(|it| it.amount + it.amount_in_lots).sum()),
-            Err(Problem { code: Code::HistoryPruned, .. }) => Ok(least),
-            Err(problem) => Err(problem),
+        let (holdings, at) = (account.only(instrument), payout.record_at);
+        let read = async || {
+            // That takes a read barrier, which is too much for every payment.
+            if self.keys.abandoned.iter().any(|it| it.contains(at) || it.doubts(at)) {
+                return Ok(self.client.balances_at(holdings.clone(), at).await?.values().sum());
+            }
+            let balances = self.client.balances(&holdings.clone().at(ReadAt::Exactly(at))).await?;
+            Ok(balances
+                .value
+                .iter()
+                .map(|it| u128::from(it.amount) + u128::from(it.amount_in_lots))
+                .sum::<u128>())
+        };
+        match self.persist(read).await {
+            Ok(position) => Ok(u64::try_from(position).unwrap_or(u64::MAX).max(least)),
+            Err(problem) if crate::is_own_trouble(&problem) => Err(problem),
+            Err(_) => Ok(least),
         }
     }
 
@@ -133,12 +217,54 @@ impl Session {
         }
     }
 
+    /// ISO wants the id alone to tell events apart. So of the issuers that choose one id, all but the first add their name.
+    async fn iso_id(&self, EventKey { issuer, id }: &EventKey) -> Result<String, Problem> {
+        let mut known = self.first_issuers.lock().await;
+        if !known.by_id.contains_key(id) {
+            for it in self.changed_events(known.listed_through).await? {
+                let (EventKey { issuer, id }, at) = (it.event.key, it.announced_at);
+                let first = known.by_id.entry(id).or_insert_with(|| (at, issuer.clone()));
+                *first = (at, issuer).min(first.clone());
+                known.listed_through = known.listed_through.max(at);
+            }
+        }
+        let is_first = known.by_id.get(id).is_none_or(|it| it.1 == *issuer);
+        Ok(if is_first { id.to_string() } else { format!("{issuer}/{id}") })
+    }
+
     async fn with_names(&self, event: Event) -> Result<CorporateAction, Problem> {
         Ok(CorporateAction {
+            id: self.iso_id(&event.key).await?,
             issuer: self.holder(&event.key.issuer).await?,
             security: self.asset(&event.instrument).await?,
             currency: self.asset(&event.payout.currency).await?,
             event,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Amount, EventKind, Payout, Rate};
+
+    use super::*;
+
+    #[test]
+    fn events_are_told_in_bounded_stretches_that_end_with_an_offset() {
+        let (one, name) = (Amount::new(1).unwrap(), || "X".parse().unwrap());
+        let rate = Rate { numerator: one, denominator: one };
+        let event = Event {
+            key: EventKey { issuer: "registrar".parse().unwrap(), id: "C1".parse().unwrap() },
+            kind: EventKind::Coupon,
+            instrument: name(),
+            payout: Payout { currency: name(), rate, record_at: Offset(1), pay_from: Offset(1) },
+        };
+        let change = |at| EventChange { at: Offset(at), is_cancellation: false, event: &event };
+        let changes = [1, 2, 2, 3, 4, 5].map(change);
+        let lengths =
+            |parties| Vec::from_iter(stretches(&changes, parties).iter().map(|it| it.len()));
+        assert_eq!(lengths(1), [6]);
+        assert_eq!(lengths(MESSAGES_AT_ONCE / 2), [3, 2, 1]);
+        assert_eq!(lengths(MESSAGES_AT_ONCE * 2), [1, 2, 1, 1, 1]);
     }
 }

@@ -81,10 +81,9 @@ impl Session {
     }
 
     /// Moves the gateway's offset if the stream has ended at a gap that may be passed over.
-    pub async fn pass_over(&self, error: GatewayError) -> Result<Infallible, GatewayError> {
-        let GatewayError::Node(Problem { code, earliest_offset: Some(earliest), .. }) = error
-        else {
-            return Err(error);
+    pub async fn pass_over(&self, ending: Problem) -> Result<Infallible, GatewayError> {
+        let Problem { code, earliest_offset: Some(earliest), .. } = ending else {
+            return Err(ending.into());
         };
         let place = self.state.place();
         let is_new = place.offset < place.doubted_through;
@@ -99,7 +98,7 @@ impl Session {
             Code::OffsetAbandoned if self.gateway.accepts_gaps => {
                 self.retract_after(earliest).await?
             }
-            _ => return Err(error),
+            _ => return Err(ending.into()),
         }
         Err(GatewayError::Moved(earliest))
     }

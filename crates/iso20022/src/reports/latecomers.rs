@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{Code, Offset, Party, Problem};
 
-use super::News;
+use super::events::event_changes;
 use super::gaps::Gap;
+use super::{News, take_through};
 use crate::GatewayError;
 use crate::session::Session;
 use crate::state::Tables;
@@ -62,13 +63,13 @@ impl Session {
         let (calendar, mut batches) =
             (self.calendar().await?, self.client.follow_offers(&party, after));
         let events = self.changed_events(after).await?;
+        let events = event_changes(&events);
         while after < end {
             let reached = match batches.next().await.expect("the stream ends only with a problem") {
                 Ok(mut batch) => {
                     let reached = batch.offset.min(end);
-                    batch.updates.retain(|it| it.offset <= end);
-                    batch.offers.retain(|it| it.offset <= end);
-                    self.gather(&mut news, &party, batch, &calendar).await?;
+                    self.gather(&mut news, &party, take_through(&mut batch, end), &calendar)
+                        .await?;
                     reached
                 }
                 Err(Problem {
@@ -84,8 +85,8 @@ impl Session {
                 }
                 Err(problem) => return Err(problem.into()),
             };
-            self.gather_events(&mut news, std::slice::from_ref(&party), &events, (after, reached))
-                .await?;
+            let due = events.iter().filter(|it| after < it.at && it.at <= reached);
+            self.gather_events(&mut news, std::slice::from_ref(&party), due).await?;
             for date in calendar.dates_closing(after.max(stated_after), reached) {
                 news.add_close(&calendar, date, vec![party.clone()])?;
             }

@@ -4,7 +4,7 @@ use api::v1::MakeOfferRequest;
 use client::{DEFAULT_LIFETIME, Wait};
 use ledger::{
     Amount, Code, Controls, InstrumentKind, Obstacle, Offer, OfferStatus, OfferTerms, Offset,
-    Particulars, Problem,
+    Particulars, Party, Problem, Reference,
 };
 use prost::Message;
 
@@ -14,7 +14,7 @@ use crate::directory::{Asset, Holder};
 use crate::origin::Origin;
 use crate::read::{Action, Instruction, QuantityForm, Reason, Request, When};
 use crate::session::Session;
-use crate::state::{Note, broken, digest};
+use crate::state::{Note, Tables, broken, digest};
 use crate::write::Outgoing;
 use crate::write::answers::rejection;
 
@@ -66,6 +66,18 @@ enum Loss {
     Frozen,
 }
 
+impl Tables<'_> {
+    /// Whether the stream has reported a later change of the offer than this answer tells of.
+    fn has_overtaken(
+        &self,
+        (party, reference): (&Party, &Reference),
+        answer: &Outgoing,
+    ) -> Result<bool, GatewayError> {
+        let note = self.notes.get((party.as_str(), reference.as_str()))?;
+        Ok(note.is_some_and(|it| answer.dated() < it.changed_at))
+    }
+}
+
 impl Session {
     pub(super) async fn instruct(
         &self,
@@ -84,7 +96,13 @@ impl Session {
         };
         let (number, mut task, particulars) =
             (case.number, case.task.clone(), instruction.particulars.clone());
-        let loss = self.loss(request, owner).await?;
+        let known = self.state.note(&owner.party, &request.reference)?;
+        if known.as_ref().is_none_or(|it| it.is_move)
+            && self.move_under(request, owner).await?.is_some()
+        {
+            return Err(own_accounts::is_taken().into());
+        }
+        let loss = self.loss(request, owner, known.is_some_and(|it| it.is_void)).await?;
         let ids = request.owner.clone();
         let instruction = Some(digest_of(instruction));
         let (party, reference) = (owner.party.clone(), request.reference.clone());
@@ -92,7 +110,7 @@ impl Session {
         let noted = self.state.change(move |tables| {
             let key = (party.as_str(), reference.as_str());
             let mut note = tables.notes.get(key)?;
-            note.take_if(|_| loss == Some(Loss::Whole));
+            note.take_if(|it| it.is_move || loss == Some(Loss::Whole));
             let stands = |it: &Note| it.instruction == instruction && it.changed_at != Offset::ZERO;
             let offer = match offer {
                 _ if loss.is_none() && note.as_ref().is_some_and(stands) => {
@@ -119,18 +137,58 @@ impl Session {
         match noted.await? {
             Noted::ToMake(offer) => Ok(self.make_and_answer(case, *offer, false).await?),
             Noted::Rejected(reason) => Err(reason.into()),
-            Noted::Repeat => {
+            Noted::Repeat => loop {
                 let status = self.latest(request, owner).await?;
+                if !self.is_in_account(request, owner, &status)? {
+                    let why = "The TxId is taken by an instruction for another account";
+                    return Err(Reason::new("REFE", why).into());
+                }
                 let answer = self.status_answer(case, owner, status).await?;
-                Ok(self.finish(number, move |tables| tables.send(&answer)).await?)
+                if self.finish_unless_overtaken(case, Some(owner), answer).await? {
+                    return Ok(());
+                }
+            },
+        }
+    }
+
+    /// Returns whether it has ended the task. A status must never follow a later one.
+    async fn finish_unless_overtaken(
+        &self,
+        case: &Case,
+        owner: Option<&Holder>,
+        answer: Outgoing,
+    ) -> Result<bool, GatewayError> {
+        let (party, reference) = (owner.map(|it| it.party.clone()), case.request.reference.clone());
+        let number = case.number;
+        let finish = self.state.change(move |tables| match party {
+            Some(party) if tables.has_overtaken((&party, &reference), &answer)? => Ok(false),
+            _ => tables.send(&answer).and(tables.tasks.remove(number)).map(|()| true),
+        });
+        finish.await
+    }
+
+    pub(super) async fn finish_unmade(
+        &self,
+        case: &Case,
+        owner: Option<&Holder>,
+        reason: Reason,
+    ) -> Result<(), GatewayError> {
+        loop {
+            let answer = self.answer_unmade(case, owner, reason.clone()).await?;
+            if self.finish_unless_overtaken(case, owner, answer).await? {
+                return Ok(());
             }
         }
     }
 
     /// For the offer that was made under the request's reference.
-    async fn loss(&self, request: &Request, owner: &Holder) -> Result<Option<Loss>, Stop> {
+    async fn loss(
+        &self,
+        request: &Request,
+        owner: &Holder,
+        is_void: bool,
+    ) -> Result<Option<Loss>, Stop> {
         let (party, reference) = (&owner.party, &request.reference);
-        let is_void = self.state.note(party, reference)?.is_some_and(|it| it.is_void);
         let offer = match is_void {
             true => self.latest(request, owner).await,
             false if self.keys.abandoned.is_empty() => return Ok(None),
@@ -144,7 +202,7 @@ impl Session {
 
     /// The answer to an instruction that cannot be made as things stand. The very message that made an offer is
     /// a repeat, whatever governance has changed since.
-    pub(super) async fn answer_unmade(
+    async fn answer_unmade(
         &self,
         case: &Case,
         owner: Option<&Holder>,
@@ -165,6 +223,11 @@ impl Session {
                     let why =
                         format!("An earlier instruction with this TxId stands. {}", reason.text);
                     reason = Reason::new("REFE", why);
+                }
+                Err(Problem { code: Code::UnknownOffer, .. }) => {
+                    if let Some(answer) = self.answer_by_move(case, owner, &reason).await? {
+                        return Ok(answer);
+                    }
                 }
                 Err(problem) if crate::is_own_trouble(&problem) => return Err(problem.into()),
                 _ => {}
@@ -239,6 +302,9 @@ impl Session {
                     tables.notes.put(key, &Note { particulars: None, instruction: None, ..note })?
                 }
                 Some(_) if !is_made => tables.notes.remove(key)?,
+                _ if is_made && tables.has_overtaken((&party, &reference), &answer)? => {
+                    return Ok(false);
+                }
                 _ => {}
             }
             tables.send(&answer).and(tables.tasks.remove(number)).map(|()| true)

@@ -1,17 +1,40 @@
 //! An instruction of type `OWNI` between two accounts of one party. Nobody has to match it, so it is a `submit`.
 //!
-//! **Invariant: a `TxId` moves securities once.** The trade's id follows from it, so the node knows every repeat.
+//! **Invariant: a `TxId` means one thing for ever.** The trade's id follows from it, so the node knows every repeat,
+//! and can say whether a `TxId` that no offer has is taken.
 
-use client::Order;
+use client::{Order, TradeQuery};
+use futures::TryStreamExt;
 use ledger::{
-    Code, Leg, Offer, Outcome, Party, Problem, Reference, Trade, TradeId, TradeKey, TradeState,
+    Code, Leg, Offer, Offset, Outcome, Party, Problem, Reference, Trade, TradeId, TradeKey,
+    TradeState,
 };
 
 use super::{Case, Stop};
+use crate::GatewayError;
 use crate::directory::Holder;
-use crate::read::{Instruction, Reason};
+use crate::origin::Origin;
+use crate::read::{Action, Instruction, Reason, Request};
 use crate::session::Session;
-use crate::write::answers::settled;
+use crate::state::{Note, Tables};
+use crate::write::Outgoing;
+use crate::write::answers::{Verdict, has_settled, rejection, settled};
+
+pub(super) fn is_taken() -> Reason {
+    Reason::new("REFE", "The TxId is taken by a move between own accounts")
+}
+
+fn digest_of(request: &Request) -> Option<u64> {
+    let Action::Instruct(Ok(instruction)) = &request.action else { return None };
+    Some(Origin::of_message(request, instruction).digest)
+}
+
+/// Why a move that is over has moved nothing.
+fn failure(state: &TradeState) -> Option<Reason> {
+    let why =
+        format!("{}: Nothing has moved. To try again, give a new TxId", state.problem()?.code);
+    Some(Reason::new("OTHR", why))
+}
 
 pub(super) fn is_move(offer: &Offer, instruction: &Instruction) -> bool {
     instruction.particulars.transaction_type == "OWNI"
@@ -31,7 +54,97 @@ pub(crate) fn reference_of(party: &Party, trade: &TradeKey, leg: &Leg) -> Option
     reference.filter(|it| trade_id(it) == trade.id)
 }
 
+impl Tables<'_> {
+    /// Changes the note of a move, unless an offer that was made through the API has its reference too.
+    pub(crate) fn note_move(
+        &mut self,
+        (party, reference): (&Party, &Reference),
+        change: impl FnOnce(&mut Note),
+    ) -> Result<(), GatewayError> {
+        let key = (party.as_str(), reference.as_str());
+        let mut note = match self.notes.get(key)? {
+            Some(note) if note.is_move => note,
+            Some(note) if !note.is_void && note.changed_at != Offset::ZERO => return Ok(()),
+            _ => Note { is_move: true, ..Note::default() },
+        };
+        change(&mut note);
+        self.notes.put(key, &note)
+    }
+}
+
 impl Session {
+    /// What has become of the move under the request's reference, if there is one.
+    pub(super) async fn move_under(
+        &self,
+        request: &Request,
+        Holder { party, .. }: &Holder,
+    ) -> Result<Option<TradeState>, GatewayError> {
+        // A move needs a sub-account. One that was made after this answer has a note.
+        let ask = self.persist(|| {
+            self.client
+                .accounts(party)
+                .try_any(async |page| page.value.iter().any(|it| it.account.sub_account.is_some()))
+        });
+        if !self.has_sub_accounts.get_or_insert_async(party, ask).await?
+            && !self.state.note(party, &request.reference)?.is_some_and(|it| it.is_move)
+        {
+            return Ok(None);
+        }
+        let key = TradeKey { submitter: party.clone(), id: trade_id(&request.reference) };
+        let query = TradeQuery::new(party, &key);
+        let state = self.persist(|| self.client.trade(&query)).await?.state;
+        Ok(Some(state).filter(|it| *it != TradeState::Unknown))
+    }
+
+    /// As [`move_under`](Self::move_under), for a request that is to be answered whatever the node says.
+    async fn known_move(
+        &self,
+        request: &Request,
+        owner: &Holder,
+    ) -> Result<Option<TradeState>, GatewayError> {
+        match self.move_under(request, owner).await {
+            Err(GatewayError::Node(problem)) if !crate::is_own_trouble(&problem) => Ok(None),
+            found => found,
+        }
+    }
+
+    /// For a cancellation or a modification that has found no offer.
+    pub(super) async fn verdict_on_move(
+        &self,
+        request: &Request,
+        owner: &Holder,
+    ) -> Result<Option<Verdict>, GatewayError> {
+        Ok(self.known_move(request, owner).await?.map(|state| match state {
+            TradeState::Decided(it) if it.outcome == Outcome::Committed => {
+                Verdict::Denied(Reason { code: "DSET", ..has_settled() })
+            }
+            TradeState::Pending => Verdict::Denied(Reason::new("OTHR", "It is settling")),
+            _ => Verdict::Denied(Reason::new("DCAN", "The move has failed")),
+        }))
+    }
+
+    /// For an instruction that cannot be made, if a move has its reference. The very message of that is a repeat.
+    pub(super) async fn answer_by_move(
+        &self,
+        case: &Case,
+        owner: &Holder,
+        reason: &Reason,
+    ) -> Result<Option<Outgoing>, GatewayError> {
+        let (request, reference) = (&case.request, case.request.reference.as_str());
+        let Some(state) = self.known_move(request, owner).await? else { return Ok(None) };
+        let first =
+            self.state.note(&owner.party, &request.reference)?.and_then(|it| it.instruction);
+        let document = if first.is_some() && first == digest_of(request) && state.is_final() {
+            failure(&state).map_or_else(|| settled(reference), |it| rejection(reference, it))
+        } else if reason.code == "REFE" {
+            return Ok(None);
+        } else {
+            let why = format!("{}. {}", is_taken().text, reason.text);
+            rejection(reference, Reason::new("REFE", why))
+        };
+        Ok(Some(case.answer(self.now().await?, Some(owner), document)))
+    }
+
     /// The stream confirms it, once for each account.
     pub(super) async fn move_between_accounts(
         &self,
@@ -49,19 +162,39 @@ impl Session {
         };
         let key = TradeKey { submitter: terms.party, id: trade_id(&reference) };
         let (order, client) = (Order::Plain(Trade { key, legs: vec![leg] }), self.client_for(case));
-        let (code, at) = match self.persist(|| client.settle(order.clone())).await?.state {
-            TradeState::Decided(update) => match update.outcome {
-                Outcome::Committed => (None, update.offset),
-                Outcome::Aborted(code) => (Some(code), update.offset),
-            },
-            _ => (Some(Code::Expired), self.now().await?),
+        let status = loop {
+            let began = self.now().await?;
+            let (expires_at, status) = self.persist(|| client.attempt(&order)).await?;
+            // A try that has waited past its expiry leaves the id free. An earlier release closed it instead.
+            if matches!(status.state, TradeState::Decided(_))
+                || !(began..=status.offset).contains(&expires_at)
+            {
+                break status;
+            }
         };
-        if let Some(code) = code {
-            let why = format!("{code}: Nothing has moved. To try again, give a new TxId");
-            return Err(Reason::new("OTHR", why).into());
-        }
-        let answer = case.answer(at, Some(owner), settled(reference.as_str()));
-        Ok(self.finish(case.number, move |tables| tables.send(&answer)).await?)
+        let at = match &status.state {
+            TradeState::Decided(update) => update.offset,
+            _ => status.offset,
+        };
+        // If the ledger gives this up, only the stream can say so.
+        self.state.wait_until(|it| at <= it.offset).await?;
+        let document = match failure(&status.state) {
+            Some(reason) => rejection(reference.as_str(), reason),
+            None => settled(reference.as_str()),
+        };
+        let answer = case.answer(at, Some(owner), document);
+        let (party, ids, digest) =
+            (owner.party.clone(), case.request.owner.clone(), digest_of(&case.request));
+        let finish = self.finish(case.number, move |tables| {
+            tables.note_move((&party, &reference), |note| {
+                note.instruction = note.instruction.or(digest)
+            })?;
+            if tables.owners.get((reference.as_str(), party.as_str()))?.is_none() {
+                tables.owners.put((reference.as_str(), party.as_str()), &ids)?;
+            }
+            tables.send(&answer)
+        });
+        Ok(finish.await?)
     }
 
     async fn check_move(&self, case: &Case, owner: &Holder, offer: &Offer) -> Result<(), Stop> {

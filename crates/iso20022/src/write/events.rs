@@ -9,6 +9,8 @@ use crate::directory::{Asset, Holder};
 
 /// An event, with the reference data of what it names.
 pub struct CorporateAction {
+    /// No other event has it.
+    pub id: String,
     pub event: Event,
     pub issuer: Holder,
     pub security: Asset,
@@ -16,10 +18,6 @@ pub struct CorporateAction {
 }
 
 impl CorporateAction {
-    pub fn id(&self) -> &str {
-        self.event.key.id.as_str()
-    }
-
     pub fn code(&self) -> &'static str {
         match (self.event.kind, self.security.kind) {
             (EventKind::Redemption, _) => "REDM",
@@ -128,7 +126,7 @@ impl CorporateAction {
     }
 
     fn heading(&self, x: &mut Xml) {
-        x.id("CorpActnEvtId", self.id());
+        x.id("CorpActnEvtId", &self.id);
         x.leaf("EvtTp/Cd", self.code());
     }
 

@@ -255,14 +255,14 @@ impl Posting {
             if let Some(event) = &self.event {
                 x.group("CorpActn", |x| {
                     x.leaf("EvtTp", event.code());
-                    x.id("EvtId", event.id());
+                    x.id("EvtId", &event.id);
                 });
             }
         });
     }
 
     fn name_event(&self, x: &mut Xml) {
-        self.event.as_ref().inspect(|it| x.id("CorpActnEvtId", it.id()));
+        self.event.as_ref().inspect(|it| x.id("CorpActnEvtId", &it.id));
     }
 
     fn reference(&self) -> &str {

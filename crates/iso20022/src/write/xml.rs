@@ -155,7 +155,7 @@ impl Xml {
     }
 
     pub fn party(&mut self, holder: &Holder) {
-        match &holder.bic {
+        match holder.bic.as_ref().filter(|_| !holder.needs_name) {
             Some(bic) => self.leaf("AnyBIC", bic),
             None => self.group("PrtryId", |x| {
                 x.id("Id", holder.party.as_str());
