@@ -763,11 +763,13 @@ class Client:
         }
 
     def _amend(self, path: str, amendment: Json, **name: str) -> Json:
-        """Every try has one id and, unless it is a hold without a deadline, one `as_of`, by which the log decides."""
+        """Every try has one id and, unless it is a hold and nothing else, one `as_of`, by which the log decides."""
         tie: Json = {"party": self.party, "change_id": uuid.uuid4().hex}
         has_deadline = "settle_by" in amendment or "settle_by_date" in amendment
-        if "if_revision" not in amendment and (amendment["hold"] != "HOLD_ON" or has_deadline):
-            counts_with_holds = has_deadline and amendment["hold"] != "HOLD_OFF"
+        holds = amendment["hold"] == "HOLD_ON"
+        only_holds = holds and not has_deadline and amendment["priority"] == "PRIORITY_UNSPECIFIED"
+        if "if_revision" not in amendment and not only_holds:
+            counts_with_holds = holds or (has_deadline and amendment["hold"] != "HOLD_OFF")
             tie["as_of"] = self._offset_before_change(counts_with_holds)
         return self._persist(path, amendment | name | tie, lambda answer: True)
 

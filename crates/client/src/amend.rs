@@ -24,9 +24,9 @@ impl Client {
         Ok(self.observe(self.call(request, rpc!(get_offset)).await?.offset))
     }
 
-    /// Nothing may delay a plain hold, and one that names a revision has said what its caller saw.
+    /// Nothing may delay a hold that changes nothing else, and one that names a revision has said what its caller saw.
     pub(crate) async fn as_of(&self, amendment: &Amendment) -> Result<u64, Problem> {
-        if amendment.is_plain_hold() || amendment.if_revision.is_some() {
+        if amendment.only_holds() || amendment.if_revision.is_some() {
             return Ok(0);
         }
         let is_urgent =

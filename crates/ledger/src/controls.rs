@@ -179,9 +179,14 @@ impl Amendment {
         Ok(())
     }
 
-    /// Such an amendment can undo nothing but consent, so its caller need not say what it has seen.
+    /// The caller of such an amendment need not say what it has seen.
     pub fn is_plain_hold(&self) -> bool {
         self.hold == Some(true) && self.settle_by.is_none()
+    }
+
+    /// Such an amendment can undo nothing but consent, so it does not matter what its caller has seen.
+    pub fn only_holds(&self) -> bool {
+        self.is_plain_hold() && self.priority.is_none()
     }
 
     /// The controls of the next revision.

@@ -14,6 +14,7 @@ mod priorities;
 mod repetitions;
 pub(crate) mod restatements;
 pub(crate) mod roll_call;
+pub(crate) mod second_roles;
 
 use base::version::{Feature, Protocol};
 use ledger::Offset;

@@ -538,9 +538,12 @@ impl MatchState {
         Ok((ready, unready))
     }
 
-    /// Whether the others were last told a deadline that may have been extended since. They would end at that one.
+    /// Whether the others were last told a deadline that may have moved since, by an amendment or a second role. They would go by that one.
     pub fn owes_extension(&self) -> bool {
-        let is_untold = |it: &ControlRecord| it.owes_allegement && it.first_deadline.is_some();
+        let has_second_role = self.life.has_both_roles() && self.offer.is_none();
+        let is_untold = |it: &ControlRecord| {
+            it.owes_allegement && (it.first_deadline.is_some() || has_second_role)
+        };
         self.life.alleged_at.is_some() && self.life.control.as_deref().is_some_and(is_untold)
     }
 

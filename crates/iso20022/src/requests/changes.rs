@@ -216,6 +216,10 @@ impl Session {
                 let case = Case::of((case.number, self.state.task(case.number)?))?;
                 Box::pin(self.amend(&case, owner, amendment, key)).await
             }
+            // It has a priority too, and has crossed one of the changes that it passes.
+            Err(Problem { code: Code::IdConflict, .. }) if if_revision.is_none() => {
+                Box::pin(self.amend(case, owner, amendment, key)).await
+            }
             Err(Problem { code: Code::IdConflict, .. }) if amendment.hold == Some(false) => {
                 let why = "Another change has followed this release, and stands. To lift a hold, send another release";
                 Ok((

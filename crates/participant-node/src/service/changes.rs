@@ -38,10 +38,10 @@ pub async fn parse_tie(
     amendment: &Amendment,
     (id, as_of): (String, u64),
 ) -> Result<Tie, Problem> {
-    if amendment.is_plain_hold() {
+    if amendment.only_holds() {
         return Ok(Tie { id, as_of: None });
     }
-    if as_of == 0 && amendment.if_revision.is_none() {
+    if as_of == 0 && amendment.if_revision.is_none() && !amendment.is_plain_hold() {
         let rule = "A release, a priority or a deadline needs `as_of` or `if_revision`. Give the \
                     `offset` or the `revision` of the status on which you decided";
         return Err(Problem::new(Code::InvalidRequest, rule));

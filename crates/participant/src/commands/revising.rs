@@ -88,7 +88,9 @@ impl Revising {
     }
 
     fn insists(&self) -> bool {
-        self.cancels || self.amendment.is_plain_hold()
+        self.cancels
+            || self.amendment.only_holds()
+            || self.amendment.is_plain_hold() && self.tie.as_of.is_none()
     }
 
     /// Whether it has taken effect with a deadline that passed on its way. That is stored as the time at

@@ -17,3 +17,4 @@ pub(crate) mod shared_expiry;
 mod shortenings;
 pub(crate) mod side_records;
 mod suspensions;
+pub(crate) mod terms;

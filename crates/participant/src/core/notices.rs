@@ -12,6 +12,7 @@ use stream::Delivery;
 use super::{Step, Topic};
 use crate::core::recovery::retransmit::Question;
 use crate::core::trade::look_ahead::Opened;
+use crate::legacy::second_roles;
 use crate::scheduler::News;
 use crate::state::announcements;
 use crate::state::schema::{BARRIERS, InstructionKey};
@@ -61,18 +62,18 @@ impl OpenedNotices {
     }
 }
 
-fn dated_case(notice: &Notice) -> Option<InstructionKey> {
-    let (party, key, controls) = match notice {
-        Notice::ControlledInstruction { instruction, controls, .. }
-        | Notice::CoordinatedInstruction { instruction, controls, .. } => {
-            (&instruction.party, &instruction.key, controls)
-        }
-        Notice::CoordinationUntil { coordination: it, controls, .. } => {
-            (&it.key.submitter, &it.key, controls)
-        }
+/// The case in which a notice files a role that waits.
+fn filed_case(notice: &Notice) -> Option<InstructionKey> {
+    let (party, key) = match notice {
+        Notice::Instruction { instruction: it, term: Term::SettleBy(_), .. }
+        | Notice::ControlledInstruction { instruction: it, .. }
+        | Notice::CoordinatedInstruction { instruction: it, .. } => (&it.party, &it.key),
+        Notice::Coordination { coordination: it, .. }
+        | Notice::NettingCoordination { coordination: it, .. }
+        | Notice::CoordinationUntil { coordination: it, .. } => (&it.key.submitter, &it.key),
         _ => return None,
     };
-    controls.settle_on.or(controls.until.date()).map(|_| (party.clone(), key.clone()))
+    Some((party.clone(), key.clone()))
 }
 
 /// A build without that feature cannot read any of a part that has the notice.
@@ -291,13 +292,9 @@ impl Step<'_> {
                 other => self.questions.extend(Question::of(other, delivery, self.context)),
             }
         }
-        // A date may have crossed a calendar. Any release that came with it has been filed by now.
-        if let Some(case) =
-            notices.first().and_then(dated_case).filter(|_| delivery.sender == self.context.me())
-        {
-            self.retime_instruction(&case, now)?;
-        }
-        Ok(())
+        let own = notices.first().filter(|_| delivery.sender == self.context.me());
+        let own = own.filter(|it| self.context.is_revised() || second_roles::has_date(it));
+        own.and_then(filed_case).map_or(Ok(()), |case| self.retime_filing(&case, now))
     }
 
     pub(crate) fn pass_barrier(&mut self, nonce: u64) -> Result<(), StoreError> {

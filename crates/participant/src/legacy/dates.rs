@@ -98,7 +98,8 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         match INSTRUCTION_RECORDS.get(&self.db, case)? {
             Some(life) if !life.state.is_final() && now < life.term.end() => {
-                self.set_controls(case, &life, life.controls(), end, now)
+                let controls = life.controls();
+                self.set_controls(case, life, controls, end, now)
             }
             _ => Ok(()),
         }

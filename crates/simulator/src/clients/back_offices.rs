@@ -302,7 +302,13 @@ impl Clients {
         }
         let sides = intention.coordinated;
         let coordination = Coordination { key: key.clone(), sides };
-        tasks.push((trade.submitter, Task::Coordinate(coordination, term(env))));
+        let mut term = term(env);
+        // A coordinator that is a side then cuts its deadline short, perhaps once the others have heard it.
+        if term.end() == now.plus(FOR_THE_DAY) && self.deals.len() % 2 == 1 {
+            term = Term::SettleBy(now.plus(FOR_THE_DAY / 2));
+            settle_by = settle_by.min(term.end());
+        }
+        tasks.push((trade.submitter, Task::Coordinate(coordination, term)));
         let parties = Vec::from_iter(tasks.iter().map(|(party, _)| *party));
         let may_be_cancelled = env.dice.chance(30);
         if may_be_cancelled {

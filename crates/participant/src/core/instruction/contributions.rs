@@ -137,7 +137,7 @@ impl Step<'_> {
         all.into_iter().try_for_each(|(side, kept)| {
             let case = (side, trade.clone());
             self.delete_contribution(&case);
-            self.change_terms(&case, Some(kept), None)
+            self.change_keeping(&case, Some(kept), None)
         })
     }
 
@@ -236,11 +236,11 @@ impl Step<'_> {
             (true, _) => CONTRIBUTORS.insert(&mut self.db, trade, &all),
             _ => CONTRIBUTORS.put(&mut self.db, trade, &all),
         }
-        self.change_terms(case, earlier, terms)
+        self.change_keeping(case, earlier, terms)
     }
 
     /// It moves the timer and the charge, and leaves the index to the caller.
-    fn change_terms(
+    fn change_keeping(
         &mut self,
         case: &InstructionKey,
         earlier: Option<Kept>,

@@ -14,7 +14,7 @@ use crate::matching::window;
 use crate::state::change_log::Changeable;
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::schema::{
-    INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, MadeChange, Role, Timer, Timing,
+    INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, MadeChange, Role, Timing,
 };
 
 impl Step<'_> {
@@ -35,13 +35,11 @@ impl Step<'_> {
     }
 
     /// A hold that the party has put on its coordination stays. So does a priority, unless it gives another.
-    /// A hold takes a revision there, which ends any release that was decided on the coordination alone.
     pub(crate) fn file_controls(
         &mut self,
         life: &mut InstructionRecord,
         side: &Instruction,
         given: Controls,
-        now: Offset,
     ) -> Result<(), StoreError> {
         let until =
             self.join_deadlines((&side.party, &side.key), life, (Role::Side, given.until))?;
@@ -51,18 +49,10 @@ impl Step<'_> {
             let Controls { is_held, priority, revision, .. } = control.controls;
             control.controls =
                 Controls { is_held: is_held || given.is_held, revision, until, ..given };
-            if self.context.protocol().allows(Feature::OrderedChanges) {
-                if given.priority == Priority::Unspecified {
-                    control.controls.priority = priority;
-                }
-                if given.is_held
-                    && life.coordinates.is_some()
-                    && (is_held || self.context.is_live())
-                {
-                    control.controls.revision = revision.saturating_add(1);
-                    let subject = Changeable::instruction(&side.party, &side.key);
-                    subject.note_change(&mut self.db, self.context, None, now);
-                }
+            if given.priority == Priority::Unspecified
+                && self.context.protocol().allows(Feature::OrderedChanges)
+            {
+                control.controls.priority = priority;
             }
             control.first_controls = given;
             control.controls.settle_from = self.present_date(given.settle_from)?;
@@ -125,44 +115,7 @@ impl Step<'_> {
         if end < old_end {
             self.note_shortening(case, old_end)?;
         }
-        self.set_controls(case, &life, new, end, now)
-    }
-
-    /// Gives an open instruction these controls and this deadline.
-    pub(crate) fn set_controls(
-        &mut self,
-        case: &InstructionKey,
-        life: &InstructionRecord,
-        new: Controls,
-        end: Offset,
-        now: Offset,
-    ) -> Result<(), StoreError> {
-        let (old, old_end) = (life.controls(), life.term.end());
-        if end != old_end {
-            self.clear_expiry(&(old_end, case.clone(), Timer::InstructionRecord));
-            self.set_expiry((end, case.clone(), Timer::InstructionRecord));
-        }
-        if let Some(sides) = life.coordinates.as_ref().filter(|_| old_end < end) {
-            self.extend_contributions(&case.1, sides, end)?;
-            let extended = InstructionRecord { term: Term::SettleBy(end), ..life.clone() };
-            self.pass_on_cancellation(case, &extended, &life.waiting_for, now)?;
-        }
-        self.amend(case, now, |life| {
-            let control = life.control.get_or_insert_default();
-            (life.term, control.controls) = (Term::SettleBy(end), new);
-            if end != old_end {
-                control.first_deadline.get_or_insert(old_end);
-            }
-            if old_end < end {
-                (life.released, life.is_held_back, control.extended_at) = (None, false, now);
-            }
-            if new.settle_from != old.settle_from {
-                control.window.from = new.settle_from.unwrap_or_default();
-            }
-            if as_alleged(new, end) != as_alleged(old, old_end) {
-                (control.retimed_at, control.owes_allegement) = (now, true);
-            }
-        })
+        self.set_controls(case, life, new, end, now)
     }
 
     /// Whether a hold, a date or the calendar rules out a trade that is sequenced `now`.
@@ -170,12 +123,6 @@ impl Step<'_> {
         let calendar = self.context.calendar();
         life.control.iter().any(|it| it.controls.is_held || !calendar.allows(it.window, now))
     }
-}
-
-/// What others must be told of. They resolve dates for themselves.
-fn as_alleged(controls: Controls, end: Offset) -> impl PartialEq {
-    let Controls { is_held, settle_on, until, .. } = controls;
-    (is_held, settle_on, until.of_date(), until.date().is_none().then_some(end))
 }
 
 /// The party's own allegement has come back from the log. One that has crossed an amendment is sent again.

@@ -53,7 +53,8 @@ impl Step<'_> {
         if let Some(first) = life.overtaken_date(times, now).filter(|_| life.filed_at < now) {
             self.keep_first_due_date(case, first)?;
         }
-        self.set_controls(case, &life, times.apply_to(life.controls()), times.deadline, now)
+        let controls = times.apply_to(life.controls());
+        self.set_controls(case, life, controls, times.deadline, now)
     }
 
     pub(crate) fn keep_first_due_date(

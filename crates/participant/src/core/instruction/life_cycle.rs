@@ -23,6 +23,7 @@ use seal::{Authority, Release, SidesDigest};
 use store::StoreError;
 use stream::Delivery;
 
+use crate::core::instruction::terms::{Cause, Terms};
 use crate::core::{Step, Topic};
 use crate::matching::{Assessment, MatchState, lacks, may_be_dropped, needs_under};
 use crate::netting::Book;
@@ -37,6 +38,9 @@ use crate::state::schema::{
 use crate::state::standing::Standing;
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
+
+/// A life with the term that a new role proposes, and the terms that it had, unless it is new.
+type Claimed = (InstructionRecord, Option<Terms>);
 
 /// What the instructions of this node's parties say to a request.
 #[derive(Default)]
@@ -61,10 +65,14 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let case = (instruction.party.clone(), instruction.key.clone());
-        let Some(mut life) = self.claim(&case, term, now, |it| it.side.is_some())? else {
+        let Some((mut life, old)) = self.claim(&case, term, now, |it| it.side.is_some())? else {
             return Ok(());
         };
         self.add_side(&mut life, instruction, (controls, release), now)?;
+        if let Some(old) = old {
+            let cause = Cause::SecondRole { holds: controls.is_held };
+            self.change_terms(&case, old, &mut life, cause, now)?;
+        }
         let (side, is_first) = (Some(instruction.clone()), life.coordinates.is_none());
         match is_first {
             true => INSTRUCTIONS.insert(&mut self.db, &case, &side),
@@ -91,9 +99,12 @@ impl Step<'_> {
             None => self.claim(&case, term, now, |it| it.coordinates.is_some())?,
             corrected => corrected,
         };
-        let Some(mut life) = claimed else { return Ok(()) };
+        let Some((mut life, old)) = claimed else { return Ok(()) };
         self.add_coordination(&mut life, key, (sides, netting), now)?;
         self.file_coordinated_until(key, &mut life, until)?;
+        if let Some(old) = old {
+            self.change_terms(&case, old, &mut life, Cause::SecondRole { holds: false }, now)?;
+        }
         if life.side.is_none() {
             life.filed_at = now;
             if !is_correction {
@@ -114,7 +125,7 @@ impl Step<'_> {
         case: &InstructionKey,
         term: Term,
         now: Offset,
-    ) -> Result<Option<InstructionRecord>, StoreError> {
+    ) -> Result<Option<Claimed>, StoreError> {
         if term.retries() || term.end() < now {
             return Ok(None);
         }
@@ -128,10 +139,9 @@ impl Step<'_> {
             DEADLINES.put(&mut self.db, &(case.clone(), Role::Submitter), &given);
             end = end.min(as_side.at);
         }
-        self.clear_expiry(&(life.term.end(), case.clone(), Timer::InstructionRecord));
-        self.set_expiry((end, case.clone(), Timer::InstructionRecord));
         self.extend_contributions(&case.1, life.coordinates.as_deref().unwrap_or_default(), end)?;
-        Ok(Some(InstructionRecord { term: Term::Once(end), ..life }))
+        let old = Terms::of(&life);
+        Ok(Some((InstructionRecord { term: Term::Once(end), ..life }, Some(old))))
     }
 
     /// It ends as the two filings would, but a new id is claimed, assessed and written only once.
@@ -148,7 +158,7 @@ impl Step<'_> {
             None => self.claim(&case, term, now, |_| true)?,
             Some(_) => None,
         };
-        let Some(mut life) = claimed else {
+        let Some((mut life, _)) = claimed else {
             self.file_instruction(instruction, term, controls, release, now)?;
             let coordination = Coordination { key: key.clone(), sides: sides.clone() };
             let controls = Controls { netting: *netting, ..Controls::default() };
@@ -180,7 +190,7 @@ impl Step<'_> {
             && life.coordinates.is_none()
             && instruction.party == instruction.key.submitter
             && instruction.sides.is_some();
-        self.file_controls(life, instruction, controls, now)?;
+        self.file_controls(life, instruction, controls)?;
         note_release(life, release);
         Ok(())
     }
@@ -223,39 +233,35 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Returns the life to which the party may add a role, with its timer set. The first filing in
-    /// each role stands.
+    /// Returns the life to which the party may add a role. The first filing in each role stands.
     fn claim(
         &mut self,
         case @ (party, key): &InstructionKey,
         term: Term,
         now: Offset,
         has_role: impl Fn(&InstructionRecord) -> bool,
-    ) -> Result<Option<InstructionRecord>, StoreError> {
-        let life = match INSTRUCTION_RECORDS.get(&self.db, case)? {
-            _ if term.end() < now => return Ok(None),
-            Some(life) if has_role(&life) || !life.is_waiting(now) => return Ok(None),
-            Some(life) if life.term.retries() != term.retries() => return Ok(None),
+    ) -> Result<Option<Claimed>, StoreError> {
+        Ok(match INSTRUCTION_RECORDS.get(&self.db, case)? {
+            _ if term.end() < now => None,
+            Some(life) if has_role(&life) || !life.is_waiting(now) => None,
+            Some(life) if life.term.retries() != term.retries() => None,
             Some(life) => {
                 self.keep_deadlines(case, &life, Deadline { at: term.end(), given_at: now });
                 if life.control.is_some() {
                     cut_deadlines::limit(&mut self.db, case, term.end())?;
                 }
-                if life.term.end() <= term.end() {
-                    return Ok(Some(life));
-                }
-                self.clear_expiry(&(life.term.end(), case.clone(), Timer::InstructionRecord));
-                InstructionRecord { term, ..life }
+                let old = Terms::of(&life);
+                let term = std::cmp::min_by_key(life.term, term, |it| it.end());
+                Some((InstructionRecord { term, ..life }, Some(old)))
             }
             None => match TRADES.get(&self.db, key)? {
-                Some(it) if it.is_conclusive() && it.has_party(party, &self.context.names) => {
-                    return Ok(None);
+                Some(it) if it.is_conclusive() && it.has_party(party, &self.context.names) => None,
+                _ => {
+                    self.set_expiry((term.end(), case.clone(), Timer::InstructionRecord));
+                    Some((self.new_record(case, term)?, None))
                 }
-                _ => self.new_record(case, term)?,
             },
-        };
-        self.set_expiry((term.end(), case.clone(), Timer::InstructionRecord));
-        Ok(Some(life))
+        })
     }
 
     /// The party adds its second role to `life`, with the time `added`.
@@ -563,6 +569,16 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let Some(mut life) = INSTRUCTION_RECORDS.get(&self.db, case)? else { return Ok(()) };
         change(&mut life);
+        self.go_on_with(case, life, now)
+    }
+
+    /// Saves a `life` that has changed, unless it is over.
+    pub(super) fn go_on_with(
+        &mut self,
+        case: &InstructionKey,
+        life: InstructionRecord,
+        now: Offset,
+    ) -> Result<(), StoreError> {
         match life.is_waiting(now) {
             true if life.is_cancelling => self.enter(case, life, InstructionState::Cancelled, now),
             true => self.carry_on(case, life, now),

@@ -1,6 +1,6 @@
 //! What a call asks of [the record of changes](crate::state::change_log).
 
-use ledger::{Mandate, Offer, Offset};
+use ledger::{Mandate, Offer, Offset, Priority};
 use serde::Serialize;
 use stream::Submission;
 
@@ -31,18 +31,25 @@ impl LedgerSnapshot<'_> {
         Past { changed_at: None, revision: 0, resumed_at }
     }
 
-    /// When the party gave the first of its roles, or for a release, the one that came with a hold.
+    /// When the party gave the first of its roles, or else the second, if the amendment would undo what that says.
+    /// Such a role takes no revision as long as the first says as much.
     pub(crate) fn made_at(
         &self,
         MatchState { case, life, .. }: &MatchState,
         amendment: &ledger::Amendment,
     ) -> Answer<Offset> {
-        if amendment.hold == Some(false) && life.control.iter().any(|it| it.first_controls.is_held)
-        {
-            return Ok(life.filed_at);
+        let of_side = life.control.as_ref().map(|it| it.first_controls).unwrap_or_default();
+        let undoes_controls = amendment.hold == Some(false) && of_side.is_held
+            || amendment.priority.is_some() && of_side.priority != Priority::Unspecified;
+        let (mut first, mut undone) = (life.filed_at, undoes_controls.then_some(life.filed_at));
+        for role in Role::ALL {
+            if let Some(given) = DEADLINES.get(self.db, &(case.clone(), role))? {
+                first = first.min(given.given_at);
+                undone =
+                    undone.max((Some(given.at) < amendment.settle_by).then_some(given.given_at));
+            }
         }
-        let coordination = DEADLINES.get(self.db, &(case.clone(), Role::Submitter))?;
-        Ok(coordination.map_or(life.filed_at, |it| it.given_at.min(life.filed_at)))
+        Ok(undone.unwrap_or(first))
     }
 
     pub(crate) fn put_off_at(&self, offer: &OfferKey) -> Answer<Option<Offset>> {

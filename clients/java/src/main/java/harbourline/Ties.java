@@ -28,7 +28,7 @@ final class Ties {
     return needsAsOf(tied) ? Fields.with(tied, "as_of", asOf.getAsLong()) : tied;
   }
 
-  /** Nothing may delay or refuse a revocation, a freeze, or a hold that names no deadline. */
+  /** Nothing may delay or refuse a revocation, a freeze, or a hold that changes nothing else. */
   static boolean needsAsOf(Message request) {
     if (!Fields.has(request, "as_of")
         || Fields.isSet(request, "as_of")
@@ -40,7 +40,9 @@ final class Ties {
     }
     return request instanceof SetMandatesRequest change
         ? change.getGrantCount() > 0
-        : Fields.hasSettleBy(request) || !has(request, Hold.HOLD_ON);
+        : Fields.hasSettleBy(request)
+            || Fields.isSet(request, "priority")
+            || !has(request, Hold.HOLD_ON);
   }
 
   /** Says whether a change may take consent back. The read before it then has the same quota. */
