@@ -107,6 +107,11 @@ macro_rules! for_each_format {
             async fn from_format_6() {
                 super::$check(super::Saved::unpack(6)).await;
             }
+
+            #[tokio::test]
+            async fn from_format_7() {
+                super::$check(super::Saved::unpack(7)).await;
+            }
         }
     )*};
 }
@@ -341,7 +346,7 @@ async fn assert_programs_go_on(saved: Saved) {
     // The example grants two mandates that the saved cluster has used. The changelog has what that now needs.
     let example = saved.path("python/settle.py");
     let run = || Command::new("python3").arg(&example).arg(saved.test.dir()).output().unwrap();
-    if saved.format == 6 {
+    if saved.format >= 6 {
         success(&mut saved.command("mandate revoke central-bank --as bank-a"));
         success(&mut saved.command("mandate revoke registrar --as bank-b"));
     } else {

@@ -12,6 +12,7 @@ mod postgres;
 #[path = "../support/mod.rs"]
 mod support;
 
+mod custody;
 mod dealing;
 mod from_releases;
 // Only a debug build can act as the next release.

@@ -16,7 +16,8 @@ script needs a C compiler and pg_dump. Every key in the result is a throwaway.
 
 From format 5 on it also has the business of dealing.py, the broker's rows in feed.sql, and the
 folder of the broker's ISO 20022 gateway, as gateway/. From format 6 on the broker's desk has a large
-book, and the custodian and one of the dealer's twins are behind.
+book, and the custodian and one of the dealer's twins are behind. From format 7 on it has the business
+of custody.py.
 """
 
 import json
@@ -29,6 +30,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+import custody
 import dealing
 from release import FAR, FAR_YEARS, Release, set_line, wait_until
 
@@ -123,7 +125,7 @@ def leave_behind(release: Release, behind: list[str]) -> None:
         shutil.move(release.root.parent / node, data)
 
 
-def save_answers(release: Release, dealers: list[str]) -> int:
+def save_answers(release: Release, dealers: list[str], has_custody: bool) -> int:
     """Returns the offset of the last trade."""
     [last] = release.run("submit --as bank-a --id last '1 EUR from bank-a to bank-b'")
     offset = int(last["update"]["offset"])
@@ -134,6 +136,8 @@ def save_answers(release: Release, dealers: list[str]) -> int:
         reads = [f"balances {holdings}", f"contracts {holdings}", "mandate list"]
         reads += ["instructions list --all", "updates --instructions"]
         reads += ["offers list --all", "updates --offers", "calendar"] * (party in dealers)
+        reads += ["accounts list", "accounts history", "events list"] * has_custody
+        reads += [f"balances --all-accounts --at {offset}"] * has_custody
         lines += [f"{read} --as {party}" for read in reads]
     (release.root / "receipts").mkdir()
     for trade_id in ["early0", "lot", "rotated0", "settled", "late0"]:
@@ -191,10 +195,12 @@ def main(version: int, binary: Path, checkout: Path, database: str, scratch: Pat
             lengthen_tokens(release, dealing.HOSTS)
         if version >= 6:
             dealing.fill_book(release)
+        if version >= 7:
+            custody.keep(release)
         trade_beyond_the_backups(release, behind)
         if version == 5:
             dealing.strand_timers(release)
-        offset = save_answers(release, dealing.DEALERS if has_offers else [])
+        offset = save_answers(release, dealing.DEALERS if has_offers else [], version >= 7)
         for party in ["bank-a"] + ["broker"] * has_offers:
             save_feed(release, database, party, offset)
     finally:

@@ -18,7 +18,7 @@ const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
 const SAVED_HOST: &str = "127.4.4.4";
 /// These fields hold sentences for people, which a release may reword.
 const PROSE: [&str; 2] = ["message", "text"];
-/// The openings of the days on which formats 5 and 6 were saved, which have closed since.
+/// The openings of the days on which formats 5 to 7 were saved, which have closed since.
 const DAYS_OF_SAVING: [&str; 2] = ["1704844800000000", "1704931200000000"];
 /// The open trades in which a side other than the coordinator allows netting.
 const OPTED_IN: [&str; 2] = ["dated", "held"];
@@ -108,7 +108,9 @@ impl Saved {
             );
             let pages = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
             let mut before = joined(before);
-            if let Some((list @ ("instructions" | "offers"), _)) = words.split_once(" list") {
+            if let Some((list @ ("instructions" | "offers" | "events"), _)) =
+                words.split_once(" list")
+            {
                 // Each line's offset says only how far the node had read when it answered.
                 for line in before[list].as_array_mut().unwrap() {
                     line.as_object_mut().unwrap().remove("offset");
@@ -122,7 +124,7 @@ impl Saved {
                 backdate_allegements(&mut now, &before, upgraded_at);
                 note_moved_dates(&mut before, &mut now, words.starts_with("updates"));
             }
-            if self.format == 6 && words.starts_with("updates") {
+            if self.format >= 6 && words.starts_with("updates") {
                 assert_eq!(take_gains(&before, &mut now), [Value::Null; 0], "{words}");
             }
             assert_includes(&now, &before, &words);
@@ -150,7 +152,7 @@ impl Saved {
 
 /// What was left open on its date is failing by now, and awaits the next day.
 fn note_the_close(line: &mut Value) {
-    let is_open = line["state"].as_str().unwrap().to_lowercase().ends_with("unmatched");
+    let is_open = line["state"].as_str().is_some_and(|it| it.to_lowercase().ends_with("unmatched"));
     if is_open && DAYS_OF_SAVING.iter().any(|it| line["settle_from"].to_string().contains(it)) {
         line["failing"] = true.into();
         await_the_next_day(line);
