@@ -6,7 +6,6 @@ use std::io;
 use std::marker::PhantomData;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -16,7 +15,7 @@ const SLOT_BYTES: usize = 8 << 10;
 const CHECKSUM_BYTES: usize = 8;
 
 pub struct Slots<Mark> {
-    file: Arc<File>,
+    file: File,
     /// The number of the last mark that was synced. Its parity is that mark's slot.
     number: u64,
     mark: PhantomData<Mark>,
@@ -41,24 +40,15 @@ impl<Mark: Serialize + DeserializeOwned> Slots<Mark> {
         File::open(path.with_file_name("."))?.sync_all()?;
         let (number, mark) =
             bytes.chunks(SLOT_BYTES).filter_map(decode).max_by_key(|it| it.0).unzip();
-        Ok((Self { file: file.into(), number: number.unwrap_or(0), mark: PhantomData }, mark))
+        Ok((Self { file, number: number.unwrap_or(0), mark: PhantomData }, mark))
     }
 
     pub fn save(&mut self, mark: &Mark) -> io::Result<()> {
-        self.write(mark).and_then(|()| self.turn().sync_data())
-    }
-
-    /// Later writes go to the other slot, while the caller syncs the file.
-    pub fn turn(&mut self) -> Arc<File> {
-        self.number += 1;
-        self.file.clone()
-    }
-
-    pub fn write(&mut self, mark: &Mark) -> io::Result<()> {
         let number = self.number + 1;
         let mut bytes = postcard::to_stdvec(&(number, mark)).expect("a mark can be encoded");
         bytes.extend(checksum(&bytes));
-        self.file.write_all_at(&bytes, number % 2 * SLOT_BYTES as u64)
+        self.file.write_all_at(&bytes, number % 2 * SLOT_BYTES as u64)?;
+        self.file.sync_data().inspect(|()| self.number = number)
     }
 }
 

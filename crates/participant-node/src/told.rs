@@ -1,17 +1,15 @@
 //! How far the node had read when it last told a client anything.
 //!
-//! **Invariant: no client is told of a change until a file has a position at or beyond it.** The store is synced
-//! only about once a second. Without this, a node that was killed would vouch for old disks of the sequencers, which
+//! **Invariant: no client is told of a change until a synced file has a position at or beyond it.** The store is synced
+//! only about once a second. Without this, a node that was killed or lost power would vouch for old disks of the sequencers, which
 //! lack a commit that it had reported.
 //!
-//! A quiet node syncs first. One that has lately synced only writes first, which outlasts a kill, and syncs every
-//! [`BUSY_FOR`]. If a sync is slow, it goes on so for twice that time, and then waits. The core never waits for either.
+//! One sync serves all the answers that are waiting, and none is made while nobody asks. The core never waits for it.
 
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{SyncSender, sync_channel};
-use std::time::{Duration, Instant};
 
 use ledger::Offset;
 use link::Slots;
@@ -24,7 +22,6 @@ use tokio::sync::watch;
 use crate::threads::named;
 
 const FILE: &str = "told";
-const BUSY_FOR: Duration = Duration::from_millis(50);
 
 /// What a member shows to the sequencers as a witness.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -45,17 +42,14 @@ struct Inner {
     /// The latest change that an answer may be waiting to tell.
     wanted: AtomicU64,
     synced: AtomicU64,
-    written: AtomicU64,
-    last_sync_at: Mutex<Option<Instant>>,
     last_sync: watch::Sender<Result<(), StoreError>>,
 }
 
 impl Told {
     pub fn new() -> Self {
-        let (file, read, wanted, synced, written, last_sync_at) = Default::default();
+        let (file, read, wanted, synced) = Default::default();
         let last_sync = watch::Sender::new(Ok(()));
-        let inner =
-            Arc::new(Inner { file, read, wanted, synced, written, last_sync_at, last_sync });
+        let inner = Arc::new(Inner { file, read, wanted, synced, last_sync });
         let ((due, wakings), syncer) = (sync_channel(1), inner.clone());
         let thread = named("told").spawn(move || wakings.iter().for_each(|()| syncer.sync()));
         thread.expect("a node can have a few threads");
@@ -71,7 +65,6 @@ impl Told {
         let ahead = told.filter(|it| it.position.offset > stored.position.offset);
         let mark = ahead.clone().unwrap_or(stored);
         self.inner.synced.store(mark.position.offset.0, Ordering::Release);
-        self.inner.written.store(mark.position.offset.0, Ordering::Release);
         self.inner.wanted.store(0, Ordering::Release);
         (*file, *self.inner.read.lock()) = (Some(slots), mark);
         Ok(ahead)
@@ -108,15 +101,6 @@ impl Told {
         let is_covered = || changed_at.0 <= self.inner.synced.load(Ordering::Acquire);
         if is_covered() {
             return Ok(());
-        } else if self.inner.is_busy() {
-            self.want(changed_at);
-            let _ = self.due.try_send(());
-            let is_written = changed_at.0 <= self.inner.written.load(Ordering::Acquire);
-            return if is_written {
-                Ok(())
-            } else {
-                self.inner.write().map_err(StoreError::unavailable)
-            };
         }
         let mut syncs = self.inner.last_sync.subscribe();
         while !is_covered() {
@@ -131,29 +115,14 @@ impl Told {
 }
 
 impl Inner {
-    fn is_busy(&self) -> bool {
-        self.last_sync_at.lock().is_some_and(|at| at.elapsed() < 2 * BUSY_FOR)
-    }
-
-    fn write(&self) -> std::io::Result<()> {
-        let (mut file, mark) = (self.file.lock(), self.read.lock().clone());
-        file.as_mut().map_or(Ok(()), |it| it.write(&mark))?;
-        self.written.fetch_max(mark.position.offset.0, Ordering::AcqRel);
-        Ok(())
-    }
-
     fn sync(&self) {
-        let reached = self.read.lock().position.offset.0;
-        if self.synced.load(Ordering::Acquire) < self.wanted.load(Ordering::Acquire).min(reached) {
-            let began = Instant::now();
-            let saved = self.write().and_then(|()| {
-                let file = self.file.lock().as_mut().map(Slots::turn);
-                file.map_or(Ok(()), |it| it.sync_data())
-            });
-            let saved = saved.map(|()| self.synced.store(reached, Ordering::Release));
-            *self.last_sync_at.lock() = saved.is_ok().then_some(began);
+        let mut file = self.file.lock();
+        let (synced, mark) = (self.synced.load(Ordering::Acquire), self.read.lock().clone());
+        let reached = mark.position.offset.0;
+        let is_due = synced < self.wanted.load(Ordering::Acquire).min(reached);
+        if let Some(file) = file.as_mut().filter(|_| is_due) {
+            let saved = file.save(&mark).map(|()| self.synced.store(reached, Ordering::Release));
             _ = self.last_sync.send_replace(saved.map_err(StoreError::unavailable));
-            std::thread::sleep(BUSY_FOR.saturating_sub(began.elapsed()));
         }
     }
 }
@@ -170,17 +139,15 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_busy_node_writes_before_it_tells_and_syncs_unasked() {
+    async fn a_node_that_has_just_synced_tells_nothing_newer_until_it_has_synced_again() {
         let folder = tempfile::tempdir().unwrap();
         let told = Told::new();
         told.open(folder.path(), at(10)).unwrap();
-        let mut syncs = told.inner.last_sync.subscribe();
-        *told.inner.last_sync_at.lock() = Some(Instant::now() + Duration::from_secs(3600));
-        told.has_read(at(20).position);
-        assert!(matches!(told.cover(Offset(20)).now_or_never(), Some(Ok(()))));
-        assert_eq!(Told::new().open(folder.path(), at(10)).unwrap(), Some(at(20)));
-        syncs.changed().await.unwrap();
-        assert_eq!(told.inner.synced.load(Ordering::Acquire), 20);
+        for offset in 11..100 {
+            told.has_read(at(offset).position);
+            told.cover(Offset(offset)).await.unwrap();
+            assert_eq!(told.inner.synced.load(Ordering::Acquire), offset);
+        }
     }
 
     #[tokio::test]
