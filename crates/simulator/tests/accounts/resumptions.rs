@@ -107,3 +107,28 @@ fn one_opening_by_a_party_lifts_all_that_only_the_last_resumption_has_frozen() {
         assert_eq!(submit(&mut stage, "b", "b pays b/d1 1 BOND"), SHORT);
     }
 }
+
+/// Bug 10310. The first batch finds that the party has no news until the resumption, and the second reads on from there.
+#[test]
+fn a_stream_with_accounts_reads_on_from_a_place_within_abandoned_time() {
+    let (mut stage, a) = (custodians(), party("a"));
+    stage.instruct_within(Some(60 * SECOND), "a", trade("c/open", "a pays b 1 EUR")).unwrap();
+    pass(&mut stage);
+    let after = stage.now();
+    resume(&mut stage);
+    let before = stage.context("a").keyring.roster().last_resumption.unwrap().at;
+    stage.abandon(stream::Abandoned::between(after, before));
+    set(&mut stage, "a opens a/c1");
+
+    let wanted =
+        participant::Subscription { instructions: true, accounts: true, ..Default::default() };
+    let mut merged = participant::MergedStream::new(Offset(after.0 - 1), wanted);
+    merged.wake([a.clone()]);
+    let pages = [after, Offset::MAX].map(|limit| stage.ask(&a, |it| merged.next_batch(it, limit)));
+    let pages = pages.into_iter().flat_map(Result::unwrap);
+    let opened = pages.flat_map(|(_, page)| page.account_changes).map(|it| it.account);
+    assert_eq!(Vec::from_iter(opened), [account("a/c1")]);
+
+    let listed = stage.ask(&a, |it| it.account_changes(&a, Offset(before.0 - 1), 9));
+    assert_eq!(listed.unwrap_err().code, Code::OffsetAbandoned);
+}

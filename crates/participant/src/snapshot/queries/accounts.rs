@@ -147,6 +147,16 @@ impl LedgerSnapshot<'_> {
     ) -> Answer<(Vec<AccountChange>, Offset)> {
         self.check_hosts(party)?;
         self.context.check_not_abandoned(after)?;
+        self.read_account_changes(party, after, page_size)
+    }
+
+    /// For a stream, which reads on from places within abandoned time that no client has named.
+    pub(super) fn read_account_changes(
+        &self,
+        party: &Party,
+        after: Offset,
+        page_size: usize,
+    ) -> Answer<(Vec<AccountChange>, Offset)> {
         let first = (party.clone(), Offset(after.0.saturating_add(1)));
         let rows = ACCOUNT_CHANGES.between(self.db, &first, party).take(page_size);
         let changes = rows.map(|row| Ok(row?.1)).collect::<Answer<Vec<_>>>()?;

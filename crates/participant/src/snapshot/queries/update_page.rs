@@ -137,7 +137,7 @@ impl LedgerSnapshot<'_> {
         }
         let mut account_changes = Vec::new();
         if wanted.accounts && self.context.has_account_states {
-            let (found, reached) = self.account_changes(party, after, BATCH_CHANGES)?;
+            let (found, reached) = self.read_account_changes(party, after, BATCH_CHANGES)?;
             (account_changes, through) = (found, through.min(reached));
         }
         if wanted.allegements {
