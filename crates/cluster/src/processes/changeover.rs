@@ -1,7 +1,8 @@
 //! When a machine that runs the previous build changes over to this one.
 //!
 //! It does so only once this build's format is in force. Until then the upgrade may be called off, and the
-//! previous build must find everything as it has left it.
+//! previous build must find everything as it has left it. From then on the machine starts on this build without
+//! asking, since the sequencers may be waiting for its nodes to vouch for their log.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -10,9 +11,26 @@ use std::time::Duration;
 use base::version::{Mismatch, Version};
 use futures::future::select_all;
 
+use crate::files::Readers;
 use crate::{Cluster, ClusterError, Node, NodeFile, Role, RoleConfig, files};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+fn mark(cluster: &Cluster) -> PathBuf {
+    cluster.dir().join(format!("changed-over-to-format-{}", Version::newest()))
+}
+
+pub(super) fn has_been_made(cluster: &Cluster) -> bool {
+    mark(cluster).exists()
+}
+
+/// Before any node of this build starts. A full disk must not keep them from starting, so this cannot fail.
+pub(super) fn record(cluster: &Cluster) {
+    let text = "While this file is here, `run --previous` starts the new build at once.\n";
+    if let Err(error) = files::replace(&mark(cluster), text, Readers::Anyone) {
+        tracing::warn!(%error, "cannot record the changeover, so take --previous away");
+    }
+}
 
 /// The full path of `binary`, if that says that it is a build of an earlier format.
 pub fn earlier_build(binary: &Path) -> Result<PathBuf, ClusterError> {

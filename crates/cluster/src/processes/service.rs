@@ -35,6 +35,9 @@ pub async fn run_machine_after(
     environment: &[(&str, &str)],
 ) -> Result<(), ClusterError> {
     changeover::check_has_only_participants(&cluster)?;
+    if changeover::has_been_made(&cluster) {
+        return run_machine(binary, cluster, environment).await;
+    }
     let _alone = DataDir::lock(cluster.dir())?;
     let mut told_to_stop = pin!(stop_signal()?);
     let end = async {
@@ -45,6 +48,7 @@ pub async fn run_machine_after(
     };
     if run_until(end, previous, cluster.clone(), environment).await {
         tracing::info!("the new format is in force, so the nodes change over to this build");
+        changeover::record(&cluster);
         run_until(told_to_stop, binary, cluster, environment).await;
     }
     Ok(())

@@ -209,8 +209,14 @@ async fn a_member_that_has_the_next_build_ahead_changes_over_by_itself_once_that
         machines.run(&issue);
     }
 
-    // The option may stay in the machine's unit.
+    // The option may stay in the machine's unit. Bug 10501: no sequencer may be able to show the upgrade.
+    (1..=6).for_each(|host| machines.stop(host));
     install(&mut machines, 7, " --previous previous");
+    machines.until(7, |it| it.format_version == next).await;
+    for host in 1..=6 {
+        let service = as_next(&machines, &format!("run m{host} --data disk{host}")).spawn();
+        machines.services.insert(host, service.unwrap());
+    }
     machines.until(7, |it| it.ready && it.format_version == next).await;
     assert_eq!(machines.run(&format!("balances --as {PARTY}"))["balances"][0]["amount"], 3);
 }
