@@ -220,6 +220,11 @@ impl Sender {
         self.link.outbox().reaches_leader()
     }
 
+    /// See [`Outbox::touch`].
+    pub fn touch(&self) -> stream::Touch {
+        self.link.outbox().touch()
+    }
+
     /// Takes the addresses that the registry gives, by replica.
     pub fn learn_addresses<'a>(&self, moved: impl IntoIterator<Item = (&'a u8, &'a String)>) {
         moved.into_iter().for_each(|(replica, to)| self.link.sequencers.learn(*replica, to));

@@ -8,7 +8,7 @@ use api::ReadAt;
 use futures::future::{BoxFuture, OptionFuture};
 use ledger::{Code, Offset, Problem, Ticket};
 use participant::{CallError, Command, LedgerSnapshot, Node, PendingCommand, Poll, ReadBarrier};
-use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Work};
+use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Touch, Work};
 use tokio::time::{sleep, timeout};
 
 use crate::metrics::count_stop;
@@ -20,6 +20,8 @@ use crate::shared_barriers::{Barriers, Passing, stopping};
 const HURRY_AFTER: Duration = Duration::from_millis(250);
 /// So no number of readers puts more than ten barriers a second into a log that refuses new work.
 const HURRY_EVERY: Duration = Duration::from_millis(100);
+/// A log that has no room at all takes no urgent barrier either, and the reader is then told of the overload.
+const HURRY_FOR: Duration = Duration::from_secs(20);
 
 /// The node as one caller's command sees it. What the command sends counts against that caller's quota.
 pub struct Metered<'a> {
@@ -65,6 +67,10 @@ impl Node for Metered<'_> {
             self.caller.map_or(Ok(()), |it| snapshot.context().check_ticket(it.ticket))?;
             question(snapshot)
         })
+    }
+
+    fn touch(&mut self) -> Touch {
+        self.shared.touch()
     }
 
     fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), AdmissionError> {
@@ -141,11 +147,11 @@ impl Shared {
     /// member's quota it waits its turn, or readers could spend the overdraft that is kept for holds.
     pub async fn catch_up(self: &Arc<Self>) -> Result<(), Problem> {
         let mut ordinary = self.pass_barrier(Class::NewWork);
-        let is_refused = loop {
+        let refusal = loop {
             match (timeout(HURRY_AFTER, &mut ordinary).await, self.is_over_quota()) {
-                (Ok(Err(problem)), false) if problem.code != Code::NotReady => break true,
+                (Ok(Err(problem)), false) if problem.code != Code::NotReady => break Some(problem),
                 (Ok(passed), _) => return passed,
-                (Err(_), false) => break false,
+                (Err(_), false) => break None,
                 (Err(_), true) => {}
             }
         };
@@ -154,9 +160,12 @@ impl Shared {
             sleep(HURRY_EVERY).await;
             urgent.await
         });
-        tokio::select! {
-            Ok(()) = ordinary, if !is_refused => Ok(()),
-            passed = hurried => passed,
+        match refusal {
+            Some(problem) => timeout(HURRY_FOR, hurried).await.unwrap_or(Err(problem)),
+            None => tokio::select! {
+                Ok(()) = ordinary => Ok(()),
+                passed = hurried => passed,
+            },
         }
     }
 

@@ -9,10 +9,12 @@ use backup::{BackupError, BackupStore, Holder, Need, Periods};
 use ledger::{Code, Comparison, Offset, Party, Problem, Timeline};
 use parking_lot::{Mutex, RwLock};
 use participant::clock::LedgerClock;
-use participant::{CallError, Context, LedgerSnapshot, MAX_STANDSTILL, State, SubmitCommand};
+use participant::{
+    CallError, Context, LedgerSnapshot, MAX_STANDSTILL, State, SubmitCommand, out_of_touch, sayable,
+};
 use shell::{Alarm, Health};
 use store::{LsmStore, StoreError};
-use stream::Submission;
+use stream::{Submission, Touch};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
@@ -31,6 +33,10 @@ use crate::told::Told;
 use crate::workers::Workers;
 
 const NOT_READY_DELAY: Duration = Duration::from_millis(200);
+/// A node that is in touch reads a batch at least this often, however quiet it is.
+const BETWEEN_BATCHES: Duration = Duration::from_millis(250);
+/// A call that waits for an offset asks this often whether the node is in touch.
+const LOOK_AGAIN: Duration = Duration::from_millis(250);
 
 pub struct Shared {
     /// `None` unless the node has caught up and its store is sound.
@@ -243,6 +249,11 @@ impl Shared {
         self.serving.read().is_some()
     }
 
+    /// A node that is not serving says so when it is [asked](Self::ask).
+    pub fn touch(&self) -> Touch {
+        self.serving.read().as_ref().map_or(Touch::Close, |serving| serving.link.touch())
+    }
+
     /// Asks a ledger snapshot that reflects everything the node has read so far.
     pub fn ask<T>(
         &self,
@@ -269,6 +280,7 @@ impl Shared {
 
     /// Every answer and every batch of a stream passes through here, after it has been read and before it is [told](Told).
     pub async fn tell<T>(&self, answer: Result<T, Problem>) -> Result<T, Problem> {
+        let answer = answer.map_err(|problem| sayable(problem, || self.touch()));
         if answer.as_ref().is_err_and(Problem::retryable) {
             return answer;
         }
@@ -295,8 +307,8 @@ impl Shared {
         let serving = self.serving()?;
         serving.send(submission).map_err(|busy| {
             // Unlike an overload, this is worth taking to the node's other replica.
-            if !serving.link.reaches_leader() {
-                return not_ready("the sequencer's leader").retry_after(busy.retry_after);
+            if serving.link.touch() != Touch::Close {
+                return out_of_touch().retry_after(busy.retry_after);
             }
             let what = "The sequencer cannot take more now, so this send did not go out";
             Problem::new(Code::Overloaded, what).retry_after(busy.retry_after)
@@ -322,7 +334,11 @@ impl Shared {
         outline: impl FnOnce(&Context) -> Option<stream::AdmissionRequest>,
     ) -> Result<Option<Arc<Deferred>>, Problem> {
         let Some(mut call) = outline(&self.serving()?.state.context()) else { return Ok(None) };
-        let ask = || Ok(self.serving()?.link.glance(&mut call).inspect_err(count_stop).err());
+        let ask = || match self.serving()?.link.glance(&mut call).inspect_err(count_stop) {
+            Ok(()) => Ok(None),
+            Err(_) if self.touch() == Touch::Lost => Err(out_of_touch()),
+            Err(stop) => Ok(Some(stop)),
+        };
         self.deferred_calls.hold(is_patient, subject, ask, || claims.check_live()).await
     }
 
@@ -351,6 +367,7 @@ impl Shared {
 
     pub fn is_silent(&self, member: stream::MemberId) -> bool {
         matches!(self.hears(&[member]), Err(stream::AdmissionError::Silent(_)))
+            && self.touch() == Touch::Close
     }
 
     /// A directory only grows, so this tells whether it has changed. Zero unless the node is serving.
@@ -366,9 +383,10 @@ impl Shared {
         Ok(Timeline { founded_at, now: *self.offset.borrow() })
     }
 
-    /// How far behind the log the node is, when it is at `offset`.
+    /// How far behind the log the node is, when it is at `offset`. That grows while it hears nothing.
     pub fn lag(&self, offset: Offset) -> Result<Duration, Problem> {
-        Ok(self.serving()?.link.lag(offset))
+        let by_the_clock = self.now().since(offset).saturating_sub(BETWEEN_BATCHES);
+        Ok(self.serving()?.link.lag(offset).max(by_the_clock))
     }
 
     /// Whether some call waits for the node to [reach](Self::reach) an offset.
@@ -391,20 +409,20 @@ impl Shared {
                 serving.link.wake();
             }
         })?;
-        let mut silent_seconds = 0;
+        let mut standstill = Duration::ZERO;
         while *offsets.borrow() < offset {
             let before = *offsets.borrow();
             let moved = offsets.wait_for(|reached| *reached != before || *reached >= offset);
-            let has_moved = timeout(Duration::from_secs(1), moved).await.is_ok();
-            silent_seconds = if has_moved { 0 } else { silent_seconds + 1 };
-            if silent_seconds == MAX_STANDSTILL.as_secs() {
-                return Err(not_ready("the log, from which it hears nothing"));
+            let has_moved = timeout(LOOK_AGAIN, moved).await.is_ok();
+            standstill = if has_moved { Duration::ZERO } else { standstill + LOOK_AGAIN };
+            if standstill >= MAX_STANDSTILL || !has_moved && self.touch() == Touch::Lost {
+                return Err(out_of_touch());
             }
         }
         self.serving()?.state.context().check_minimum(offset)
     }
 
-    fn serving(&self) -> Result<Arc<Serving>, Problem> {
+    pub fn serving(&self) -> Result<Arc<Serving>, Problem> {
         let serving = self.serving.read().clone();
         serving.ok_or_else(|| {
             not_ready(self.health.borrow().waiting_for.as_deref().unwrap_or("the head of the log"))

@@ -20,12 +20,13 @@ mod mandates;
 mod offers;
 mod revising;
 mod submit;
+mod touch;
 
 use std::time::Duration;
 
 use ledger::{Code, Offset, Problem};
 use rand::CryptoRng;
-use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Work};
+use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Touch, Work};
 
 pub use self::accounts::SetAccount;
 pub use self::amendment::Amend;
@@ -36,6 +37,7 @@ pub use self::events::ChangeEvent;
 pub use self::mandates::ChangeMandates;
 pub use self::offers::{ChangeOffer, MakeOffer};
 pub use self::submit::SubmitCommand;
+pub use self::touch::{out_of_touch, sayable};
 use crate::{CallError, LedgerSnapshot, Topic};
 
 /// An expiry passes without touching any topic, so a waiting call also looks this often.
@@ -55,6 +57,11 @@ pub trait Node {
         &mut self,
         question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
     ) -> Result<T, Problem>;
+
+    /// A node that has no link of its own is always in touch.
+    fn touch(&mut self) -> Touch {
+        Touch::Close
+    }
 
     /// Whether admission control lets this submission go out now.
     fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), AdmissionError>;
@@ -165,6 +172,10 @@ impl<C: Command> PendingCommand<C> {
         let offset = match self.command.step(node, age, rng) {
             Ok(Step::Done(answer)) => return Ok(Poll::Ready(answer)),
             Ok(Step::WaitingAt(offset)) => offset,
+            // A barrier that has passed holds it for no time, and it then has its answer.
+            Ok(Step::Held(wait)) if !wait.is_zero() && node.touch() == Touch::Lost => {
+                return Err(not_hearing());
+            }
             Ok(Step::Held(wait)) => return Ok(Poll::Pending(wait)),
             Err(problem)
                 if matches!(problem.code, Code::NotReady | Code::Overloaded)
@@ -177,12 +188,20 @@ impl<C: Command> PendingCommand<C> {
         };
         if offset > self.reached.0 {
             self.reached = (offset, now);
-        } else if now - self.reached.1 > MAX_STANDSTILL {
-            return Err(Problem::new(Code::Unavailable, "The node is not hearing from the log"));
+        }
+        let touch = node.touch();
+        if touch == Touch::Lost || now - self.reached.1 > MAX_STANDSTILL {
+            return Err(not_hearing());
+        } else if touch == Touch::Doubtful {
+            return Ok(Poll::Pending(LOOK_AGAIN));
         }
         let least = if self.command.is_watched() { LOOK_AGAIN_WHEN_OLD } else { LOOK_AGAIN };
         Ok(Poll::Pending((age / 4).clamp(least, LOOK_AGAIN_WHEN_OLD)))
     }
+}
+
+fn not_hearing() -> Problem {
+    Problem::new(Code::Unavailable, "The node is not hearing from the log")
 }
 
 #[cfg(test)]
@@ -190,7 +209,7 @@ mod tests {
     use super::*;
 
     /// Stands for a node whose offset does not move, and for a call that waits there.
-    struct Stuck;
+    struct Stuck(Touch);
 
     impl Node for Stuck {
         fn ask<T>(
@@ -198,6 +217,10 @@ mod tests {
             _: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
         ) -> Result<T, Problem> {
             unreachable!()
+        }
+
+        fn touch(&mut self) -> Touch {
+            self.0
         }
 
         fn admit(&mut self, _: &Submission, _: Work) -> Result<(), AdmissionError> {
@@ -242,14 +265,20 @@ mod tests {
         }
     }
 
-    fn polls_until_it_gives_up(gap: Duration) -> Option<u32> {
-        let mut call = PendingCommand::new(Stuck, Duration::ZERO);
-        (1..100).find(|polls| call.poll(&mut Stuck, gap * *polls, &mut rand::rng()).is_err())
+    fn polls_until_it_gives_up(gap: Duration, touch: Touch) -> Option<u32> {
+        let mut call = PendingCommand::new(Stuck(touch), Duration::ZERO);
+        (1..100).find(|polls| call.poll(&mut Stuck(touch), gap * *polls, &mut rand::rng()).is_err())
     }
 
     #[test]
     fn a_call_does_not_blame_the_log_for_its_own_nodes_pause() {
-        assert_eq!(polls_until_it_gives_up(LOOK_AGAIN_WHEN_OLD), Some(4));
-        assert_eq!(polls_until_it_gives_up(Duration::from_secs(60)), Some(13));
+        assert_eq!(polls_until_it_gives_up(LOOK_AGAIN_WHEN_OLD, Touch::Close), Some(4));
+        assert_eq!(polls_until_it_gives_up(Duration::from_secs(60), Touch::Close), Some(13));
+    }
+
+    #[test]
+    fn a_call_waits_out_an_election_but_ends_as_soon_as_its_node_has_lost_touch() {
+        assert_eq!(polls_until_it_gives_up(LOOK_AGAIN, Touch::Doubtful), Some(13));
+        assert_eq!(polls_until_it_gives_up(LOOK_AGAIN, Touch::Lost), Some(1));
     }
 }

@@ -44,7 +44,7 @@ pub use call_error::CallError;
 pub use commands::{
     Amend, Announce, Cancellation, ChangeEvent, ChangeMandates, ChangeOffer, Command,
     MAX_STANDSTILL, MakeOffer, Node, PendingCommand, Poll, ReadBarrier, SetAccount, Step,
-    SubmitCommand,
+    SubmitCommand, out_of_touch, sayable,
 };
 pub use event_notice::{EventChange, EventNotice};
 pub use inspect::Inspection;

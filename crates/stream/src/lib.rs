@@ -24,6 +24,7 @@ mod rotation_secret;
 pub mod route;
 mod second_front;
 mod subscription;
+mod touch;
 pub mod wire;
 
 pub use admission::liveness::Liveness;
@@ -43,4 +44,5 @@ pub use rotation_secret::{MAX_PASSES, RotationHash, RotationHashes, RotationSecr
 pub use route::{Route, TICK};
 pub use second_front::SecondFront;
 pub use subscription::{Event, Subscription};
+pub use touch::Touch;
 pub use wire::{Promise, StreamError};

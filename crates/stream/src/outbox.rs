@@ -28,15 +28,13 @@ use crate::wire::{
 use crate::{
     AdmissionError, AdmissionRequest, Batch, Class, DedupKey, Delivery, EpochHistory, Liveness,
     MemberId, OverloadMark, Position, Premise, Preview, QuotaUsage, Route, SecondFront, Submission,
-    Subscription, Timestamp, Work,
+    Subscription, Timestamp, Touch, Work,
 };
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
 const CAPACITY_WEIGHT: [usize; 3] = [32 << 20, 8 << 20, 8 << 20];
 /// What waits for credit has room of its own, or one reader could have all new work turned away.
 const CAPACITY_FOR_LAGGARDS: usize = 16 << 20;
-/// Well over an election, which new work should wait out rather than notice.
-const LEADERLESS_LIMIT: Duration = Duration::from_secs(2);
 /// A batch that comes this long after the last report prompts the next.
 const REPORT_AFTER: Duration = Duration::from_millis(75);
 /// The mediator takes them at every turn, and can do without any that are dropped.
@@ -170,6 +168,8 @@ pub struct Outbox {
     epoch: [u8; 8],
     reported_lag: Duration,
     leaderless_for: Duration,
+    /// For how long the member has had no replica to read from, if it has none.
+    headless_for: Option<Duration>,
     archived_through: Timestamp,
     pruned_through: Timestamp,
     backed_up: Promise,
@@ -228,6 +228,7 @@ impl Outbox {
             epoch: Default::default(),
             reported_lag: Duration::ZERO,
             leaderless_for: Duration::ZERO,
+            headless_for: None,
             archived_through: Timestamp::ZERO,
             pruned_through: Timestamp::ZERO,
             backed_up: Promise::default(),
@@ -346,7 +347,12 @@ impl Outbox {
 
     /// False once no leader has answered for much longer than an election takes.
     pub fn reaches_leader(&self) -> bool {
-        self.leaderless_for < LEADERLESS_LIMIT
+        Touch::after(self.leaderless_for) != Touch::Lost
+    }
+
+    /// It takes both of the member's connections.
+    pub fn touch(&self) -> Touch {
+        Touch::after(self.leaderless_for.max(self.headless_for.unwrap_or_default()))
     }
 
     /// The latest committed timestamp that a leader has named, however far the member has read.
@@ -601,6 +607,8 @@ impl Outbox {
 
     /// Call it in every turn. It moves to the replica that the member reads from, if that has invited it.
     pub fn follow(&mut self, now: Duration, subscription: &mut Subscription) {
+        self.headless_for =
+            (!subscription.has_head()).then(|| self.headless_for.unwrap_or_default());
         if let Some(replica) = subscription.invitation.take() {
             self.route.accept_invitation(now, replica);
         }
@@ -611,6 +619,7 @@ impl Outbox {
         self.now = now;
         let elapsed = self.route.tick(now);
         self.leaderless_for += elapsed;
+        self.headless_for = self.headless_for.map(|it| it + elapsed);
         self.unreported_for += elapsed;
     }
 
@@ -1003,6 +1012,30 @@ mod tests {
         while outbox.send(submission(Class::NewWork, 1, WINDOW_WEIGHT)).is_ok() {}
         outbox.send(submission(Class::Completion, 2, 1)).unwrap();
         assert_eq!(reconnect(&mut outbox, 0), [2, 1]);
+    }
+
+    #[test]
+    fn a_member_is_in_touch_only_while_it_both_reads_and_hears_from_the_leader() {
+        let touches = |reads: bool, hears: bool| {
+            let mut outbox = Outbox::new(Route::new(3, 0), 7);
+            let mut subscription =
+                Subscription::new(Route::new(3, 0), crate::Start::After(Position::default()));
+            subscription.dial(NOW);
+            reads.then(|| subscription.receive(NOW, Reply::Head(Timestamp(1))));
+            reconnect(&mut outbox, 0);
+            let after_each_tick = (1..=40).map(|ticks| {
+                outbox.follow(NOW, &mut subscription);
+                outbox.tick(TICK * ticks);
+                hears.then(|| outbox.receive(NOW, Reply::Status(Status::default())));
+                outbox.touch()
+            });
+            let all = Vec::from_iter(after_each_tick);
+            [all[13], all[14], all[39]]
+        };
+        assert_eq!(touches(true, true), [Touch::Close; 3]);
+        for (reads, hears) in [(true, false), (false, true)] {
+            assert_eq!(touches(reads, hears), [Touch::Close, Touch::Doubtful, Touch::Lost]);
+        }
     }
 
     #[test]

@@ -171,6 +171,10 @@ impl Subscription {
         &mut self.route
     }
 
+    pub(crate) fn has_head(&self) -> bool {
+        self.head.is_some()
+    }
+
     pub fn is_broken(&self) -> bool {
         self.broken
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use client::Wait;
 use cluster::{Consortium, Retention, Role};
-use ledger::{Code, Instruction, Offset, Outcome, Problem};
+use ledger::{Amendment, Code, Instruction, Offset, Outcome, Problem, Term};
 
 use crate::business::{Business, Objects, consortium, time_in_name};
 use crate::disks::{bytes_in, files, limit_files};
@@ -149,6 +149,35 @@ async fn with_s3_away_for_long_the_sequencer_refuses_work_loses_nothing_and_carr
     let at = business.more_commits(10).await;
     business.pruned_past(at).await;
     business.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn while_new_work_is_refused_a_deadline_is_shortened_and_reads_catch_up() {
+    let eager = consortium();
+    // The log stops altogether a quarter above this, and the backlog grows by whole segments.
+    let retention = Retention { backlog_bytes: 512 << 10, ..eager.retention };
+    let business = Business::open(Objects::S3, Consortium { retention, ..eager }).await;
+    let (client, owner) = (business.test.client("bank-b").await, party("bank-b"));
+    let order = trade("bank-a", "waiting", vec![leg("bank-b", "bank-a", "EUR", 1)]);
+    let side = Instruction { party: owner.clone(), key: order.key, legs: order.legs, sides: None };
+    let instruct =
+        async || client.instruct(&side, Term::SettleBy(Offset::MAX), Wait::No).await.ok();
+    let taken = eventually("the instruction is taken", instruct).await;
+    business.set_backups_away(true);
+    for node in sequencers(&business) {
+        business.waits_for(&node, "the object store").await;
+    }
+    assert_eq!(refusal(&business, "bank-b").await.code, Code::Overloaded);
+
+    eventually("the node catches up", async || client.catch_up().await.ok()).await;
+    eventually("the calendar is read", async || client.calendar().await.ok()).await;
+    eventually("the keys are read", async || client.keys_without_names().await.ok()).await;
+    let settle_by = taken.offset.plus(Duration::from_secs(3600));
+    let sooner = Amendment { settle_by: Some(settle_by), ..Amendment::NONE };
+    let amend = async || client.amend_instruction(&owner, &side.key, sooner).await.ok();
+    let shortened = eventually("the deadline is shortened", amend).await;
+    assert_eq!(shortened.term, Some(Term::SettleBy(settle_by)));
+    assert_eq!(refusal(&business, "bank-b").await.code, Code::Overloaded);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, optional, v1};
-use ledger::{InFlight, Offset, Party, Problem, TradeKey, TradeStatus};
-use participant::LedgerSnapshot;
+use ledger::{InFlight, Offset, Party, Problem, TradeKey, TradeState, TradeStatus};
+use participant::{LedgerSnapshot, out_of_touch};
+use stream::Touch;
 
 use crate::service::paging::{Listing, PageSizes};
 use crate::service::{Caller, reach};
@@ -33,6 +34,9 @@ pub async fn get_trade(
         }
         reach(shared, &caller, status.offset.0 + 1).await?;
     };
+    if status.state == TradeState::Unknown && shared.touch() != Touch::Close {
+        return Err(out_of_touch());
+    }
     if let Some(in_flight) = &mut status.in_flight {
         mark_the_silent(in_flight, shared);
     }
