@@ -1,60 +1,85 @@
 """Latency-aware replica selection, by the same rule as the Rust client's.
 
 A client that is in use probes all of its participant's replicas, and leaves the current one when
-the next is much quicker. Replicas are compared with each other, so when all are slow it stays.
+another is much quicker. It hangs up on a replica that is stuck, so that the calls there are repeated.
 """
 
 import random
+import socket
 import threading
 import time
-from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 
-# What a probe counts for if it fails, or has not been answered by then.
+from .probes import Answer, Probes, look
+
+# A probe fails if it has not been answered by then.
 SLOWEST_SECONDS = 0.25
-SAMPLES = 16
-# A replica is left if it is slower than twice the next, and by this much more.
-MARGIN_SECONDS = 0.01
-# Probing stops this long after the client last heard from a node.
+# Probing stops this long after the client last waited for a node.
 IDLE_AFTER_SECONDS = 2
 
 
 class Selection:
-    """`probe` returns a replica's delay in seconds. Only one thread calls it at a time."""
+    """`probe` returns a replica's answer, if it gives one. Only one thread calls it at a time."""
 
-    def __init__(self, count: int, probe: Callable[[int], float], rest: Callable[[], None]) -> None:
+    def __init__(self, count: int, probe: Callable[[int], Answer | None], rest: Callable[[], None]) -> None:
         self.replica = 0
         self._count = count
         self._probe = probe
         self._rest = rest
         self._heard_at = 0.0
         self._is_probing = threading.Lock()
+        self._is_looking = threading.Lock()
+        self._awaited: dict[socket.socket, int] = {}
 
     def move_on_from(self, replica: int) -> None:
-        self.replica = (replica + 1) % self._count
+        if self.replica == replica:
+            self.replica = (replica + 1) % self._count
 
     def note_use(self) -> None:
+        """A client that has been idle first makes sure that its replica is not far behind."""
         self._heard_at = time.monotonic()
-        if self._count > 1 and self._is_probing.acquire(blocking=False):
-            threading.Thread(target=self._keep_selecting, name="harbourline", daemon=True).start()
+        if self._count == 1:
+            return
+        with self._is_looking:
+            if self._is_probing.acquire(blocking=False):
+                try:
+                    self.replica = look(self._count, self.replica, self._probe)
+                except BaseException:
+                    self._is_probing.release()
+                    raise
+                threading.Thread(target=self._keep_selecting, name="harbourline", daemon=True).start()
+
+    @contextmanager
+    def awaiting(self, replica: int, connection: socket.socket) -> Iterator[None]:
+        """Within this, the connection breaks if its replica is stuck."""
+        self._awaited[connection] = replica
+        try:
+            self.note_use()
+            yield
+        finally:
+            self._heard_at = time.monotonic()
+            del self._awaited[connection]
 
     def _keep_selecting(self) -> None:
-        delays = [deque[float](maxlen=SAMPLES) for _ in range(self._count)]
+        probes = Probes(self._count)
         try:
-            while time.monotonic() < self._heard_at + IDLE_AFTER_SECONDS:
+            while self._awaited or time.monotonic() < self._heard_at + IDLE_AFTER_SECONDS:
                 # At random, or a node that stalls regularly could always be probed in between.
                 time.sleep(random.uniform(0.01, 0.07))
-                for replica in random.sample(range(self._count), self._count):
-                    delays[replica].append(min(self._probe(replica), SLOWEST_SECONDS))
+                answers = {it: self._probe(it) for it in random.sample(range(self._count), self._count)}
                 current = self.replica
-                own, other = (_upper_quartile(delays[(current + n) % self._count]) for n in (0, 1))
-                if len(delays[current]) == SAMPLES and own >= 2 * other + MARGIN_SECONDS:
-                    self.move_on_from(current)
+                chosen = probes.add(time.monotonic(), [answers[it] for it in range(self._count)], current)
+                if chosen != current:
+                    self.replica = chosen
+                self._hang_up(probes.stuck())
         finally:
             self._rest()
             self._is_probing.release()
 
-
-def _upper_quartile(delays: deque[float]) -> float:
-    """A single stall does not show in it, and a node that stalls half of the time does."""
-    return sorted(delays)[len(delays) * 3 // 4]
+    def _hang_up(self, stuck: list[int]) -> None:
+        for connection, replica in self._awaited.copy().items():
+            if replica in stuck:
+                # The TLS socket's own method would take its state from the thread that is reading.
+                with suppress(OSError):
+                    socket.socket.shutdown(connection, socket.SHUT_RDWR)

@@ -13,10 +13,13 @@ from urllib.parse import urlsplit
 
 from .messages import Json, Problem, parse
 from .pool import Pool
+from .probes import Answer
 from .selection import SLOWEST_SECONDS, Selection
 
 # A node that says nothing for this long is asked again, or its other replica is.
 SILENCE_SECONDS = 10
+# A dial gets only this long if there is another replica to turn to.
+DIAL_WITH_A_TWIN_SECONDS = 1
 
 MAX_REQUEST_BYTES = 4 << 20
 
@@ -129,8 +132,10 @@ class Transport:
         An exchange, whose `request` is its encoded lines, has one for each of those. Before them it
         yields an empty one once it has been sent, so that the node can begin while the caller does something else.
         """
-        replica, body = self._selection.replica, request if isinstance(request, bytes) else encode(request)
-        host, headers = self._hosts[replica], self._headers_for(request)
+        body, headers = request if isinstance(request, bytes) else encode(request), self._headers_for(request)
+        self._selection.note_use()
+        replica = self._selection.replica
+        host = self._hosts[replica]
         try:
             link = self._sent_ahead.pop((replica, path, body), None) or self._send(replica, path, body, headers)
             if not path.endswith(("/stream", "/exchange")):
@@ -139,10 +144,13 @@ class Transport:
             with closing(link):
                 if path.endswith("/exchange"):
                     yield {}
-                with link.getresponse() as response:
+                connection = link.sock
+                with self._selection.awaiting(replica, connection):
+                    response = link.getresponse()
+                with response:
                     while True:
-                        line = _read_line(response)
-                        self._selection.note_use()
+                        with self._selection.awaiting(replica, connection):
+                            line = _read_line(response)
                         yield line
                         if self._selection.replica != replica:
                             raise unavailable(f"The client has left {host}")
@@ -185,7 +193,7 @@ class Transport:
 
     def _send(self, replica: int, path: str, body: bytes, headers: dict[str, str]) -> HTTPSConnection:
         host = self._hosts[replica]
-        link = self._pools[replica].take() or self._link(host, SILENCE_SECONDS)
+        link = self._pools[replica].take() or self._link(host, DIAL_WITH_A_TWIN_SECONDS if self.has_twins else SILENCE_SECONDS)
         with _closing_on_failure(link):
             if not link.sock:
                 try:
@@ -194,17 +202,17 @@ class Transport:
                     raise
                 except OSError as error:
                     raise NotDialled(f"{host} does not answer ({error})") from None
+                link.sock.settimeout(SILENCE_SECONDS)
             self._distrusted.clear()
-            link.request("POST", path, body, headers)
+            with self._selection.awaiting(replica, link.sock):
+                link.request("POST", path, body, headers)
         return link
 
     def _receive(self, replica: int, link: HTTPSConnection) -> Json:
-        with _closing_on_failure(link), link.getresponse() as response:
+        with _closing_on_failure(link), self._selection.awaiting(replica, link.sock), link.getresponse() as response:
             text = response.read()
         self._pools[replica].keep(link)
-        answer = _understand(text, response)
-        self._selection.note_use()
-        return answer
+        return _understand(text, response)
 
     def _headers_for(self, request: Json | bytes) -> dict[str, str]:
         headers = {"authorization": f"Bearer {self._token()}", "content-type": "application/json"}
@@ -218,18 +226,17 @@ class Transport:
     def _link(self, host: str, timeout: float) -> HTTPSConnection:
         return _Link(host, self._name, self._tls, timeout)
 
-    def _probe(self, replica: int) -> float:
-        """The time that the replica takes to answer, plus how far it is behind the log."""
+    def _probe(self, replica: int) -> Answer | None:
         link, began = self._probing[replica], time.monotonic()
         try:
             link.request("POST", "/v1/offset", b"{}", self._headers)
             with link.getresponse() as response:
-                lag_ms = int(_read_line(response).get("lag_ms", 0))
+                answer = _read_line(response)
                 response.read()
         except (OSError, HTTPException, Problem):
             link.close()
-            return SLOWEST_SECONDS
-        return time.monotonic() - began + lag_ms / 1000
+            return None
+        return Answer(time.monotonic() - began, int(answer.get("lag_ms", 0)) / 1000, int(answer.get("offset", 0)))
 
     def _stop_probing(self) -> None:
         for link in self._probing:

@@ -25,7 +25,8 @@ use crate::doubt::Doubt;
 use crate::exchange::{Answered, Encoded};
 use crate::replica::{Connection, MAX_CONNECTIONS, Replica};
 use crate::retry::Backoff;
-use crate::{Profile, problems, selection};
+use crate::selection::Selection;
+use crate::{Profile, problems};
 
 /// Longer than a trade with the default expiry can stay undecided.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -65,6 +66,7 @@ pub(crate) struct Shared {
     turn: AtomicUsize,
     /// The turn that began when a replica was last left for being slow. Streams leave it too.
     quick_from_turn: watch::Sender<usize>,
+    pub selection: Selection,
     authorization: AsciiMetadataValue,
     highest_offset: AtomicU64,
     /// Whether that may be an offset which another node reported.
@@ -124,6 +126,7 @@ impl Client {
             replicas: replicas.collect::<Result<_, _>>()?,
             turn: AtomicUsize::new(0),
             quick_from_turn: watch::Sender::new(0),
+            selection: Selection::default(),
             authorization: authorization(&profile.token)?,
             highest_offset: AtomicU64::new(0),
             has_resumed: AtomicBool::new(false),
@@ -136,11 +139,11 @@ impl Client {
             registry: Cached::default(),
             whole_registry: Cached::default(),
         };
-        let shared = Arc::new(shared);
-        if let replica_count @ 2.. = shared.replicas.len() {
-            tokio::spawn(selection::keep_selecting(Arc::downgrade(&shared), replica_count));
+        let client = Self::from_shared(Arc::new(shared)).with_ticket(profile.ticket);
+        if client.has_twins() {
+            client.begin_selecting();
         }
-        Ok(Self::from_shared(shared).with_ticket(profile.ticket))
+        Ok(client)
     }
 
     pub(crate) fn from_shared(shared: Arc<Shared>) -> Self {
@@ -221,7 +224,12 @@ impl Client {
         if message.encoded_len() > api::MAX_REQUEST_BYTES {
             return Err(api::request_too_large());
         }
-        self.within_bounds(self.first_try(0), doubt, move |connection| {
+        let mut first = self.first_try(0);
+        if self.must_look() {
+            _ = tokio::time::timeout_at(first.deadline.into(), Box::pin(self.look())).await;
+            first.turn = self.turn();
+        }
+        self.within_bounds(first, doubt, move |connection| {
             let mut request = self.authorized(message.clone());
             if let Some(ticket) = self.ticket {
                 let value = ticket.to_string().parse().expect("it is hexadecimal");
@@ -272,6 +280,7 @@ impl Client {
     }
 
     pub(crate) fn first_try(&self, slot: usize) -> Try {
+        self.shared.selection.note_use();
         // No clock overflows within that time.
         let deadline = Instant::now() + self.timeout.min(Duration::from_secs(u32::MAX.into()));
         Try { turn: self.turn(), slot, deadline, miss: None }
@@ -433,28 +442,22 @@ impl Client {
         self.shared.turn.fetch_max(failed_turn + 1, Relaxed);
     }
 
-    pub(crate) fn leave_slow_replica(&self, turn: usize) {
-        self.move_over(turn);
-        self.shared.quick_from_turn.send_replace(turn + 1);
+    /// For a replica that probes have shown to be better than that of `turn`.
+    pub(crate) fn move_to(&self, replica: usize, turn: usize) {
+        let count = self.shared.replicas.len();
+        let next = turn + (replica + count - turn % count) % count;
+        if next > turn {
+            tracing::info!(replica = turn % count, "leaving a replica that is slow");
+            self.shared.turn.fetch_max(next, Relaxed);
+            self.shared.quick_from_turn.send_replace(next);
+        }
     }
 
-    /// Returns once the client has left a replica for being slow since `turn`.
+    /// Returns once the client has found, since `turn`, that another replica is quicker than that turn's.
     pub(crate) async fn finds_quicker(&self, turn: usize) {
-        let _ = self.shared.quick_from_turn.subscribe().wait_for(|quick| turn < *quick).await;
-    }
-
-    /// How far one replica says that it is behind the log, if it answers.
-    pub(crate) async fn lag_of(&self, replica: usize) -> Option<Duration> {
-        let replica = &self.shared.replicas[replica];
-        let connection = replica.connection(0).await.ok()?;
-        let answer =
-            connection.stub().get_offset(self.authorized(v1::GetOffsetRequest::default())).await;
-        let answer = answer.map_err(|status| {
-            if let Miss::Broken(_) = status.into() {
-                replica.discard(&connection);
-            }
-        });
-        Some(Duration::from_millis(answer.ok()?.into_inner().lag_ms.into()))
+        let count = self.shared.replicas.len();
+        let is_left = |quick: &usize| turn < *quick && turn % count != *quick % count;
+        let _ = self.shared.quick_from_turn.subscribe().wait_for(is_left).await;
     }
 
     /// Notes an offset that a node has reported.
@@ -504,7 +507,6 @@ impl From<Status> for Miss {
             Some(problem) => problem.into(),
             None => match problems::of_transport(&status) {
                 problem if problem.retryable() => Self::Broken(problem),
-                problem if status.code() == tonic::Code::Unimplemented => Self::Outdated(problem),
                 problem => Self::Final(problem),
             },
         }

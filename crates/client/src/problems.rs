@@ -29,11 +29,24 @@ pub(crate) fn root_cause(error: &(dyn Error + 'static)) -> String {
 pub(crate) fn of_transport(status: &Status) -> Problem {
     match status.code() {
         tonic::Code::OutOfRange => Problem::new(Code::TooLarge, "A message is over gRPC's limit"),
-        tonic::Code::Unimplemented => bad_profile("its endpoint does not serve this API"),
+        // A proxy says this while it lacks a route, and the certificate has shown that the profile is right.
+        tonic::Code::Unimplemented => {
+            unreachable("its endpoint has no route for this call, or is of an earlier release")
+        }
         _ => unreachable(cause(status)),
     }
 }
 
 pub(crate) fn cause(status: &Status) -> String {
     status.source().map_or_else(|| status.message().into(), root_cause)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proxy_that_lacks_a_route_is_waited_out() {
+        assert_eq!(of_transport(&Status::unimplemented("")).code, Code::Unavailable);
+    }
 }

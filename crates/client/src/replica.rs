@@ -1,7 +1,9 @@
 //! The connection to one replica of a participant.
 
 use std::io;
+use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use api::v1::ledger_client::LedgerClient;
@@ -34,10 +36,14 @@ pub(crate) struct Replica {
     /// The first serves every call that is not on an exchange. The others are dialled only if they are wanted.
     connections: [Cached<Arc<Connection>>; MAX_CONNECTIONS],
     next_dial_at: Arc<Mutex<Instant>>,
+    /// Some call has come here since the client last [hung up](Self::hang_up).
+    is_used: AtomicBool,
 }
 
 pub(crate) struct Connection {
     channel: Channel,
+    /// A second handle on the channel's.
+    socket: TcpStream,
     exchanges: [Mutex<Option<Arc<Exchange>>>; 2],
 }
 
@@ -89,10 +95,22 @@ impl Replica {
             patience,
             connections,
             next_dial_at,
+            is_used: false.into(),
         })
     }
 
     pub async fn connection(&self, slot: usize) -> Result<Arc<Connection>, Problem> {
+        let connection = self.connect(slot).await;
+        self.is_used.store(true, Relaxed);
+        connection
+    }
+
+    /// For what nobody waits for, and so need not be repeated elsewhere.
+    pub async fn spare_connection(&self) -> Result<Arc<Connection>, Problem> {
+        self.connect(0).await
+    }
+
+    async fn connect(&self, slot: usize) -> Result<Arc<Connection>, Problem> {
         if let Some(connection) = self.connections[slot].get() {
             return Ok(connection);
         }
@@ -111,6 +129,17 @@ impl Replica {
         Box::pin(self.connections[slot].refresh(dialling)).await
     }
 
+    /// Breaks every call and stream that is open here.
+    pub fn hang_up(&self) {
+        if self.is_used.swap(false, Relaxed) {
+            for connection in self.connections.iter().filter_map(Cached::get) {
+                self.discard(&connection);
+                // It fails only if the connection has broken already.
+                let _ = connection.socket.shutdown(Shutdown::Both);
+            }
+        }
+    }
+
     /// Makes the next call dial again, unless another call has done so already.
     pub fn discard(&self, broken: &Arc<Connection>) {
         self.connections.iter().for_each(|it| it.forget_if(|current| Arc::ptr_eq(current, broken)));
@@ -118,14 +147,14 @@ impl Replica {
 }
 
 async fn dial(address: &str, endpoint: &Endpoint) -> io::Result<Arc<Connection>> {
-    let socket = dial::connect(address).await?;
+    let socket = dial::connect(address).await?.into_std()?;
     socket.set_nodelay(true)?;
     // Left to itself, a channel dials again for each queued call in turn. This one has a single
     // socket, so that when it breaks, all of its calls hear of it at once.
-    let mut socket = Some(TokioIo::new(socket));
+    let mut own = Some(TokioIo::new(tokio::net::TcpStream::from_std(socket.try_clone()?)?));
     let connector = tower::service_fn(move |_| {
-        std::future::ready(socket.take().ok_or(io::Error::from(io::ErrorKind::ConnectionReset)))
+        std::future::ready(own.take().ok_or(io::Error::from(io::ErrorKind::ConnectionReset)))
     });
     let channel = endpoint.connect_with_connector(connector).await.map_err(io::Error::other)?;
-    Ok(Arc::new(Connection { channel, exchanges: Default::default() }))
+    Ok(Arc::new(Connection { channel, socket, exchanges: Default::default() }))
 }

@@ -7,7 +7,7 @@
 //! abandoned histories, so both begin again from what has been handed on once either has heard of a resumption.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use api::v1;
@@ -42,9 +42,11 @@ impl Client {
         let (client, request) = (self.clone(), wanted.request());
         merge(after, move |handed_on| {
             let after = Offset(handed_on.load(Relaxed));
-            let first =
-                client.keep_following(First { request, handed_on: handed_on.clone() }, after);
-            let second = Second { client: client.clone(), request, handed_on, open: None };
+            let first_at = Arc::new(AtomicUsize::new(client.turn()));
+            let first = First { request, handed_on: handed_on.clone(), turn: first_at.clone() };
+            let first = client.keep_following(first, after);
+            let second =
+                Second { client: client.clone(), request, handed_on, first_at, open: None };
             let second = stream::unfold(Box::new(second), |mut it| async move {
                 Some((Ok(it.next().await), it))
             });
@@ -108,6 +110,8 @@ fn cut(batch: &mut UpdateBatch, after: Offset) -> bool {
 struct First {
     request: Request,
     handed_on: Arc<AtomicU64>,
+    /// The client's turn in which it was last opened.
+    turn: Arc<AtomicUsize>,
 }
 
 impl Follow for First {
@@ -116,7 +120,9 @@ impl Follow for First {
 
     /// It skips whatever the second has brought while it stalled.
     async fn open(&self, client: &Client, _: Offset) -> Result<Streaming<Self::Message>, Problem> {
-        self.request.open(client, Offset(self.handed_on.load(Relaxed))).await
+        let stream = self.request.open(client, Offset(self.handed_on.load(Relaxed))).await?;
+        self.turn.store(client.turn(), Relaxed);
+        Ok(stream)
     }
 
     fn parse(all: Self::Message) -> Result<(Offset, Self::Batch), Problem> {
@@ -124,12 +130,13 @@ impl Follow for First {
     }
 }
 
-/// The stream from the replica that the client would move to next.
+/// The stream from a replica where the first is not. It keeps to that one until the first has been opened there.
 struct Second {
     client: Client,
     request: Request,
     handed_on: Arc<AtomicU64>,
-    /// With the client's turn in which it was opened.
+    first_at: Arc<AtomicUsize>,
+    /// With its replica.
     open: Option<(Streaming<v1::AllUpdatesBatch>, usize)>,
 }
 
@@ -145,14 +152,18 @@ impl Second {
     }
 
     async fn receive(&mut self) -> Option<v1::AllUpdatesBatch> {
-        let turn = self.client.turn();
-        let mut stream = match self.open.take() {
-            Some((stream, opened_in)) if opened_in == turn => stream,
-            _ => Box::pin(Self::open(&self.client, turn, self.request())).await?,
+        let count = self.client.shared.replicas.len();
+        let first = self.first_at.load(Relaxed) % count;
+        let (mut stream, replica) = match self.open.take() {
+            Some((stream, replica)) if replica != first => (stream, replica),
+            _ => {
+                let replica = (first + 1) % count;
+                (Box::pin(Self::open(&self.client, replica, self.request())).await?, replica)
+            }
         };
         let message = stream.message().await.ok()??;
         let lag = Offset(self.handed_on.load(Relaxed)).since(self.client.observe(message.offset));
-        self.open = (lag < FAR_BEHIND).then_some((stream, turn));
+        self.open = (lag < FAR_BEHIND).then_some((stream, replica));
         Some(message)
     }
 
@@ -162,11 +173,11 @@ impl Second {
 
     async fn open(
         client: &Client,
-        turn: usize,
+        replica: usize,
         request: Request,
     ) -> Option<Streaming<v1::AllUpdatesBatch>> {
-        let replica = client.replica_in(turn + 1);
-        let connection = replica.connection(0).await.ok()?;
+        let replica = client.replica_in(replica);
+        let connection = replica.spare_connection().await.ok()?;
         let opened = connection.stub().follow_all_updates(client.authorized(request)).await;
         let opened = opened.map_err(|status| {
             if let Miss::Broken(_) = status.into() {

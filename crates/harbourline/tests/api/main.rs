@@ -13,6 +13,7 @@ mod bulk;
 mod command_line;
 mod controls;
 mod curl;
+mod cut_off;
 mod doubt;
 mod error_codes;
 mod events;

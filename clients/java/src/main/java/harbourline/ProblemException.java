@@ -6,8 +6,6 @@ import harbourline.v1.LedgerOuterClass.Problem;
 public final class ProblemException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  static final String UNSERVED = "its endpoint does not serve this API";
-
   private final Problem problem;
 
   ProblemException(Problem problem, Throwable cause) {
@@ -35,8 +33,7 @@ public final class ProblemException extends RuntimeException {
 
   /** Says whether the node does not know the call, as one of a later release might. */
   boolean isUnknownCall() {
-    String message = problem.getMessage();
-    return message.contains(UNSERVED) || message.contains("This node does not know that call");
+    return problem.getMessage().contains("This node does not know that call");
   }
 
   /** Returns the stable code, which docs/integrate/errors.md explains. */

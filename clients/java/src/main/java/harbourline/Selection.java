@@ -1,44 +1,43 @@
 package harbourline;
 
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
 
 /**
- * Latency-aware replica selection, by the same rule as the Rust client's.
+ * Latency-aware replica selection, by the same {@link Probes rule} as the other libraries'.
  *
  * <p>A client that is in use probes all of its participant's replicas, and leaves the current one
- * when the next is much quicker. Replicas are compared with each other, so when all are slow it
- * stays.
+ * when another is much quicker.
  */
 final class Selection {
-  /** A probe counts for this if it fails, or has not been answered by then. */
-  static final Duration SLOWEST = Duration.ofMillis(250);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(250);
 
-  private static final int SAMPLES = 16;
-
-  /** A replica is left if it is slower than twice the next, and by this much more. */
-  private static final Duration MARGIN = Duration.ofMillis(10);
+  /** The first probes may have to dial. */
+  private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(1);
 
   /** Probing stops this long after the client last waited for a node. */
   private static final Duration IDLE_AFTER = Duration.ofSeconds(2);
 
   private final int count;
-  private final IntFunction<Duration> probe;
-  private final AtomicBoolean isProbing = new AtomicBoolean();
+  private final BiFunction<Integer, Duration, Optional<Probes.Answer>> probe;
   private final AtomicLong turn = new AtomicLong();
 
   /** This turn began when a replica was last left for being slow. */
   private volatile long quickFromTurn;
 
   private volatile long usedAtNanos;
+  private volatile boolean isProbing;
+  private volatile Set<Integer> stuck = Set.of();
 
-  Selection(int count, IntFunction<Duration> probe) {
+  Selection(int count, BiFunction<Integer, Duration, Optional<Probes.Answer>> probe) {
     this.count = count;
     this.probe = probe;
   }
@@ -63,43 +62,61 @@ final class Selection {
     return turn < quick && replicaOf(turn) != replicaOf(quick);
   }
 
+  /** Says whether the calls that are open at that turn's replica should be repeated elsewhere. */
+  boolean isStuck(long turn) {
+    return stuck.contains(replicaOf(turn));
+  }
+
+  /** A client that has been idle first makes sure that its replica is not far behind. */
   void noteUse() {
     usedAtNanos = System.nanoTime();
-    if (count > 1 && isProbing.compareAndSet(false, true)) {
-      Thread thread = new Thread(this::keepSelecting, "harbourline");
-      thread.setDaemon(true);
-      thread.start();
+    if (count > 1 && !isProbing) {
+      beginProbing();
     }
+  }
+
+  private synchronized void beginProbing() {
+    if (isProbing) {
+      return;
+    }
+    long current = turn();
+    moveTo(current, Probes.look(count, replicaOf(current), it -> probe.apply(it, LOOK_TIMEOUT)));
+    usedAtNanos = System.nanoTime();
+    isProbing = true;
+    Thread thread = new Thread(this::keepSelecting, "harbourline");
+    thread.setDaemon(true);
+    thread.start();
   }
 
   private void keepSelecting() {
-    long[][] delays = new long[count][SAMPLES];
+    Probes probes = new Probes(count);
     ThreadLocalRandom random = ThreadLocalRandom.current();
     try {
-      for (long round = 1; System.nanoTime() - usedAtNanos < IDLE_AFTER.toNanos(); round++) {
+      while (System.nanoTime() - usedAtNanos < IDLE_AFTER.toNanos()) {
         // The pause is random, or a node that stalls regularly could always be probed in between.
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(random.nextInt(10, 70)));
+        var answers = new ArrayList<>(Collections.nCopies(count, Optional.<Probes.Answer>empty()));
         int first = random.nextInt(count);
         for (int step = 0; step < count; step++) {
           int replica = replicaOf(first + step);
-          delays[replica][Math.floorMod(round, SAMPLES)] =
-              Math.min(probe.apply(replica).toNanos(), SLOWEST.toNanos());
+          answers.set(replica, probe.apply(replica, PROBE_TIMEOUT));
         }
         long current = turn();
-        long own = upperQuartile(delays[replicaOf(current)]);
-        long other = upperQuartile(delays[replicaOf(current + 1)]);
-        if (round >= SAMPLES && own >= 2 * other + MARGIN.toNanos()) {
-          moveOver(current);
-          quickFromTurn = current + 1;
-        }
+        Duration now = Duration.ofNanos(System.nanoTime());
+        moveTo(current, probes.add(now, answers, replicaOf(current)));
+        stuck = probes.stuck();
       }
     } finally {
-      isProbing.set(false);
+      stuck = Set.of();
+      isProbing = false;
     }
   }
 
-  /** A single stall does not show in it, and a node that stalls half of the time does. */
-  private static long upperQuartile(long[] delays) {
-    return Arrays.stream(delays).sorted().toArray()[SAMPLES * 3 / 4];
+  private void moveTo(long fromTurn, int replica) {
+    long next = fromTurn + Math.floorMod(replica - fromTurn, count);
+    if (next != fromTurn) {
+      turn.accumulateAndGet(next, Math::max);
+      quickFromTurn = next;
+    }
   }
 }

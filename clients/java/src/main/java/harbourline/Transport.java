@@ -17,6 +17,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -103,12 +104,21 @@ final class Transport implements AutoCloseable {
 
   /** Begins one try at the replica whose turn it is. */
   <Q, A> Try<Q, A> begin(MethodDescriptor<Q, A> method) {
-    return begin(method, turn());
+    Metadata headers = prepare();
+    return begin(method, headers, turn());
   }
 
   <Q, A> Try<Q, A> begin(MethodDescriptor<Q, A> method, long turn) {
-    ManagedChannel channel = channels.get(selection.replicaOf(turn));
-    if (channel.isShutdown()) {
+    return begin(method, prepare(), turn);
+  }
+
+  private <Q, A> Try<Q, A> begin(MethodDescriptor<Q, A> method, Metadata headers, long turn) {
+    return new Try<>(channels.get(selection.replicaOf(turn)), method, headers, selection, turn);
+  }
+
+  /** Returns the headers of a try. A client that has been idle may move to another replica. */
+  private Metadata prepare() {
+    if (channels.get(0).isShutdown()) {
       throw new IllegalStateException("The client is closed.");
     }
     String fresh = token.get().strip();
@@ -117,7 +127,8 @@ final class Transport implements AutoCloseable {
       throw ProblemException.badProfile("a token is one line of at most 256 KiB");
     }
     lastToken = fresh;
-    return new Try<>(channel, method, headers(fresh), selection, turn);
+    selection.noteUse();
+    return headers(fresh);
   }
 
   long turn() {
@@ -133,19 +144,20 @@ final class Transport implements AutoCloseable {
     return headers;
   }
 
-  /** Returns the time that the replica takes to answer, plus how far it is behind the log. */
-  private Duration probe(int replica) {
+  private Optional<Probes.Answer> probe(int replica, Duration timeout) {
     var stub =
         LedgerGrpc.newBlockingStub(channels.get(replica))
             .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers(lastToken)))
-            .withDeadlineAfter(Selection.SLOWEST);
+            .withDeadlineAfter(timeout);
     long began = System.nanoTime();
     try {
-      int lagMs = stub.getOffset(GetOffsetRequest.getDefaultInstance()).getLagMs();
-      return Duration.ofNanos(System.nanoTime() - began).plusMillis(Integer.toUnsignedLong(lagMs));
+      var answer = stub.getOffset(GetOffsetRequest.getDefaultInstance());
+      Duration roundTrip = Duration.ofNanos(System.nanoTime() - began);
+      Duration lag = Duration.ofMillis(Integer.toUnsignedLong(answer.getLagMs()));
+      return Optional.of(new Probes.Answer(roundTrip, lag, answer.getOffset()));
     } catch (StatusRuntimeException error) {
       channels.get(replica).resetConnectBackoff();
-      return Selection.SLOWEST;
+      return Optional.empty();
     }
   }
 

@@ -85,8 +85,8 @@ final class Try<Q, A> implements AutoCloseable {
     long began = System.nanoTime();
     while (true) {
       selection.noteUse();
-      if (selection.hasFoundQuicker(turn)) {
-        throw ProblemException.unavailable("The node is much slower than its twin.");
+      if (selection.hasFoundQuicker(turn) || selection.isStuck(turn)) {
+        throw heed(ProblemException.unavailable("The node is much slower than its twin."));
       }
       Event<A> event = poll();
       if (hasHungUp) {
@@ -136,10 +136,8 @@ final class Try<Q, A> implements AutoCloseable {
       isDistrusted |= cause instanceof CertificateException;
       why = Objects.requireNonNullElse(cause.getMessage(), why);
     }
-    // gRPC also makes that code of a bare 404, which a proxy gives while it lacks a route.
-    return end.getCode() == Status.Code.UNIMPLEMENTED && !why.startsWith("HTTP status code")
-        ? ProblemException.badProfile(ProblemException.UNSERVED)
-        : ProblemException.unavailable("The node did not answer (" + why + ").");
+    // That holds for UNIMPLEMENTED too, which a proxy says while it lacks a route.
+    return ProblemException.unavailable("The node did not answer (" + why + ").");
   }
 
   int replica() {

@@ -27,6 +27,7 @@ import harbourline.v1.LedgerOuterClass.UpdateBatch;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -132,7 +133,9 @@ class TwinsTest {
 
   @Test
   void replicaThatIsMuchSlowerThanItsTwinIsLeft() {
-    Selection selection = new Selection(2, replica -> Duration.ofMillis(replica == 0 ? 40 : 5));
+    var slow = Optional.of(new Probes.Answer(Duration.ofMillis(40), Duration.ZERO, 1));
+    var quick = Optional.of(new Probes.Answer(Duration.ofMillis(5), Duration.ZERO, 1));
+    Selection selection = new Selection(2, (replica, timeout) -> replica == 0 ? slow : quick);
     while (!selection.hasFoundQuicker(0)) {
       selection.noteUse();
       LockSupport.parkNanos(1_000_000);
