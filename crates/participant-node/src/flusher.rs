@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 use ledger::Offset;
 use parking_lot::Mutex;
 use participant::State;
-use store::StoreError;
+use store::{LsmStore, Store, StoreError};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
+use crate::merger::MAX_REST;
 use crate::shared::Shared;
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -34,30 +35,48 @@ pub struct Flusher {
     asked: Mutex<(Instant, bool)>,
     /// The disk has every change up to here. `None` until the merger has looked at a whole store.
     stored_through: Mutex<Option<Offset>>,
+    /// The calls that wait for the disk to have what they have seen.
+    awaiting_sync: Mutex<Vec<oneshot::Sender<()>>>,
     /// A helper has its one permit while it merges layers.
     merging: Arc<Semaphore>,
 }
 
 impl Flusher {
     pub fn new() -> Self {
-        let (due, has_flushed, stored_through) = Default::default();
+        let (due, has_flushed, stored_through, awaiting_sync) = Default::default();
         let (asked, merging) = ((Instant::now(), false).into(), Semaphore::new(1).into());
-        Self { due, has_flushed, asked, stored_through, merging }
+        Self { due, has_flushed, asked, stored_through, awaiting_sync, merging }
     }
 
     /// Ends only with a failure of the store.
-    pub async fn keep_flushing(&self, state: &State) -> StoreError {
+    pub async fn keep_flushing(&self, state: &State, store: &LsmStore) -> StoreError {
         loop {
             self.due.notified().await;
             let is_asked = std::mem::take(&mut self.asked.lock().1);
-            if !is_asked && state.unflushed_bytes() < DUE_BYTES {
+            let calls = std::mem::take(&mut *self.awaiting_sync.lock());
+            if !is_asked && calls.is_empty() && state.unflushed_bytes() < DUE_BYTES {
                 continue;
             }
-            if let Err(error) = state.flush() {
+            let (began, syncs) = (Instant::now(), !calls.is_empty());
+            if let Err(error) =
+                state.flush().and_then(|()| if syncs { store.sync() } else { Ok(()) })
+            {
                 return error;
             }
             self.has_flushed.notify_one();
+            calls.into_iter().for_each(|call| _ = call.send(()));
+            if syncs {
+                tokio::time::sleep(began.elapsed().min(MAX_REST)).await;
+            }
         }
+    }
+
+    /// Returns once the disk has all that a snapshot shows now, or `None` if the store fails. One sync serves all that wait.
+    pub async fn sync(&self) -> Option<()> {
+        let (call, synced) = oneshot::channel();
+        self.awaiting_sync.lock().push(call);
+        self.due.notify_one();
+        synced.await.ok()
     }
 
     /// For the core's loop, a few times a second, when the core has read as far as `position`.

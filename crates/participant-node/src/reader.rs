@@ -236,7 +236,7 @@ fn run_threads(
             .expect("a node can have a few threads");
         named("flusher")
             .spawn_scoped(threads, || {
-                serving.rely_on(&runtime, serving.flusher.keep_flushing(&serving.state));
+                serving.rely_on(&runtime, serving.flusher.keep_flushing(&serving.state, &store));
             })
             .expect("a node can have a few threads");
         named("merger")
@@ -280,7 +280,12 @@ fn run_threads(
         drop((decider, bookkeeper));
         // It may be looking up a name, which cannot be interrupted.
         this_thread.shutdown_background();
-        result.and_then(|()| Ok(serving.state.flush().and_then(|()| store.sync())?))
+        // If the log has lost what was read, this store is the only record of the freezes in it.
+        let stored = match result {
+            Err(Stop::Store(_)) => Ok(()),
+            _ => serving.state.flush().and_then(|()| store.sync()),
+        };
+        result.and(stored.map_err(Stop::from))
     })
 }
 

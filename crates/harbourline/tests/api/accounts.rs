@@ -40,6 +40,21 @@ fn commits(test: &TestCluster, party: &str, leg: &str) -> bool {
     command(test, &format!("submit --as {party}")).arg(leg).output().unwrap().status.success()
 }
 
+/// Bug 10511.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_killed_as_it_confirms_a_freeze_lists_that_once_the_log_has_lost_it() {
+    let test = TestCluster::start().await;
+    test.kill_once_it_has("sequencer-2", test.client("bank-a").await.now().await.unwrap()).await;
+    run(&test, "accounts freeze bank-a --as bank-a");
+    test.nodes.kill("bank-a").unwrap();
+    resume_and_leave_frozen(&test).await;
+    test.bring_up("bank-a").await;
+    has_the_resumed_log(&test, "bank-a").await;
+    let evidence = fs::read_dir(test.cluster().data_dir("bank-a").join("abandoned")).unwrap();
+    let lost = evidence.last().unwrap().unwrap().path().join("lost-account-changes.csv");
+    assert!(fs::read_to_string(lost).unwrap().ends_with(",bank-a,,frozen\n"));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_manuals_commands_work_and_a_freeze_that_the_log_has_lost_allows_no_debit() {
     let test = TestCluster::start().await;

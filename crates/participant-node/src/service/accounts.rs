@@ -9,7 +9,7 @@ use participant::{LedgerSnapshot, SetAccount, Tie};
 use crate::service::changes::parse_as_of;
 use crate::service::paging::{Listing, PageSizes};
 use crate::service::{Caller, reach};
-use crate::shared::Shared;
+use crate::shared::{Shared, not_ready};
 
 const PAGE_SIZES: PageSizes = PageSizes { default: 1000, most: 10_000 };
 
@@ -20,13 +20,17 @@ pub async fn set_account(
 ) -> Result<v1::SetAccountResponse, Problem> {
     caller.acting_for(&body.party)?;
     let setting = AccountSetting::try_from(&body)?;
-    let as_of = match setting.state {
-        AccountState::Open => parse_as_of(shared, &caller, body.as_of).await?,
-        AccountState::Frozen | AccountState::Closed => None,
-    };
+    let opens = setting.state == AccountState::Open;
+    let as_of = if opens { parse_as_of(shared, &caller, body.as_of).await? } else { None };
     let id = Some(body.change_id).filter(|id| !id.is_empty());
     let id = id.unwrap_or_else(|| rand::random::<u128>().to_string());
     let offset = shared.run(&caller, SetAccount::new(setting, Tie { id, as_of })).await?;
+    // If the log loses a freeze or a closure, only this store can tell the operator to make it again.
+    if !opens {
+        let serving = shared.serving()?;
+        let synced = serving.stop.run_until_cancelled(serving.flusher.sync()).await;
+        synced.flatten().ok_or_else(|| not_ready("its store"))?;
+    }
     Ok(v1::SetAccountResponse { offset: offset.0 })
 }
 
