@@ -7,6 +7,9 @@
 //! **Invariant: no call from before a resumption changes anything after it.** A call names a [`Ticket`], and each of
 //! its steps fails under any other. What it sends names the same one, and is passed over under any other.
 //!
+//! A resumption before format 7 had no ticket, and each member made its lost retractions again. For a member that had
+//! not done so by the upgrade, [that resumption](Context::unaccounted_loss) counts as the last.
+//!
 //! A ledger that has never been resumed has none of these rows, and reads none.
 
 use ledger::{Code, Offset, Problem};
@@ -49,6 +52,17 @@ impl Context {
     }
 }
 
+/// The consent of this member's parties counts only if it was last given here or later. Without a resumption it is zero.
+fn thawed_from(db: &dyn Read, context: &Context) -> Result<Offset, StoreError> {
+    let resumed_at = context.keyring.roster().last_resumption.map(|it| it.at);
+    resumed_at.map_or_else(|| context.unaccounted_loss(db), Ok)
+}
+
+/// Whether anything may be frozen.
+pub fn is_in_force(db: &dyn Read, context: &Context) -> Result<bool, StoreError> {
+    Ok(thawed_from(db, context)? > Offset::ZERO)
+}
+
 /// One that an offer or an event has filed goes by that.
 pub fn has_instruction(
     db: &dyn Read,
@@ -56,7 +70,7 @@ pub fn has_instruction(
     case @ (party, key): &InstructionKey,
     life: &InstructionRecord,
 ) -> Result<bool, StoreError> {
-    if context.ticket().is_none() {
+    if !is_in_force(db, context)? {
         return Ok(false);
     }
     if let Some(payment) = crate::events::payment(db, case)? {
@@ -86,7 +100,9 @@ pub fn lapse_requests(
 ) -> Result<Option<Changeable>, StoreError> {
     let subject =
         || Changeable::requests_to_cancel(&record.offer.terms.party, &record.offer.reference);
-    if record.state.is_final() || !has(db, context, record.made_at, subject)? {
+    // The other side's node must do the same, and knows only of a resumption that has a ticket.
+    let may_lapse = !record.state.is_final() && context.ticket().is_some();
+    if !may_lapse || !has(db, context, record.made_at, subject)? {
         return Ok(None);
     }
     let subject = subject();
@@ -108,7 +124,10 @@ pub fn has_mandate(
     context: &Context,
     (grantor, grantee, instrument): &MandateKey,
 ) -> Result<bool, StoreError> {
-    has(db, context, Offset::ZERO, || Changeable::mandate(grantor, grantee, instrument))
+    let subject = || Changeable::mandate(grantor, grantee, instrument);
+    // An issuer's node has copies of other members' mandates, which only a resumption with a ticket freezes.
+    Ok(has(db, context, Offset::ZERO, subject)?
+        && (context.ticket().is_some() || context.hosts(grantor)))
 }
 
 fn has(
@@ -117,8 +136,8 @@ fn has(
     first_given_at: Offset,
     subject: impl FnOnce() -> Changeable,
 ) -> Result<bool, StoreError> {
-    Ok(context.was_resumed_after(first_given_at)
-        && context.was_resumed_after(GIVEN_AGAIN.get(db, &subject().key())?.unwrap_or_default()))
+    let from = thawed_from(db, context)?;
+    Ok(first_given_at < from && GIVEN_AGAIN.get(db, &subject().key())?.unwrap_or_default() < from)
 }
 
 pub fn note_given(db: &mut Transaction, subject: Changeable, now: Offset) {

@@ -85,6 +85,12 @@ impl Step<'_> {
         if protocol > before && self.context.is_live() {
             self.abort_undecided(now)?;
         }
+        if begins(Feature::RevisedRules)
+            && self.context.unaccounted_loss(&self.db)? > Offset::ZERO
+            && self.context.ticket().is_none()
+        {
+            self.begin_showing_freeze(now)?;
+        }
         if begins(Feature::LiveRules) {
             self.make_deferred_amendments(now)?;
             // Earlier formats did not list the high priorities that a suspension has stopped.

@@ -10,19 +10,36 @@ use ledger::{
 use store::{Read, StoreError};
 use stream::Delivery;
 
-use crate::Notice;
 use crate::core::Step;
 use crate::core::offer::life_cycle::offer_key;
 use crate::state::schema::{
     CHANGE_COUNTS, CHANGES, DEFERRALS, Deferral, INSTRUCTION_RECORDS, InstructionKey,
-    LOST_HISTORIES, OFFER_CHANGES, OFFER_COUNTS, OFFERS,
+    LOST_HISTORIES, OFFER_CHANGES, OFFER_COUNTS, OFFERS, UPGRADED_AT,
 };
 use crate::state::table::{Row, Table};
+use crate::{Context, Notice};
 
 const MAX_HISTORIES_AT_ONCE: usize = 64;
 
 /// A row of a party's stream.
 type Found<T> = Result<Option<((Party, u64), T)>, StoreError>;
+
+impl Context {
+    /// The end of the last history that was abandoned before format 7 and that this member never closed, or zero.
+    /// It may hold retractions that nobody will make again. Only a later resumption can change that list of histories.
+    pub(crate) fn unaccounted_loss(&self, db: &dyn Read) -> Result<Offset, StoreError> {
+        if self.abandoned.is_empty() || !self.is_revised() {
+            return Ok(Offset::ZERO);
+        }
+        let upgraded_at = UPGRADED_AT.get(db, &())?.unwrap_or_default();
+        for end in self.abandoned.iter().rev().map(|it| it.before).filter(|it| *it <= upgraded_at) {
+            if !LOST_HISTORIES.get(db, &end)?.is_some_and(|it| it.is_closed) {
+                return Ok(end);
+            }
+        }
+        Ok(Offset::ZERO)
+    }
+}
 
 impl Step<'_> {
     pub(crate) fn on_repetition(

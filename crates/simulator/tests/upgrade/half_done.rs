@@ -67,8 +67,7 @@ fn every_row_follows_a_day_that_was_moved_just_before_the_upgrade() {
     SMALL.during(|| {
         let mut stage = recorded("retiming", 7);
         stage.upgrade();
-        eprintln!("{:?} {:?} {:?}", stage.now(), stage.context("a").calendar(), stage.instruction("a", "a/0"));
-        let span = stage.context("a").calendar().days()[1].opens_at.since(stage.now());
+        let span = stage.context("a").calendar().days().last().unwrap().opens_at.since(stage.now());
         pass(&mut stage, span - SECOND);
         assert_nothing_is_paid(&stage);
         assert_the_high_ones_settle(&mut stage);
@@ -86,7 +85,11 @@ fn a_register_that_was_half_filed_pays_each_account_once_and_so_does_the_redempt
         pass(&mut stage, 30 * SECOND);
         for holder in (0..8).map(|it| format!("a/c{it}")).chain(["b".into()]) {
             let held = [("EUR", "mint"), ("GILT", "registrar")];
-            assert_eq!(held.map(|(what, at)| stage.balance(&holder, what, at)), [110, 0], "{holder}");
+            assert_eq!(
+                held.map(|(what, at)| stage.balance(&holder, what, at)),
+                [110, 0],
+                "{holder}"
+            );
         }
     });
 }

@@ -6,6 +6,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod half_done;
+mod lost_history;
 
 use std::time::Duration;
 

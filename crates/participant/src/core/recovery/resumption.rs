@@ -24,6 +24,10 @@ const PAGE: Bound = Bound::allowance(512, 2);
 impl Step<'_> {
     pub(crate) fn on_resumption(&mut self, now: Offset) -> Result<(), StoreError> {
         self.abort_undecided(now)?;
+        self.begin_showing_freeze(now)
+    }
+
+    pub(crate) fn begin_showing_freeze(&mut self, now: Offset) -> Result<(), StoreError> {
         FREEZE_SHOWN_TO.put(&mut self.db, &(), &EXPIRIES.encode(&now));
         self.show_freeze(now)
     }

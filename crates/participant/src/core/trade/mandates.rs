@@ -177,7 +177,7 @@ impl Step<'_> {
                 {
                     BUDGETS.put(&mut self.db, &key, &Budget { since: now, ..Budget::default() });
                 }
-                if terms.is_some() && self.context.ticket().is_some() {
+                if terms.is_some() && freeze::is_in_force(&self.db, self.context)? {
                     let subject = Changeable::mandate(grantor, grantee, instrument);
                     freeze::note_given(&mut self.db, subject, now);
                 }

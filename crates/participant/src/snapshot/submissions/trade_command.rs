@@ -489,7 +489,9 @@ impl LedgerSnapshot<'_> {
 
     /// For a repeat of what stands.
     fn thaw_for(&self, trade_command: &TradeCommand) -> Answer<Option<Submission>> {
-        if self.context.ticket().is_none() || !trade_command.is_of_instructions() {
+        if !trade_command.is_of_instructions()
+            || !crate::freeze::is_in_force(self.db, self.context)?
+        {
             return Ok(None);
         }
         let holds = matches!(trade_command.task, Task::Instruct(_, _, it) if it.is_held);
