@@ -23,10 +23,11 @@ const DAYS_OF_SAVING: [&str; 2] = ["1704844800000000", "1704931200000000"];
 /// The open trades in which a side other than the coordinator allows netting.
 const OPTED_IN: [&str; 2] = ["dated", "held"];
 /// The offer that was left open on each of those days, and its instructions.
-const LEFT_OPEN: [(&str, &str); 3] = [
+const LEFT_OPEN: [(&str, &str); 4] = [
     ("reference", "S/205"),
     ("trade_id", "offer-9e7007532e536f845cf95475"),
     ("trade_id", "offer-ccd9015d1c54ac6067e784c0"),
+    ("trade_id", "offer-4218cd51a7194424a43171be"),
 ];
 /// The old and new openings of the days that governance moved under format 5.
 const MOVED_OPENINGS: [(&str, &str); 2] =
@@ -156,6 +157,15 @@ fn note_the_close(line: &mut Value) {
     if is_open && DAYS_OF_SAVING.iter().any(|it| line["settle_from"].to_string().contains(it)) {
         line["failing"] = true.into();
         await_the_next_day(line);
+    }
+    // So is an event's payment. This is what the release of format 7 answers by now.
+    let is_payment = line["trade_id"].as_str().is_some_and(|it| it.starts_with("event-"));
+    if is_payment && line["state"] == "pending" {
+        line["failing"] = true.into();
+        let obstacles = line["waiting_for"].as_array_mut().unwrap();
+        obstacles.retain(|it| it["kind"] != "others");
+        let place = obstacles.iter().take_while(|it| it["kind"] == "funds").count();
+        obstacles.insert(place, json!({ "kind": "closed" }));
     }
 }
 
