@@ -62,8 +62,11 @@ impl Saved {
         // A reserve is noise, which may hold any bytes.
         files.retain(|file| !file.contains("/reserve"));
         files.retain(|file| {
+            let bytes = fs::read(file).unwrap();
+            // A mark begins as a large number ends, and the saved rows of format 7 have such a one before an 8.
+            let is_mark = |at: usize| !bytes[..at].ends_with(&[0xff; 4]);
             names.iter().any(|name| file.contains(name))
-                || memchr::memmem::find(&fs::read(file).unwrap(), &mark).is_some()
+                || memchr::memmem::find_iter(&bytes, &mark).any(is_mark)
         });
         files
     }
