@@ -98,7 +98,7 @@ impl From<Problem> for Stop {
             Code::PermissionDenied | Code::WrongNode | Code::UnknownAccount => "SAFE",
             Code::UnknownParty => "ICAG",
             Code::UnknownInstrument => "DSEC",
-            Code::InvalidTime | Code::Expired => "DDAT",
+            Code::InvalidTime | Code::Expired | Code::OverloadedUntilDeadline => "DDAT",
             _ if crate::is_own_trouble(&problem) => return Self::Failed(problem.into()),
             _ => "OTHR",
         };

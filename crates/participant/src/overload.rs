@@ -12,19 +12,24 @@
 //! admission control meets. Its first report must win a race with the overload itself, so it is sent at
 //! once, and is withdrawn if the overload turns out to be a hiccup, when the log is quick again.
 
+mod endings;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use ledger::{Code, InstructionState, Obstacle, Offset, Outcome, TradeState};
+use ledger::{Offset, TradeState};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError, Transaction};
 use stream::{
     Congestion, LASTING_OVERLOAD, LONGEST_AFTER_A_SIGN, MarkedOverload, MemberId, OverloadMark,
 };
 
+pub use self::endings::{
+    end_of_instruction, end_of_offer, may_have_stopped, may_have_stopped_offer,
+};
 use crate::Context;
-use crate::state::schema::{Bottleneck, Episode, InstructionRecord, OVERLOADS, PAST_OVERLOADS};
+use crate::state::schema::{Bottleneck, Episode, OVERLOADS, PAST_OVERLOADS};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// How late a report may be. So it speaks for this long after it, and the first for as long before.
@@ -271,44 +276,6 @@ fn own_bottlenecks(me: MemberId) -> impl Iterator<Item = Bottleneck> {
 pub fn missed(db: &dyn Read, me: MemberId, offset: Offset) -> Result<TradeState, StoreError> {
     let began = began(db, own_bottlenecks(me), offset)?;
     Ok(if began.is_some() { TradeState::Overloaded } else { TradeState::Refused })
-}
-
-/// Whether overload may be why an open instruction's time has ended, unless its party is short. One
-/// that waited for others counts only if the overload lasted all of its life, since they may have been
-/// turned away, or their messages may be late.
-pub fn may_have_stopped(
-    db: &dyn Read,
-    life: &InstructionRecord,
-    now: Offset,
-) -> Result<bool, StoreError> {
-    // After an attempt that a slow node let time out, every side is unready until it has released the next.
-    let last = life.attempts.last().and_then(|it| it.outcome);
-    let has_timed_out = matches!(last, Some((Outcome::Aborted(Code::TimedOut), _)));
-    let is_the_cause = |it: &Obstacle| {
-        it.is_objection()
-            || it.is_suspension()
-            || matches!(it, Obstacle::Hold(_))
-            || matches!(it, Obstacle::Side(_)) && !has_timed_out
-    };
-    if life.state.is_final() || !life.is_seen_through() || life.waiting_for.iter().any(is_the_cause)
-    {
-        return Ok(false);
-    }
-    let (end, needed) = (life.term.end().min(now), life.needed_members.iter().copied());
-    let is_in_line = life.state == InstructionState::Pending && life.lack.is_some();
-    if life.is_held_back
-        || is_in_line
-            && began(db, [Bottleneck::Turns], end)?.is_some()
-            && began(db, needed.clone().map(Bottleneck::Silent), end)?.is_none()
-    {
-        return Ok(true);
-    }
-    let was_ready = is_in_line
-        || has_timed_out
-        || life.waiting_for.contains(&Obstacle::NextAttempt)
-        || life.state == InstructionState::InFlight;
-    let needed = needed.chain([MemberId::SEQUENCER, MemberId::MEDIATOR]).flat_map(overloads_of);
-    Ok(began(db, needed, end)?.is_some_and(|began| was_ready || began <= life.filed_at))
 }
 
 #[cfg(test)]

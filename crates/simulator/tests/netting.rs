@@ -842,3 +842,17 @@ fn a_member_whose_link_has_failed_during_batch_after_batch_is_netted_once_it_is_
     });
     assert!(has_settled);
 }
+
+#[test]
+fn a_ring_through_a_party_s_own_accounts_is_netted() {
+    let mut stage = market("registrar");
+    stage.set_account("a opens a/in").unwrap();
+    let ring = [
+        ("a/1", "a pays b 100 EUR"),
+        ("a/2", "b pays a/in 100 EUR"),
+        ("a/3", "a/in pays a 100 EUR"),
+    ];
+    agree(&mut stage, &ring);
+    pass(&mut stage, 5 * SECOND);
+    assert_eq!(ring.map(|(name, _)| state(&stage, name)), [Settled; 3]);
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::{
     Amendment, Amount, Code, Deadline, InstructionState, Offer, OfferStatus, Offset, Party,
-    Problem, Reference, Term,
+    Problem, Reference, Term, TradeState,
 };
 use rand::CryptoRng;
 
@@ -142,7 +142,11 @@ impl Command for MakeOffer {
             if offer.settle_by <= snapshot.offset() {
                 let message = "The offer was not in the log by its settle-by time. Make it again \
                                with a later one.";
-                return Err(Problem { message: message.into(), ..Code::Expired.into() }.into());
+                let code = match snapshot.missed(offer.settle_by)? {
+                    TradeState::Overloaded => Code::OverloadedUntilDeadline,
+                    _ => Code::Expired,
+                };
+                return Err(Problem { message: message.into(), ..code.into() }.into());
             }
             if !is_on_its_way && !offer.terms.delivers() {
                 snapshot.check_backlog(offer.settle_by, rng)?;

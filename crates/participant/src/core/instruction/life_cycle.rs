@@ -25,7 +25,7 @@ use stream::Delivery;
 
 use crate::core::instruction::terms::{Cause, Terms};
 use crate::core::{Step, Topic};
-use crate::matching::{Assessment, MatchState, lacks, may_be_dropped, needs_under};
+use crate::matching::{Assessment, MatchState, may_be_dropped, needs_under};
 use crate::netting::Book;
 use crate::notice::{CoordinatorSignal, Rider};
 use crate::overload;
@@ -35,7 +35,6 @@ use crate::state::schema::{
     DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, LocalTrade,
     OfferLink, REFUSALS, Role, Side, TIME_LIMITS, TRADES, Timer,
 };
-use crate::state::standing::Standing;
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
 
@@ -390,16 +389,8 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let side = INSTRUCTIONS.get(&self.db, case)?.flatten();
-        let (standing, end) = (Standing::in_request(&life), life.term.end().min(now));
-        let is_funded = |side| {
-            lacks(&self.db, self.context, side, (&life, &standing), now).map(|it| it.is_empty())
-        };
-        let is_overloaded = overload::may_have_stopped(&self.db, &life, now)?
-            && life.control.iter().all(|it| self.context.calendar().allows(it.rank.window, end))
-            && side.as_ref().map_or(Ok(true), is_funded)?;
-        let state =
-            if is_overloaded { InstructionState::OVERLOADED } else { InstructionState::Expired };
         let match_state = MatchState::of(&self.db, case.clone(), life, side)?;
+        let state = overload::end_of_instruction(&self.db, self.context, &match_state, now)?;
         self.announce_expiry(&match_state, now)?;
         self.enter(case, match_state.life, state, now)
     }

@@ -28,10 +28,10 @@ use crate::state::change_log::Changeable;
 use crate::state::cut_deadlines::{self, Subject};
 use crate::state::dates::Times;
 use crate::state::schema::{
-    Advice, Bond, CLOSED_REFERENCES, Expiry, INSTRUCTION_RECORDS, InstructionKey,
-    InstructionRecord, MATCH_TIMES, OFFER_LINKS, OFFER_NOTES, OFFERS, OPEN_OFFERS, OfferId,
-    OfferKey, OfferLink, OfferName, OfferRecord, PUT_OFF_CHANGES, Pairing, REFERENCES, Stance,
-    Timer, UNTOLD_OFFERS,
+    Advice, Bond, CLOSED_REFERENCES, EARLY_DEADLINES, Expiry, INSTRUCTION_RECORDS, InstructionKey,
+    InstructionRecord, LATE_DEADLINES, MATCH_TIMES, OFFER_LINKS, OFFER_NOTES, OFFERS, OPEN_OFFERS,
+    OfferId, OfferKey, OfferLink, OfferName, OfferRecord, PUT_OFF_CHANGES, Pairing, REFERENCES,
+    Stance, Timer, UNTOLD_OFFERS,
 };
 use crate::{Rider, Topic};
 
@@ -233,6 +233,10 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         while !record.state.is_final() && self.advance_offer(key, &mut record, now)? {}
+        let was_open = before.is_some_and(|it| !it.state.is_final());
+        if was_open && record.state == InstructionState::Expired && record.pairing.is_none() {
+            record.state = crate::overload::end_of_offer(&self.db, self.context, &record, now)?;
+        }
         let answer = before.filter(|it| it.may_be_an_answer() && record.is_bound());
         self.save_offer(key, before, record, now)?;
         match answer.filter(|_| self.has_agreeing_ends()) {
@@ -276,6 +280,7 @@ impl Step<'_> {
         let is_unanswered = record.offer.terms.delivers()
             && record.delivered() == 0
             && life.as_ref().is_some_and(|it| it.alleged_at.is_none() && !was_attempted);
+        let came_late = self.was_attempted_too_late(&case, life.as_ref())?;
         let Some(life) = life.filter(|it| !it.state.is_final()) else {
             match state {
                 InstructionState::Settled => self.count_settlement(key, record, now)?,
@@ -295,6 +300,10 @@ impl Step<'_> {
                         self.announce_withdrawal(record, now)?;
                     }
                     record.state = state;
+                }
+                InstructionState::Expired | InstructionState::OVERLOADED if came_late => {
+                    MATCH_TIMES.delete(&mut self.db, &case);
+                    self.restart_offer(key, record, state, now)?
                 }
                 // An attempt has bound both offers, though neither is alleged while that is in flight.
                 InstructionState::Expired | InstructionState::OVERLOADED
@@ -332,6 +341,24 @@ impl Step<'_> {
             self.restart_offer(key, record, InstructionState::Cancelled, now)?;
         }
         Ok(true)
+    }
+
+    /// Whether a receiver's instruction has ended at the deliverer's deadline, and its first attempt came only after that.
+    fn was_attempted_too_late(
+        &self,
+        case: &InstructionKey,
+        life: Option<&InstructionRecord>,
+    ) -> Result<bool, StoreError> {
+        let has_run_out = |it: &&InstructionRecord| {
+            matches!(it.state, InstructionState::Expired | InstructionState::OVERLOADED)
+        };
+        let first = life.filter(has_run_out).and_then(|it| it.attempts.first());
+        let Some(first) = first.filter(|_| self.context.is_revised() && case.0 == case.1.submitter)
+        else {
+            return Ok(false);
+        };
+        let ends = [EARLY_DEADLINES.get(&self.db, case)?, LATE_DEADLINES.get(&self.db, case)?];
+        Ok(ends.into_iter().flatten().any(|end| end < first.requested_at))
     }
 
     fn tighten_bond(

@@ -32,6 +32,11 @@ pub struct UpdatePage {
 }
 
 impl LedgerSnapshot<'_> {
+    /// What has become of a call that was not in the log by its expiry or settle-by time.
+    pub(crate) fn missed(&self, end: Offset) -> Answer<TradeState> {
+        Ok(overload::missed(self.db, self.context.me(), end)?)
+    }
+
     /// Only the submitter's node can call a trade refused, as it alone has met every request that could
     /// be that trade. A side whose own instruction has ended may yet be shown another trade's abort under the id.
     pub fn status(
@@ -65,9 +70,7 @@ impl LedgerSnapshot<'_> {
                     None if has_expired && *party == key.submitter && is_free => {
                         match (fate, expires_at) {
                             (Some(InstructionState::OVERLOADED), _) => TradeState::Overloaded,
-                            (None, Some(expires_at)) => {
-                                overload::missed(self.db, self.context.me(), expires_at)?
-                            }
+                            (None, Some(expires_at)) => self.missed(expires_at)?,
                             _ => TradeState::Refused,
                         }
                     }

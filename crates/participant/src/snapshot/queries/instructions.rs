@@ -98,7 +98,7 @@ impl LedgerSnapshot<'_> {
     pub(crate) fn fate(&self, life: &InstructionRecord) -> Answer<Option<InstructionState>> {
         let fate = life.fate(self.offset);
         let is_in_doubt = fate == Some(InstructionState::Expired)
-            && overload::may_have_stopped(self.db, life, self.offset)?;
+            && overload::may_have_stopped(self.db, self.context, life, self.offset)?;
         Ok(fate.filter(|_| !is_in_doubt))
     }
 

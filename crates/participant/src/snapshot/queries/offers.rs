@@ -95,7 +95,9 @@ impl LedgerSnapshot<'_> {
             }
             Some(found) => record.state = self.fate(&found.life)?.unwrap_or(record.state),
             None if record.offer.settle_by <= self.offset => {
-                record.state = InstructionState::Expired
+                if !crate::overload::may_have_stopped_offer(self.db, self.context, &record)? {
+                    record.state = InstructionState::Expired
+                }
             }
             None => record.show_freeze(crate::freeze::has_offer(self.db, self.context, &record)?),
         }
