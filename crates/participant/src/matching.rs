@@ -454,11 +454,7 @@ impl MatchState {
     ) -> FlatSet<MemberId> {
         let mut members = FlatSet::new();
         if self.life.is_seen_through() {
-            let Directory { parties, instruments, .. } = &*context.directory;
-            let own = self.legs().any(|leg| leg.has_side(&self.case.0)).then_some(&self.case.0);
-            members.extend(named.iter().copied().chain(own).filter_map(|it| parties.get(it)));
-            let listings = self.legs().filter_map(|leg| instruments.get(&leg.instrument));
-            members.extend(listings.filter_map(|it| parties.get(&it.issuer)));
+            members = members_needed_by(&self.case.0, named, self.legs(), context);
             members.extend(released.iter().flat_map(|it| it.parcels.keys()));
         }
         members
@@ -540,7 +536,9 @@ impl MatchState {
 
     /// Whether the others were last told a deadline that may have moved since, by an amendment or a second role. They would go by that one.
     pub fn owes_extension(&self) -> bool {
-        let has_second_role = self.life.has_both_roles() && self.offer.is_none();
+        let has_second_role = self.life.has_both_roles()
+            && !self.pays_directly()
+            && self.life.controls().revision > 0;
         let is_untold = |it: &ControlRecord| {
             it.owes_allegement && (it.first_deadline.is_some() || has_second_role)
         };
@@ -585,6 +583,20 @@ impl MatchState {
         };
         (self.side.is_some() && is_owed).then(|| filed_at.plus(delay))
     }
+}
+
+/// The hosts of those that a `party` has `named`, of the issuers in its legs, and its own if it has a side in those.
+pub fn members_needed_by<'a>(
+    party: &Party,
+    named: &[&Party],
+    legs: impl Iterator<Item = &'a Leg> + Clone,
+    context: &Context,
+) -> FlatSet<MemberId> {
+    let Directory { parties, instruments, .. } = &*context.directory;
+    let own = legs.clone().any(|leg| leg.has_side(party)).then_some(party);
+    let hosts = named.iter().copied().chain(own).filter_map(|it| parties.get(it));
+    let listings = legs.filter_map(|leg| instruments.get(&leg.instrument));
+    hosts.chain(listings.filter_map(|it| parties.get(&it.issuer))).collect()
 }
 
 /// What a side has given the coordinator, unless it has lapsed or is for the other kind of term. Its

@@ -62,10 +62,7 @@ impl Calendar {
 
     /// The first offset at which it matters whether a date is resolved by this calendar or by `next`, which replaces it `now`.
     pub fn first_difference(&self, next: &Self, now: Offset) -> Option<Offset> {
-        let booked =
-            self.booked().iter().chain(next.booked()).filter_map(|it| it.date.parse().ok());
-        let unlisted = [self, next].into_iter().filter_map(|it| Some(it.end()?.1));
-        let edges = booked.chain(unlisted).flat_map(|date| {
+        let edges = self.dates_beside(next).flat_map(|date| {
             let (old, new) = (self.resolve(date), next.resolve(date));
             // Nothing settles before a day's new opening, although its old one has passed.
             let opening = if now < old.start { old.start.min(new.start) } else { new.start };
@@ -73,6 +70,26 @@ impl Calendar {
             [(old.start != new.start).then_some(opening), close_moves.then(|| old.end.min(new.end))]
         });
         edges.flatten().min()
+    }
+
+    /// The closes that are still to come, and that are later under the `next` calendar.
+    pub fn closes_put_off_by<'a>(
+        &'a self,
+        next: &'a Self,
+        now: Offset,
+    ) -> impl Iterator<Item = Offset> {
+        // A date that neither lists closes between its neighbours' hours.
+        let dates = self.dates_beside(next).flat_map(|it| [it.yesterday(), Ok(it), it.tomorrow()]);
+        dates.flatten().filter_map(move |date| {
+            Some(self.resolve(date).end).filter(|old| now < *old && *old < next.resolve(date).end)
+        })
+    }
+
+    /// Those that either calendar lists, and the first after each list.
+    fn dates_beside<'a>(&'a self, next: &'a Self) -> impl Iterator<Item = Date> {
+        let booked =
+            self.booked().iter().chain(next.booked()).filter_map(|it| it.date.parse().ok());
+        booked.chain([self, next].into_iter().filter_map(|it| Some(it.end()?.1)))
     }
 }
 

@@ -21,8 +21,8 @@ use crate::legacy::dates::Moves;
 use crate::scheduler::News;
 use crate::state::legacy::dates::freeze;
 use crate::state::schema::{
-    BUSINESS_DATES_SINCE, ERAS, EXPIRIES, LIVE_DATES_SINCE, OPEN_OFFERS, REPLAYS, RETIMING,
-    Retiming, RetimingPlace, Timer,
+    BUSINESS_DATES_SINCE, ERAS, EXPIRIES, LIVE_DATES_SINCE, OPEN_OFFERS, PUT_OFF_CLOSES, REPLAYS,
+    RETIMING, Retiming, RetimingPlace, Timer,
 };
 
 /// A resumed log that is lost again within this time may not have got beyond the changes with which it began.
@@ -57,6 +57,11 @@ impl Step<'_> {
             *new = Arc::new(old.followed_by(new, founded_at, listed_at));
             if let Some(difference) = old.first_difference(new, listed_at) {
                 self.begin_retiming((difference, false), now)?;
+            }
+            if protocol.allows(Feature::RevisedRules) {
+                for close in old.closes_put_off_by(new, listed_at) {
+                    PUT_OFF_CLOSES.put(&mut self.db, &close, &());
+                }
             }
             self.tell_scheduler(News::NewCalendar);
             old = new.clone();

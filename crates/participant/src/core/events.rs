@@ -53,7 +53,9 @@ impl Step<'_> {
                 Ok(())
             }
             EventNotice::Told { member, through } if is_own => {
-                if TOLD_EVENTS.get(&self.db, member)? < Some(*through) {
+                if TOLD_EVENTS.get(&self.db, member)? < Some(*through)
+                    && !self.is_void(*member, now)?
+                {
                     TOLD_EVENTS.put(&mut self.db, member, through);
                 }
                 let last = OWN_EVENT_CHANGES.get(&self.db, through)?;

@@ -2,6 +2,7 @@
 
 pub(crate) mod allegements;
 pub mod batches;
+mod cancellations;
 mod closures;
 pub(crate) mod contenders;
 pub(crate) mod contest;

@@ -231,8 +231,7 @@ impl Step<'_> {
                     self.on_side_record(record, delivery)?;
                 }
                 Notice::CancelledAlone { from, key, term, to } if is_own(from) => {
-                    self.on_cancellation(from, key, *term, to, delivery)?;
-                    self.owe_cancellation(&(from.clone(), key.clone()), *term, to);
+                    self.cancel_alone(&(from.clone(), key.clone()), *term, to, delivery)?;
                 }
                 Notice::RevokedAlone { grantor, revoke, tag } if is_own(grantor) => {
                     self.revoke_alone(grantor, revoke, tag, delivery.timestamp)?;

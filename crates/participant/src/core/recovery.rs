@@ -5,6 +5,7 @@ pub(crate) mod lost_keys;
 pub(crate) mod missing_legs;
 pub(crate) mod mode;
 pub(crate) mod resumption;
+mod retelling;
 pub(crate) mod retransmit;
 pub(crate) mod theft;
 pub(crate) mod waivers;

@@ -43,6 +43,12 @@ impl Step<'_> {
             let had_change_log = change_log::is_kept(self.context);
             self.context.keyring = self.context.keyring.with_roster(roster)?.into();
             self.instructions.reminders.wake();
+            if self.context.is_revised() {
+                // Earlier formats told nothing again.
+                let served = if before.is_revised() { earlier.lost.len() } else { 0 };
+                let lost = self.context.keyring.roster().lost[served..].to_vec();
+                self.begin_retelling(&lost, delivery.timestamp)?;
+            }
             if self.has_standings() && !had_standings {
                 self.rank_earlier_collectors()?;
             }

@@ -2,16 +2,14 @@
 
 use base::FlatSet;
 use ledger::{
-    Code, Hours, Instruction, InstructionState, Leg, Obstacle, Offset, Outcome, Party, Term,
-    TradeKey, Window,
+    Code, Hours, Instruction, InstructionState, Obstacle, Offset, Outcome, Term, TradeKey, Window,
 };
-use seal::Directory;
 use store::{Read, StoreError};
 use stream::MemberId;
 
 use super::{began, overloads_of};
 use crate::Context;
-use crate::matching::{MatchState, bars, lacks, window};
+use crate::matching::{MatchState, bars, lacks, members_needed_by, window};
 use crate::state::schema::{Bottleneck, InstructionRecord, OfferRecord};
 use crate::state::standing::Standing;
 
@@ -68,20 +66,6 @@ pub fn end_of_offer(
     let life = InstructionRecord::new(Term::SettleBy(offer.settle_by));
     let standing = Standing::with_priority(offer.controls.priority);
     Ok(ending(is_free && is_funded(db, context, &side, (&life, &standing), now)?))
-}
-
-/// The hosts of those that a `party` has `named`, of the issuers in its legs, and its own if it has a side in those.
-pub fn members_needed_by<'a>(
-    party: &Party,
-    named: &[&Party],
-    legs: impl Iterator<Item = &'a Leg> + Clone,
-    context: &Context,
-) -> FlatSet<MemberId> {
-    let Directory { parties, instruments, .. } = &*context.directory;
-    let own = legs.clone().any(|leg| leg.has_side(party)).then_some(party);
-    let hosts = named.iter().copied().chain(own).filter_map(|it| parties.get(it));
-    let listings = legs.filter_map(|leg| instruments.get(&leg.instrument));
-    hosts.chain(listings.filter_map(|it| parties.get(&it.issuer))).collect()
 }
 
 fn ending(is_overloaded: bool) -> InstructionState {

@@ -17,6 +17,7 @@ mod overloads;
 mod recovery;
 mod requests;
 mod resources;
+mod retelling;
 mod roster;
 mod trades;
 mod updates;
@@ -65,6 +66,7 @@ pub use self::requests::{
     Draw, LocalBatch, LocalTrade, LocalVerdict, PendingRequest, oldest_possible,
 };
 pub use self::resources::{Needs, Resource};
+pub use self::retelling::{Retelling, Told};
 pub use self::roster::{read_roster, write_roster};
 pub use self::trades::{LegsDigest, Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey, UpdatePlace};
@@ -98,6 +100,10 @@ const NETTING_AGENT: Table<(), MemberId> = Table::new(0x1e);
 pub const ERAS: Table<Offset, Era> = Table::new(b'E');
 /// Whether the keys of each of this member's rotations were claimed, or are void.
 pub const KEY_FATES: Table<(), Vec<KeyFate>> = Table::new(b'F');
+/// What was sequenced for a member through this offset may have gone to keys that it has given up. From format 8 on.
+pub const VOID_THROUGH: Table<MemberId, Offset> = Table::new(0xa1);
+/// How far such members have been told all again.
+pub const RETELLING: Table<(), Retelling> = Table::new(0xa2);
 /// The whole directory, until format 5.
 pub const DIRECTORY: Table<(), Directory> = Table::new(b'D');
 /// Its names in the order of this node's numbers for them, until format 5.
@@ -384,6 +390,8 @@ pub const OFFER_CHANGES_PRUNED: Table<Party, (u64, Offset)> = Table::new(b'`');
 pub const LIVE_DATES_SINCE: Table<(), (Offset, bool)> = Table::new(0xb1);
 /// How far what is open has caught up with a new calendar.
 pub const RETIMING: Table<(), Retiming> = Table::new(0xb2);
+/// The offsets at which a date was to close, until a calendar put that off. From format 8 on.
+pub const PUT_OFF_CLOSES: Table<Offset, ()> = Table::new(0xa3);
 /// How an open coordination's deadline was given, unless that was as an offset.
 pub const COORDINATED_UNTIL: Table<TradeKey, ledger::Until> = Table::new(0xb3);
 /// The date that was to close at each offset when format 7 began.

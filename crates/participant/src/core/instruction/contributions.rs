@@ -23,8 +23,8 @@ use crate::core::Step;
 use crate::state::openings;
 use crate::state::schema::{
     ALLEGEMENTS, CONTRIBUTION_CHARGES, CONTRIBUTIONS, CONTRIBUTORS, DROPPED_UNTIL,
-    INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Kept, PARCELS, TRADES, Timer,
-    TradeRecord,
+    INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Kept, PARCELS, PUT_OFF_CLOSES, TRADES,
+    Timer, TradeRecord,
 };
 
 /// For some 15,000 contributions of one leg.
@@ -159,9 +159,7 @@ impl Step<'_> {
         let alleged = ALLEGEMENTS.get(&self.db, &(coordinator.clone(), case.0.clone()))?;
         let is_alleged = alleged.is_some();
         // The side answers a recall with its present deadline, or with its expiry.
-        if !is_alleged
-            && given.as_ref().map_or(Ok(false), |it| self.may_have_missed_extension(it))?
-        {
+        if !is_alleged && given.as_ref().map_or(Ok(false), |it| self.may_be_extended(it))? {
             return self.amend(&coordinator, now, |life| {
                 life.must_recall |= life.coordinates.iter().any(|it| it.contains(&case.0))
             });
@@ -188,6 +186,12 @@ impl Step<'_> {
         let life =
             INSTRUCTION_RECORDS.get(&self.db, &coordinator)?.filter(|it| it.fate(now).is_none());
         life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
+    }
+
+    /// Whether the side may now have a later deadline than it gave this with. A release does not say if that was a date.
+    fn may_be_extended(&self, given: &Contribution) -> Result<bool, StoreError> {
+        Ok(given.release.is_some() && PUT_OFF_CLOSES.get(&self.db, &given.expires_at)?.is_some()
+            || self.may_have_missed_extension(given)?)
     }
 
     /// The side has expired. A later coordination must miss it, or would never ask and be told so.

@@ -167,6 +167,7 @@ impl Step<'_> {
                 self.clear_expiry(&(end, case, timer));
                 self.begin_account_review(at)?
             }
+            Timer::Retelling => self.retell_some(at)?,
             Timer::Offer(serial) => self.on_offer_timer(&(case.0, serial), at)?,
             Timer::AllegedOffer(serial) => _ = self.remove_alleged_offer(&(case.0, serial), at)?,
         }

@@ -21,7 +21,6 @@ use ledger::{
 };
 use seal::{Authority, Release, SidesDigest};
 use store::StoreError;
-use stream::Delivery;
 
 use crate::core::instruction::terms::{Cause, Terms};
 use crate::core::{Step, Topic};
@@ -342,30 +341,6 @@ impl Step<'_> {
         Ok(())
     }
 
-    pub(crate) fn on_cancellation(
-        &mut self,
-        from: &Party,
-        key: &TradeKey,
-        term: Term,
-        to: &BTreeSet<Party>,
-        delivery: &Delivery,
-    ) -> Result<(), StoreError> {
-        let now = delivery.timestamp;
-        self.note_cancellation(&(from.clone(), key.clone()), now)?;
-        to.iter().try_for_each(|party| {
-            let row = ((party.clone(), key.clone()), from.clone());
-            self.withdraw_side(&row, (term, Offset::ZERO), (delivery.sender, now), false)
-        })
-    }
-
-    pub(super) fn note_cancellation(
-        &mut self,
-        case: &InstructionKey,
-        now: Offset,
-    ) -> Result<(), StoreError> {
-        self.amend(case, now, |life| life.is_cancelling |= now <= life.term.end())
-    }
-
     /// One that is in flight goes on, and ends with its attempt.
     pub(crate) fn on_time_up(
         &mut self,
@@ -564,7 +539,7 @@ impl Step<'_> {
     }
 
     /// Saves a `life` that has changed, unless it is over.
-    pub(super) fn go_on_with(
+    pub(crate) fn go_on_with(
         &mut self,
         case: &InstructionKey,
         life: InstructionRecord,

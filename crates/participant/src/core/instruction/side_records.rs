@@ -45,7 +45,7 @@ impl Step<'_> {
         match record.state {
             SideState::Open(open) => self.on_open_side(record, open, sent),
             SideState::Cancelled => {
-                self.note_cancellation(&sender, now)?;
+                self.on_cancelled_record(&sender, *term, sent)?;
                 let end = (*term, record.released_until);
                 to.keys().try_for_each(|to| {
                     let row = (case_of(to), from.clone());
@@ -215,7 +215,7 @@ impl Step<'_> {
 
     /// A side that cancels tells only the parties that it names. So a coordinator that has this among its
     /// `obstacles` withdraws the trade from the other sides, without saying whose cancellation it was.
-    pub(super) fn pass_on_cancellation(
+    pub(crate) fn pass_on_cancellation(
         &mut self,
         case @ (coordinator, key): &InstructionKey,
         life: &InstructionRecord,

@@ -99,6 +99,9 @@ impl Step<'_> {
                 }
             }
         }
+        if end < old_end {
+            self.retell_if_under_way(case, life, now)?;
+        }
         if let Some(sides) = life.coordinates.as_ref().filter(|_| old_end < end) {
             self.extend_contributions(&case.1, sides, end)?;
             self.pass_on_cancellation(case, life, &life.waiting_for, now)?;

@@ -287,20 +287,27 @@ impl Step<'_> {
     }
 
     /// An offer that was alleged before the log was resumed is frozen at its own node, which alleges it again once
-    /// it is thawed. Returns whether this was one.
+    /// it is thawed. One from before this node's keys were given up may have ended unseen, and is alleged again
+    /// if it has not. Returns whether this was either.
     pub(crate) fn drop_if_frozen(
         &mut self,
         key: &OfferKey,
         now: Offset,
     ) -> Result<bool, StoreError> {
-        let is_frozen = self.context.ticket().is_some()
-            && ALLEGED_OFFERS
-                .get(&self.db, key)?
-                .is_some_and(|it| self.context.was_resumed_after(it.alleged_at));
-        if is_frozen {
+        if self.context.ticket().is_none() && self.context.keyring.roster().lost.is_empty() {
+            return Ok(false);
+        }
+        let Some(AllegedOffer { alleged_at, .. }) = ALLEGED_OFFERS.get(&self.db, key)? else {
+            return Ok(false);
+        };
+        let me = self.context.me();
+        // Until the others tell all again, the copy is the best that there is.
+        let is_void = self.context.ticket().is_some() && self.context.was_resumed_after(alleged_at)
+            || self.is_void(me, alleged_at)? && !self.is_void(me, now)?;
+        if is_void {
             self.remove_alleged_offer(key, now)?;
         }
-        Ok(is_frozen)
+        Ok(is_void)
     }
 
     pub(crate) fn remove_alleged_offer(

@@ -36,6 +36,8 @@ pub enum Timer {
     AllegedOffer(Serial),
     /// An instrument of the case's party matures.
     Maturity,
+    /// The next page of a [`Retelling`](super::Retelling) is due.
+    Retelling,
 }
 
 impl Key for Timer {
@@ -48,6 +50,7 @@ impl Key for Timer {
             Self::Offer(serial) => (4u8, *serial).write(bytes),
             Self::AllegedOffer(serial) => (5u8, *serial).write(bytes),
             Self::Maturity => 6u8.write(bytes),
+            Self::Retelling => 7u8.write(bytes),
         }
     }
 
@@ -60,6 +63,7 @@ impl Key for Timer {
             4 => Serial::read(bytes).map(Self::Offer),
             5 => Serial::read(bytes).map(Self::AllegedOffer),
             6 => Some(Self::Maturity),
+            7 => Some(Self::Retelling),
             _ => None,
         }
     }
