@@ -12,6 +12,7 @@ pub(crate) mod cache;
 pub(crate) mod change_log;
 pub(crate) mod change_rule;
 pub(crate) mod changes;
+pub(crate) mod collectors;
 pub(crate) mod context;
 pub(crate) mod contract_prefetch;
 pub(crate) mod cut_deadlines;

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use harbourline_simulator::stage::{NODES, Stage, key, keys, legs, member, offer, party};
-use ledger::{BusinessDay, Controls, Date, Instruction, Offer, Offset, Priority, Term};
+use ledger::{Amendment, BusinessDay, Controls, Date, Instruction, Offer, Offset, Priority, Term};
 use participant::state::schema::{INSTRUCTION_RECORDS, OFFERS, OPEN_OFFERS, Serial};
 use participant::{Participant, PendingCommand, SubmitCommand};
 use seal::{Change, Subject};
@@ -26,8 +26,9 @@ const ALLOWED: usize = 2000;
 const BOOK: u64 = 2500;
 
 thread_local!(static SCANS: Cell<u64> = const { Cell::new(0) });
+thread_local!(static ROWS: Cell<u64> = const { Cell::new(0) });
 
-/// A disk that notes which keys are looked up, and counts its scans.
+/// A disk that notes which keys are looked up, and counts its scans and all the rows that it gives.
 #[derive(Clone)]
 struct Watched(Arc<(MemoryStore, Mutex<BTreeSet<Vec<u8>>>)>);
 
@@ -44,13 +45,15 @@ impl Store for Watched {
 impl Read for Watched {
     fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
         let row = self.0.0.snapshot().get(key)?.map(Cow::into_owned);
+        ROWS.set(ROWS.get() + u64::from(row.is_some()));
         self.0.1.lock().unwrap().extend(row.as_ref().map(|_| key.to_vec()));
         Ok(row.map(Cow::Owned))
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
         SCANS.set(SCANS.get() + 1);
-        Box::new(Vec::from_iter(self.0.0.snapshot().scan(keys)).into_iter())
+        let rows = Vec::from_iter(self.0.0.snapshot().scan(keys));
+        Box::new(rows.into_iter().inspect(|_| ROWS.set(ROWS.get() + 1)))
     }
 }
 
@@ -62,6 +65,7 @@ fn read_at(mut stage: Stage, event: impl FnOnce(&mut Stage)) -> Vec<usize> {
     NODES.into_iter().for_each(|node| stage.pause(node));
     event(&mut stage);
     SCANS.set(0);
+    ROWS.set(0);
     let tables = [OFFERS.encode(&()), INSTRUCTION_RECORDS.encode(&())];
     let step = |number| {
         let unread = stage.log.iter().filter(|it| it.timestamp > core.position().offset);
@@ -110,22 +114,26 @@ fn read_when_a_day_moves(notice: Duration) -> Vec<usize> {
     read_at(stage, |stage| list(stage, opening.plus(HOUR)))
 }
 
+/// One side of each of `b`'s payments. They reach the nodes in one batch.
+fn instruct_all(stage: &mut Stage, side: &str, priority: Priority) {
+    let term = Term::SettleBy(stage.now().plus(HOUR));
+    let controls = Controls { priority, ..Controls::default() };
+    for number in 0..BOOK {
+        let (key, legs) = (key(&format!("b/{number}")), legs("b pays a 1 EUR"));
+        let own = Instruction { party: party(side), key, legs, sides: None };
+        let command = stage.ask(&party(side), |it| it.instruct_with(own, term, controls)).unwrap();
+        let mut call = PendingCommand::new(SubmitCommand::new(command, false), Duration::ZERO);
+        stage.poll_at(member(side), &mut call, Duration::ZERO).unwrap();
+    }
+}
+
 fn read_when_a_suspension_ends(priority: Priority) -> Vec<usize> {
     let mut stage = Stage::default();
     let suspend = |stage: &mut Stage, is_suspended| {
         let subject = Subject::Party(party("a"));
         stage.govern(&Change::Suspend { subject, is_suspended }).unwrap();
     };
-    let term = Term::SettleBy(stage.now().plus(HOUR));
-    let controls = Controls { priority, ..Controls::default() };
-    // They reach the nodes in one batch.
-    for number in 0..BOOK {
-        let (key, legs) = (key(&format!("b/{number}")), legs("b pays a 1 EUR"));
-        let side = Instruction { party: party("b"), key, legs, sides: None };
-        let command = stage.ask(&party("b"), |it| it.instruct_with(side, term, controls)).unwrap();
-        let mut call = PendingCommand::new(SubmitCommand::new(command, false), Duration::ZERO);
-        stage.poll_at(member("b"), &mut call, Duration::ZERO).unwrap();
-    }
+    instruct_all(&mut stage, "b", priority);
     suspend(&mut stage, true);
     stage.pass_to(stage.now().plus(40 * STEP));
     read_at(stage, |stage| suspend(stage, false))
@@ -206,4 +214,25 @@ fn deadlines_that_are_spread_out_walk_no_book() {
 fn deadlines_that_fall_together_walk_no_book() {
     let read = read_when_offers_expire(Duration::ZERO);
     assert!(is_paced(&read), "known issue 9902: {read:?}");
+}
+
+/// All are matched, and none is coordinated.
+#[test]
+fn a_high_priority_in_the_middle_of_a_book_that_is_not_all_funded_is_assessed_from_a_few_rows() {
+    let mut stage = Stage::default();
+    stage.fund("b", &format!("{} EUR", BOOK * 7 / 10));
+    instruct_all(&mut stage, "b", Priority::High);
+    instruct_all(&mut stage, "a", Priority::Normal);
+    stage.pass_to(stage.now().plus(40 * STEP));
+    let is_short = |number| {
+        let status = stage.instruction("b", &format!("b/{number}")).unwrap();
+        status.waiting_for.contains(&ledger::Obstacle::Funds("EUR".parse().unwrap()))
+    };
+    assert_eq!([BOOK * 7 / 10 - 1, BOOK * 7 / 10].map(is_short), [false, true]);
+    let read = read_at(stage, |stage| {
+        let later = Some(stage.now().plus(2 * HOUR));
+        let amendment = Amendment { settle_by: later, ..Amendment::default() };
+        stage.amend("b", &format!("b/{}", BOOK / 2), amendment).unwrap();
+    });
+    assert!(read[0] > 0 && ROWS.get() < 100, "{}", ROWS.get());
 }

@@ -1,4 +1,5 @@
 //! Types as earlier formats encoded them.
 
+pub mod collectors;
 pub mod dates;
 pub mod v4;

@@ -72,6 +72,7 @@ pub use self::trades::{LegsDigest, Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey, UpdatePlace};
 use crate::state::announcements::Announcement;
 use crate::state::book::BookPage;
+use crate::state::collectors::CollectorPage;
 use crate::state::directory::Renumbering;
 use crate::state::table::Table;
 
@@ -286,8 +287,10 @@ pub const RANKED_WAITLISTS: Table<(Resource, WaitKey), ()> = Table::new(b'-');
 pub const HIGH_NEEDS: Table<Resource, HighNeeds> = Table::new(b'.');
 /// What they will keep from each later date on.
 pub const LATER_HIGH_NEEDS: Table<(Resource, Offset), SumsByHours> = Table::new(b'_');
-/// The same needs in the order of their instructions, from format 6 on. See [`standing`](super::standing).
+/// The same needs in the order of their instructions, as formats 6 and 7 have left them.
 pub const COLLECTORS: Table<(Resource, ledger::Hours, Seniority), u128> = Table::new(0x19);
+/// The same from format 8 on, by the number of the page. See [`collectors`](super::collectors).
+pub const COLLECTOR_PAGES: Table<(Resource, u64), CollectorPage> = Table::new(0xa9);
 /// The open instructions of high priority that collect nothing because of a suspension.
 pub const DORMANT: Table<InstructionKey, ()> = Table::new(0xc8);
 /// What each instruction of normal priority, or of none, keeps from the low ones, and in which window.

@@ -8,11 +8,12 @@ use base::version::Feature;
 use ledger::{Hours, Offset, Priority, TradeKey, Window};
 use store::{Read, StoreError, Transaction};
 
+use crate::state::collectors::Collectors;
 use crate::state::context::Context;
 use crate::state::high_needs;
+use crate::state::legacy::collectors as earlier;
 use crate::state::schema::{
-    COLLECTORS, InstructionKey, InstructionRecord, NORMAL_CLAIMS, Rank, Resource, Seniority,
-    Shortfall, WaitKey,
+    InstructionKey, InstructionRecord, NORMAL_CLAIMS, Rank, Resource, Seniority, Shortfall, WaitKey,
 };
 
 const FIRST: Seniority = (Offset::ZERO, Offset::ZERO);
@@ -94,12 +95,22 @@ impl Standing {
         sign: i128,
         now: Offset,
     ) -> Result<(), StoreError> {
+        let place = (self.rank.window.hours, self.seniority(context));
         for (resource, need) in &self.collects {
-            high_needs::HIGH.add(db, resource, self.rank.window, sign * need.cast_signed(), now)?;
+            let need = sign * need.cast_signed();
+            high_needs::HIGH.add(db, resource, self.rank.window, need, now)?;
+            if context.is_revised() {
+                earlier::move_one(db, resource, place)?;
+                Collectors(resource).add(db, place, need)?;
+                if Collected::of(db, context, resource, now)?.in_earlier_rows()? > 0 {
+                    earlier::move_some(db, resource)?;
+                }
+            }
         }
-        self.count_by_seniority(db, context, sign)
+        if context.is_revised() { Ok(()) } else { self.count_by_seniority(db, context, sign) }
     }
 
+    /// Until format 8.
     pub fn count_by_seniority(
         &self,
         db: &mut Transaction,
@@ -108,12 +119,8 @@ impl Standing {
     ) -> Result<(), StoreError> {
         let is_kept = context.protocol().allows(Feature::Standing);
         for (resource, need) in self.collects.iter().filter(|_| is_kept) {
-            let row = (resource.clone(), self.rank.window.hours, self.seniority(context));
-            let before = COLLECTORS.get(db, &row)?.unwrap_or_default();
-            match high_needs::changed(before, sign * need.cast_signed())? {
-                0 => COLLECTORS.delete(db, &row),
-                sum => COLLECTORS.put(db, &row, &sum),
-            }
+            let place = (self.rank.window.hours, self.seniority(context));
+            earlier::add(db, resource, place, sign * need.cast_signed())?;
         }
         Ok(())
     }
@@ -167,7 +174,7 @@ impl<'a> Collected<'a> {
         }
     }
 
-    /// Whether what is [kept](Self::kept_from) from these is `spare`. It takes no scan if all that is collected is.
+    /// Whether what is [kept](Self::kept_from) from these is `spare`. It asks for no order if all that is collected is.
     pub fn lets_spend(
         &self,
         spenders: &[&Standing],
@@ -191,32 +198,31 @@ impl<'a> Collected<'a> {
         spenders.iter().map(|it| it.seniority(self.context)).max().unwrap_or(FIRST)
     }
 
-    /// It adds up those ahead and the rest in step, and stops with the shorter list. So neither the next to
-    /// settle nor the last to be filed costs a long scan.
     fn ahead_of(&self, seniority: Seniority) -> Result<u128, StoreError> {
-        let due = (self.now, Offset::MAX);
-        let split = seniority.min(due);
-        let (mut ahead, mut rest) = (self.needs(FIRST, split), self.needs(split, due));
-        let (mut of_ahead, mut of_rest) = (0, 0);
-        while let Some(need) = ahead.next().transpose()? {
-            let Some(other) = rest.next().transpose()? else {
-                return Ok(self.in_all.saturating_sub(of_rest));
-            };
-            (of_ahead, of_rest) = (of_ahead + need, of_rest + other);
-        }
-        Ok(of_ahead)
+        let (split, due) = (seniority.min(self.due()), self.due());
+        let of_earlier = match self.in_earlier_rows()? {
+            0 => 0,
+            sum => earlier::ahead_of(self.db, self.resource, self.open(), (split, due), sum)?,
+        };
+        Ok(of_earlier + self.in_tree_before(split)?)
     }
 
-    fn needs(
-        &self,
-        first: Seniority,
-        end: Seniority,
-    ) -> impl Iterator<Item = Result<u128, StoreError>> {
-        let is_open =
-            move |it: &Hours| first < end && self.context.calendar().is_open(*it, self.now);
-        Hours::ALL.into_iter().filter(is_open).flat_map(move |hours| {
-            let [first, end] = [first, end].map(|it| (self.resource.clone(), hours, it));
-            COLLECTORS.scan(self.db, COLLECTORS.keys_before(&first, &end)).map(|row| Ok(row?.1))
-        })
+    /// What those collect that have been counted before format 8.
+    fn in_earlier_rows(&self) -> Result<u128, StoreError> {
+        Ok(self.in_all.saturating_sub(self.in_tree_before(self.due())?))
+    }
+
+    fn in_tree_before(&self, end: Seniority) -> Result<u128, StoreError> {
+        let sums = Collectors(self.resource).ahead_of(self.db, end)?;
+        Ok(self.open().map(|it| sums[it as usize]).sum())
+    }
+
+    /// All whose dates have come are ahead of this.
+    fn due(&self) -> Seniority {
+        (self.now, Offset::MAX)
+    }
+
+    fn open(&self) -> impl Iterator<Item = Hours> + Clone {
+        Hours::ALL.into_iter().filter(|it| self.context.calendar().is_open(*it, self.now))
     }
 }
