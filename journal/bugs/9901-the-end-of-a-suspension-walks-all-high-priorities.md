@@ -1,9 +1,11 @@
-# 9901: the end of a suspension walks all high priorities
+# 9901: the end of a suspension walked all high priorities
 
 **Who found it.** It was left by [the paging of suspensions](../a-suspension-walks-no-book.md#what-it-costs-and-what-is-left).
 
-**How it shows.** The step that ends a suspension reviews every instruction of high priority that it had stopped: 2,500 of 2,500 in the test. The member votes on nothing meanwhile. With 100,000 that [took 5.5 s](../reviews/review-the-upgrade-and-every-script.md#large-books) on a busy machine.
+**How it showed.** The step that ended a suspension reviewed every instruction of high priority that it had stopped: 2,500 of 2,500 in the test. The member voted on nothing meanwhile. With 100,000 that [took 5.5 s](../reviews/review-the-upgrade-and-every-script.md#large-books) on a busy machine.
 
-**Why it is open.** From that offset each keeps its funds from all lower payments again. Paging them means that every other payment of the member waits for the review, which is the same stall, only longer. A fix would keep their sums by suspended party, which changes what is stored.
+**The cause.** From that offset each keeps its funds from all lower payments again. Paging them seemed to mean that every other payment of the member waits for the review.
 
-**Which test shows it.** `the_end_of_a_suspension_walks_no_book_of_high_priority` is expected to fail.
+**The fix.** [A lifted bar wakes its own list](../a-lifted-bar-wakes-its-own-list.md), and the core walks no book. That entry has the options and the cost. Only an account that cannot cover its stopped instructions holds its lower payments back.
+
+**Which test shows it.** `the_end_of_a_suspension_walks_no_book_of_high_priority`, which was expected to fail until format 8.

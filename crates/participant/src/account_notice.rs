@@ -23,7 +23,7 @@ pub enum AccountNotice {
     },
     /// From an issuer's host to the owner's, and to itself: a holding has had this state since `set_at`.
     Told { holding: SentScope, is_frozen: bool, set_at: Offset },
-    /// From a node to itself, until the core has looked at every open instruction since a state last changed.
+    /// In format 7, from a node to itself, until the core has looked at every open instruction since a state last changed.
     Review,
 }
 

@@ -20,6 +20,7 @@
 //! the same timestamp, or all read past the same deadline without one.
 
 mod accounts;
+pub(crate) mod bars;
 pub(crate) mod calendar;
 mod consequence;
 mod events;
@@ -183,6 +184,7 @@ impl Participant {
         let has_account_states = crate::accounts::has_states(&*db)?;
         let first_maturity =
             crate::state::schema::FIRST_MATURITY.get(&*db, &())?.unwrap_or(Offset::MAX);
+        let waking = bars::waking(&*db, position.offset)?;
         let last_theft = LAST_THEFT.get(&*db, &())?;
         let instructions = Instructions::load(&*db, position.offset)?;
         instructions.scheduler.follow(state.scout.clone());
@@ -203,6 +205,7 @@ impl Participant {
                 may_have_high_needs,
                 has_account_states,
                 first_maturity,
+                waking,
                 accounts_opened: 0,
             },
             position,
@@ -278,6 +281,7 @@ impl Participant {
     pub fn waits_for_time(&self) -> bool {
         let soon = self.position.offset.plus(SOON);
         self.funds.pending_requests.next_alarm().is_some_and(|(alarm, _)| alarm <= soon)
+            || self.context.waking.is_some()
             || self.instructions.retiming_at.is_some_and(|at| at <= soon)
             || self.instructions.expiries.lower_bound().is_some_and(|(end, ..)| *end <= soon)
             || !self.instructions.scheduler.gauges(self.position.offset).is_idle

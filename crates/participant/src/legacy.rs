@@ -4,6 +4,7 @@
 //! **Invariant:** such a log leaves the very votes and rows that the build of its format made of it. So a rule
 //! here never changes. One that format 7 has kept stays in the core, and serves both.
 
+mod account_reviews;
 mod allegements;
 pub(crate) mod census;
 mod changes;
@@ -15,6 +16,7 @@ mod repetitions;
 pub(crate) mod restatements;
 pub(crate) mod roll_call;
 pub(crate) mod second_roles;
+mod suspensions;
 
 use base::version::{Feature, Protocol};
 use ledger::Offset;

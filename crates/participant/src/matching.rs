@@ -26,9 +26,10 @@ pub use self::offers::{deliverable, largest_part, offer_link};
 pub use self::pauses::{PATIENCE, PRESSING};
 use crate::Context;
 use crate::state::schema::{
-    ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, ControlRecord, DROPPED_UNTIL,
-    INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, NETTING_CONSENTS,
-    OfferLink, Rank, Resource, Shortfall, TIME_LIMITS, TimeLimit, UPGRADED_AT, WaitKey,
+    ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, Claim, ControlRecord,
+    DROPPED_UNTIL, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord,
+    NETTING_CONSENTS, OfferLink, Rank, Resource, Shortfall, TIME_LIMITS, TimeLimit, UPGRADED_AT,
+    WaitKey,
 };
 use crate::state::standing::Standing;
 
@@ -85,6 +86,8 @@ pub struct Assessment {
     pub halfway: Offset,
     /// Its places among the contenders for its party's funds.
     pub contends_at: Vec<(Resource, WaitKey)>,
+    /// What it keeps from lower ranks while no bar stops it.
+    pub claim: Option<Claim>,
     /// With the offset from which it is due.
     pub next: Option<(Offset, FollowUp)>,
     /// The party coordinates, and every side but its own has released.
@@ -106,6 +109,7 @@ impl Assessment {
             standing: Standing { since: life.since(), ..Standing::default() },
             halfway: Offset::ZERO,
             contends_at: Vec::new(),
+            claim: None,
             next: None,
             is_last_side: false,
             others_are_ready: false,
@@ -339,6 +343,7 @@ impl MatchState {
         let place =
             |(it, need)| (it, WaitKey::new(rank, standing.since, need, self.case.1.clone()));
         let contends_at = contends.then(|| self.needs()).into_iter().flatten().map(place).collect();
+        let claim = is_matched.then(|| self.claim(&restraints)).flatten();
         let lacks = match &self.side {
             Some(side) if self.life.term.retries() => {
                 lacks(db, context, side, (&self.life, &standing), now)?
@@ -401,6 +406,7 @@ impl MatchState {
             halfway: self.halfway(standing.rank.window.hours, context),
             standing,
             contends_at,
+            claim,
             next,
             is_last_side,
             others_are_ready,

@@ -7,6 +7,7 @@
 //! batch that changes the registry is never left [unfinished], and changes both under one lock.
 
 pub(crate) mod announcements;
+pub(crate) mod bars;
 pub(crate) mod book;
 pub(crate) mod cache;
 pub(crate) mod change_log;

@@ -198,10 +198,28 @@ fn the_end_of_a_suspension_walks_no_book_of_normal_priority() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 9901")]
 fn the_end_of_a_suspension_walks_no_book_of_high_priority() {
-    let read = read_when_a_suspension_ends(Priority::High);
-    assert!(is_paced(&read), "known issue 9901: {read:?}");
+    assert_reads_all_at_a_pace(&read_when_a_suspension_ends(Priority::High));
+}
+
+/// None of the book has that account, or that party.
+#[test]
+fn a_bar_that_stops_nothing_reads_no_instruction_when_it_is_imposed_or_lifted() {
+    let mut stage = Stage::default();
+    stage.set_account("b opens b/client").unwrap();
+    instruct_all(&mut stage, "b", Priority::High);
+    stage.pass_to(stage.now().plus(40 * STEP));
+    for text in ["b freezes b/client", "b opens b/client"] {
+        let read = read_at(stage.fork(), |stage| _ = stage.set_account(text));
+        assert!(read == [0; 30] && ROWS.get() < 100, "{text}: {} {read:?}", ROWS.get());
+        stage.set_account(text).unwrap();
+    }
+    for is_suspended in [true, false] {
+        let change = Change::Suspend { subject: Subject::Party(party("c")), is_suspended };
+        let read = read_at(stage.fork(), |stage| stage.govern(&change).unwrap());
+        assert!(read == [0; 30] && ROWS.get() < 100, "{} {read:?}", ROWS.get());
+        stage.govern(&change).unwrap();
+    }
 }
 
 #[test]

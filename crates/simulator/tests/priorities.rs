@@ -265,47 +265,116 @@ fn a_normal_priority_keeps_nothing_for_as_long_as_its_counterparty_is_suspended(
     assert_eq!(states(&stage, ["c/1", "c/2"]), [Settled, Pending]);
 }
 
-/// Sixty instructions that end sooner come first in the book, and each page has a few.
+/// What stops `a`'s payments to `b`, and what ends that.
+const BARS: [fn(&mut Stage, bool); 3] = [
+    |stage, is_suspended| {
+        let subject = Subject::Party(party("b"));
+        stage.govern(&Change::Suspend { subject, is_suspended }).unwrap();
+    },
+    |stage, is_frozen| {
+        _ = stage.set_account(if is_frozen { "a freezes a" } else { "a opens a" }).unwrap();
+    },
+    |stage, is_frozen| {
+        let text = if is_frozen { "mint freezes a in EUR" } else { "mint opens a in EUR" };
+        _ = stage.set_account(text).unwrap();
+    },
+];
+
+/// Sixty instructions that end sooner are stopped too, and each page has two. The lower one is released before the bar.
 #[test]
-fn a_suspension_reviews_a_large_book_in_pages_and_lets_no_payment_pass_a_higher_one_meanwhile() {
-    for (higher, lower) in [(High, Unspecified), (Normal, Low)] {
+fn a_lifted_bar_wakes_its_list_in_pages_and_lets_no_payment_pass_a_higher_one_meanwhile() {
+    let ranks = [(High, High), (High, Unspecified), (Normal, Low)];
+    for (bar, (higher, lower)) in BARS.into_iter().flat_map(|bar| ranks.map(|it| (bar, it))) {
         Scale { allowances: Some(1), ..Scale::USUAL }.during(|| {
             let mut stage = holding("200 EUR");
-            let suspend = |stage: &mut Stage, is_suspended| {
-                let subject = Subject::Party(party("b"));
-                stage.govern(&Change::Suspend { subject, is_suspended }).unwrap();
-            };
             for number in 0..60 {
-                let idle = trade(&format!("a/{number}"), "b pays a 1 EUR");
+                let idle = trade(&format!("a/{number}"), "a pays b 1 EUR");
                 stage.instruct_within(Some(HOUR / 2), "a", idle).unwrap();
             }
-            agree(&mut stage, "a/higher", "a pays b 300 EUR", higher);
+            instruct(&mut stage, "a", ("a/higher", "a pays b 300 EUR"), with(higher));
+            instruct(&mut stage, "a", ("c/lower", "a pays c 100 EUR"), with(lower));
+            instruct(&mut stage, "b", ("a/higher", "a pays b 300 EUR"), Controls::default());
+            stage.coordinate_within(Some(HOUR), "a/higher", &["a", "b"]).unwrap();
+            pass(&mut stage, SECOND);
             let told = |stage: &Stage| {
                 let count = CHANGE_COUNTS.get(&*stage.disk("a").snapshot(), &party("a"));
                 count.unwrap().unwrap()
             };
-            // The scheduler would have each looked at again.
-            stage.delay("a");
             let before = told(&stage);
-            suspend(&mut stage, true);
-            assert!(told(&stage) - before < 20, "{}", told(&stage) - before);
+            bar(&mut stage, true);
             pass(&mut stage, 2 * SECOND);
-            assert_eq!(told(&stage) - before, 61);
-            stage.let_through("a");
-
-            instruct(&mut stage, "a", ("c/lower", "a pays c 100 EUR"), with(lower));
+            assert!(told(&stage) - before >= 61, "{}", told(&stage) - before);
             instruct(&mut stage, "c", ("c/lower", "a pays c 100 EUR"), Controls::default());
-            stage.delay("a");
-            suspend(&mut stage, false);
+            pass(&mut stage, SECOND);
+
+            let before = told(&stage);
+            bar(&mut stage, false);
+            assert!(told(&stage) - before < 20, "{}", told(&stage) - before);
+            stage.restart("a", stage.disk("a"));
             stage.coordinate_within(Some(HOUR), "c/lower", &["a", "c"]).unwrap();
-            stage.let_through("a");
             pass(&mut stage, 3 * SECOND);
+            assert!(told(&stage) - before >= 61, "{}", told(&stage) - before);
             assert!(!stage.instruction("a", "c/lower").unwrap().attempts.is_empty());
             stage.fund("a", "100 EUR");
             pass(&mut stage, SECOND);
             assert_eq!(states(&stage, ["a/higher", "c/lower"]), [Settled, Pending], "{higher:?}");
         });
     }
+}
+
+#[test]
+fn what_is_still_stopped_keeps_its_funds_only_until_another_list_has_been_woken() {
+    Scale { allowances: Some(1), ..Scale::USUAL }.during(|| {
+        let mut stage = holding("100 EUR");
+        stage.fund("a", "1 BOND");
+        agree(&mut stage, "a/stopped", "a pays b 300 EUR", High);
+        for number in 0..60 {
+            let idle = trade(&format!("a/{number}"), "c pays a 1 BOND");
+            stage.instruct_within(Some(HOUR), "a", idle).unwrap();
+        }
+        let suspend_bond = |stage: &mut Stage, is_suspended| {
+            let subject = Subject::Instrument("BOND".parse().unwrap());
+            stage.govern(&Change::Suspend { subject, is_suspended }).unwrap();
+        };
+        BARS[0](&mut stage, true);
+        suspend_bond(&mut stage, true);
+        pass(&mut stage, 2 * SECOND);
+        suspend_bond(&mut stage, false);
+        agree(&mut stage, "c/free", "a pays c 100 EUR", Normal);
+        assert_eq!(states(&stage, ["a/stopped", "c/free"]), [Pending, Settled]);
+    });
+}
+
+/// A burst keeps allegements back, and no attempt.
+#[test]
+fn a_normal_priority_keeps_its_funds_from_when_it_is_matched_although_it_is_not_yet_alleged() {
+    let mut stage = holding("100 EUR");
+    for side in ["a", "c"] {
+        instruct(&mut stage, side, ("c/low", "a pays c 100 EUR"), with(Low));
+    }
+    instruct(&mut stage, "b", ("a/normal", "a pays b 300 EUR"), Controls::default());
+    pass(&mut stage, SECOND);
+    instruct(&mut stage, "a", ("a/normal", "a pays b 300 EUR"), with(Normal));
+    assert_eq!(states(&stage, ["a/normal"]), [Pending]);
+    stage.coordinate_within(Some(HOUR), "c/low", &["a", "c"]).unwrap();
+    assert_eq!(stage.instruction("a", "c/low").unwrap().attempts.len(), 1);
+    assert_eq!(states(&stage, ["a/normal", "c/low"]), [Pending; 2]);
+}
+
+#[test]
+fn a_normal_offer_keeps_its_funds_after_a_part_while_its_remainder_is_not_yet_alleged() {
+    let mut stage = holding("1000 EUR");
+    stage.fund("c", "1 BOND");
+    sell(&mut stage, "normal", ["b", "a"], "10 BOND for 1000 EUR", Normal);
+    sell(&mut stage, "low", ["c", "a"], "1 BOND for 100 EUR", Low);
+    stage.fund("b", "3 BOND");
+    pass(&mut stage, SECOND);
+    assert_eq!(stage.balance("a", "BOND", "a"), 3);
+    let attempts = stage.changes("a").into_iter().filter(|it| it.state == InFlight);
+    assert_eq!(attempts.count(), 1, "the low one must not even try");
+    stage.fund("b", "7 BOND");
+    pass(&mut stage, 4 * SECOND);
+    assert_eq!(["normal", "low"].map(|it| stage.offer("a", it).state), [Settled, Pending]);
 }
 
 /// The normal ones are slower to be attempted than any patience would last.

@@ -6,28 +6,19 @@
 //! **Invariant: the owner's node comes to know the state that an issuer last gave a holding.** The issuer's node keeps a row
 //! until the log shows that it has told that state, and the owner's takes only one that is later than its own.
 //!
-//! Votes go by the rows from the change's own offset. The waitlists, the books and the parties' streams are stored, so the
-//! open instructions are also looked at, a page at a time. One round serves all the changes that came before it.
+//! Votes go by the rows from the change's own offset. Open instructions follow as they do any [bar](super::bars).
 
-use base::Bound;
-use ledger::{
-    Account, AccountChange, AccountScope, AccountSetting, AccountState, Obstacle, Offset, Party,
-};
+use ledger::{Account, AccountChange, AccountScope, AccountSetting, AccountState, Offset, Party};
 use store::StoreError;
 use stream::{Delivery, MemberId};
 
 use crate::account_notice::{AccountNotice, SettingIds};
 use crate::core::Step;
-use crate::matching::{MatchState, bars};
 use crate::state::schema::{
-    ACCOUNT_CHANGES, ACCOUNT_REVIEW, ACCOUNT_STATES, AccountReview, EXPIRIES, HOLDING_STATES,
-    INSTRUCTION_RECORDS, INSTRUMENTS_REOPENED, InstructionKey, PARTIES_REOPENED, SETTINGS,
-    SettingRecord, StateRecord, Timer, UNTOLD_STATES,
+    ACCOUNT_CHANGES, ACCOUNT_STATES, Bar, HOLDING_STATES, INSTRUMENTS_REOPENED, PARTIES_REOPENED,
+    SETTINGS, SettingRecord, StateRecord, UNTOLD_STATES,
 };
 use crate::{CallError, Topic, accounts};
-
-/// Of the timers, of which each open instruction has one. The offsets in the streams depend on it.
-const PAGE: Bound = Bound::allowance(1024, 2);
 
 impl Step<'_> {
     pub(super) fn on_account_notice(
@@ -108,7 +99,9 @@ impl Step<'_> {
                     self.add_account_change(party, &change);
                 }
                 match before {
-                    Some(before) if before != state => self.begin_account_review(now),
+                    Some(before) if before != state => {
+                        self.follow_state(Bar::Account(name.clone()), state, now)
+                    }
                     Some(_) => Ok(()),
                     // No call can have named it yet.
                     None => {
@@ -128,11 +121,11 @@ impl Step<'_> {
             }
             AccountScope::Instrument(instrument) => {
                 INSTRUMENTS_REOPENED.put(&mut self.db, instrument, &now);
-                self.begin_account_review(now)
+                self.lift_bar(Bar::ResumedInstrument(instrument.clone()), now)
             }
             AccountScope::Everything => {
                 PARTIES_REOPENED.put(&mut self.db, party, &now);
-                self.begin_account_review(now)
+                self.lift_bar(Bar::ResumedParty(party.clone()), now)
             }
         }
     }
@@ -185,7 +178,10 @@ impl Step<'_> {
                 self.add_account_change(party, &change);
             }
         }
-        if self.context.hosts(&holding.owner) { self.begin_account_review(now) } else { Ok(()) }
+        match self.context.hosts(&holding.owner) {
+            true => self.follow_state(Bar::Holding(holding.clone()), record.state, now),
+            false => Ok(()),
+        }
     }
 
     fn add_account_change(&mut self, party: &Party, change: &AccountChange) {
@@ -193,54 +189,12 @@ impl Step<'_> {
         self.effects.touched.push(Topic::Instructions(party.clone()));
     }
 
-    pub(super) fn begin_account_review(&mut self, now: Offset) -> Result<(), StoreError> {
-        let Some(review) = ACCOUNT_REVIEW.get(&self.db, &())? else {
-            return self.review_page(self.first_page(now), now);
-        };
-        ACCOUNT_REVIEW.put(
-            &mut self.db,
-            &(),
-            &AccountReview { needs_another_round: true, ..review },
-        );
-        Ok(())
-    }
-
-    fn first_page(&self, now: Offset) -> AccountReview {
-        AccountReview { from: EXPIRIES.encode(&now), paged_at: now, needs_another_round: false }
-    }
-
-    fn review_accounts(&mut self, now: Offset) -> Result<(), StoreError> {
-        let Some(review) = ACCOUNT_REVIEW.get(&self.db, &())? else { return Ok(()) };
-        ACCOUNT_REVIEW.delete(&mut self.db, &());
-        self.review_page(review, now)
-    }
-
-    fn review_page(&mut self, review: AccountReview, now: Offset) -> Result<(), StoreError> {
-        let (timers, next) = EXPIRIES.page(&self.db, review.from, PAGE.get())?;
-        let needs_another_round = review.needs_another_round;
-        let rest = next.map(|from| AccountReview { from, paged_at: now, needs_another_round });
-        if let Some(rest) = rest.or_else(|| needs_another_round.then(|| self.first_page(now))) {
-            ACCOUNT_REVIEW.put(&mut self.db, &(), &rest);
-            self.instructions.reminders.wake();
-        }
-        for (_, case, timer) in timers {
-            if timer == Timer::InstructionRecord && self.has_other_bars(&case, now)? {
-                self.reconsider(&case, now)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether a waiting instruction is barred by other accounts or maturities than its record says, or its event has been thawed.
-    fn has_other_bars(&self, case: &InstructionKey, now: Offset) -> Result<bool, StoreError> {
-        let life = INSTRUCTION_RECORDS.get(&self.db, case)?.filter(|it| it.is_waiting(now));
-        let Some(life) = life else { return Ok(false) };
-        let own = MatchState::own_part(&self.db, case, life)?;
-        let is_bar = |it: &&Obstacle| matches!(it, Obstacle::Account(_) | Obstacle::Matured(_));
-        let (shown, bars) =
-            (&own.life.waiting_for, bars(&self.db, self.context, &case.0, own.legs(), now)?);
-        Ok(shown.iter().filter(is_bar).ne(&bars)
-            || shown.contains(&Obstacle::Frozen)
-                && !crate::freeze::has_instruction(&self.db, self.context, case, &own.life)?)
+    fn follow_state(
+        &mut self,
+        bar: Bar,
+        state: AccountState,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if state == AccountState::Open { self.lift_bar(bar, now) } else { self.impose_bar(now) }
     }
 }

@@ -17,7 +17,7 @@ use crate::core::offer::life_cycle::timer;
 use crate::event_notice::{EventChange, EventNotice};
 use crate::events::{self, Ruling};
 use crate::state::schema::{
-    CLOSED_EVENT_IDS, EVENT_CHANGES, EVENTS, EXPIRIES, EventRecord, FIRST_MATURITY,
+    Bar, CLOSED_EVENT_IDS, EVENT_CHANGES, EVENTS, EXPIRIES, EventRecord, FIRST_MATURITY,
     LAST_EVENT_CHANGE, MATURITIES, OWN_EVENT_CHANGES, OWN_EVENTS, OwnEvent, REDEMPTIONS,
     TOLD_EVENTS, Timer, UNFILED_EVENTS,
 };
@@ -101,7 +101,7 @@ impl Step<'_> {
             }
             Ruling::Thaw(own) => {
                 OWN_EVENTS.put(&mut self.db, key, &OwnEvent { given_at: now, ..own });
-                self.begin_account_review(now)?;
+                self.lift_bar(Bar::ResumedEvent(key.clone()), now)?;
             }
             Ruling::Cancel(record) => {
                 let Event { kind, instrument, payout, .. } = &record.event;

@@ -17,5 +17,4 @@ pub(crate) mod reminders;
 pub(crate) mod shared_expiry;
 mod shortenings;
 pub(crate) mod side_records;
-mod suspensions;
 pub(crate) mod terms;

@@ -87,6 +87,10 @@ impl Step<'_> {
         self.amend_directory(deltas, protocol, delivery.timestamp)?;
         if self.has_standings() && !had_standings {
             self.adopt_standings(delivery.timestamp)?;
+        } else if before.is_revised() {
+            self.lift_suspensions(&before, delivery.timestamp)?;
+        } else if self.context.is_revised() {
+            self.end_account_review(delivery.timestamp)?;
         } else if had_standings && !self.context.suspends_as(&before) {
             self.review_standings(delivery.timestamp)?;
         }

@@ -1,11 +1,16 @@
 //! Before format 7, normal priorities had no sums. Every contender gave way to higher ones only for a moment.
+//! In format 7 a normal one claimed its funds only as a contender.
 
-use ledger::{Hours, Offset, Priority};
+use ledger::{Hours, InstructionState, Offset, Priority};
 use store::StoreError;
 
 use crate::core::Step;
 use crate::core::instruction::contenders::Bid;
-use crate::state::schema::{CONTENDERS, CONTENTIONS, NORMAL_CLAIMS, RECOUNTED, Resource};
+use crate::matching::Assessment;
+use crate::state::schema::{
+    CONTENDERS, CONTENTIONS, Claim, InstructionKey, InstructionRecord, NORMAL_CLAIMS, RECOUNTED,
+    Resource, UPGRADED_AT, WaitKey,
+};
 use crate::state::standing::{Collected, Standing};
 
 impl Step<'_> {
@@ -27,6 +32,22 @@ impl Step<'_> {
         self.leaves_short(bid, (free, demand), rivals.map(|it| (it, it < own)), now)
     }
 
+    pub(crate) fn note_claim_of_contender(
+        &mut self,
+        case: &InstructionKey,
+        life: &InstructionRecord,
+        found: &Assessment,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let controls = life.controls();
+        let may_claim = controls.priority.is_normal() && !controls.is_held;
+        match found.state {
+            _ if life.alleged_at.is_none() => Ok(()),
+            InstructionState::InFlight if may_claim => Ok(()),
+            _ => self.set_claim(case, claim_at(&found.contends_at).filter(|_| may_claim), now),
+        }
+    }
+
     /// The upgrade walks no book. So what an earlier format left waiting gets its claims when a low priority
     /// first asks for the same funds.
     pub(crate) fn count_earlier_claims(
@@ -35,7 +56,8 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let Some(party) = resource.account().map(|it| &it.owner) else { return Ok(()) };
-        if RECOUNTED.get(&self.db, resource)?.is_some() {
+        let has_none = self.context.is_revised() && UPGRADED_AT.get(&self.db, &())?.is_none();
+        if has_none || RECOUNTED.get(&self.db, resource)?.is_some() {
             return Ok(());
         }
         RECOUNTED.put(&mut self.db, resource, &());
@@ -50,9 +72,14 @@ impl Step<'_> {
         for case in cases {
             if NORMAL_CLAIMS.get(&self.db, &case)?.is_none() {
                 let places = CONTENTIONS.get(&self.db, &case)?.unwrap_or_default().places;
-                self.set_claim(&case, &places, now)?;
+                self.set_claim(&case, claim_at(&places), now)?;
             }
         }
         Ok(())
     }
+}
+
+fn claim_at(places: &[(Resource, WaitKey)]) -> Option<Claim> {
+    let needs = || places.iter().map(|(it, place)| (it.clone(), place.need)).collect();
+    places.first().map(|(_, it)| (Standing::at(it).rank.window, needs()))
 }

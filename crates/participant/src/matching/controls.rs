@@ -12,7 +12,7 @@ use store::{Read, StoreError};
 
 use crate::Context;
 use crate::matching::MatchState;
-use crate::state::schema::{InstructionRecord, Needs, Rank, Resource, Shortfall};
+use crate::state::schema::{Claim, InstructionRecord, Needs, Rank, Resource, Shortfall};
 use crate::state::standing::{Collected, Standing};
 
 /// What the controls that a node knows of say about one instruction now.
@@ -96,7 +96,17 @@ impl MatchState {
         context: &Context,
         now: Offset,
     ) -> Result<Standing, StoreError> {
-        self.standing(db, context, &self.restraints(context, now), !self.is_suspended(context))
+        let is_live = context.is_revised() || !self.is_suspended(context);
+        self.standing(db, context, &self.restraints(context, now), is_live)
+    }
+
+    /// For one that is matched: what it keeps from lower ranks while no bar stops it.
+    pub(super) fn claim(&self, restraints: &Restraints) -> Option<Claim> {
+        let keeps = self.life.term.retries()
+            && self.life.controls().priority != Priority::Low
+            && !restraints.obstacles.iter().any(|it| matches!(it, Obstacle::Hold(_)));
+        let needs = Vec::from_iter(keeps.then(|| self.needs()).into_iter().flatten());
+        (!needs.is_empty()).then_some((restraints.window, needs))
     }
 
     pub fn needs(&self) -> Needs {

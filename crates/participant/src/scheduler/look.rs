@@ -19,7 +19,8 @@ use crate::scheduler::line::{Refusals, Ticket};
 use crate::scheduler::mailbox::Moment;
 use crate::scheduler::precedence::MAX_PRECEDENCE;
 use crate::scheduler::{LOOKS_PER_SET, checked};
-use crate::state::schema::{InstructionKey, Resource, WaitKey};
+use crate::state::bars;
+use crate::state::schema::{InstructionKey, Resource, STOPS, WaitKey};
 use crate::{CallError, Context, LedgerSnapshot};
 
 /// A message that could not be made is tried again after this long.
@@ -297,8 +298,6 @@ impl Look {
         if let Some(ticket) = ticket.take_if(|it| refusals.must_wait(&it.needed_members)) {
             return Ok(Finding::MustWait(ticket));
         }
-        let told = match_state.life.waiting_for.iter().filter(|it| it.is_suspension());
-        let has_other_suspensions = told.ne(&found.suspensions);
         // The core has yet to hear that the funds have come, or that they have gone.
         let has_other_funds = self.has_turn() && blocked.is_none()
             || found.lack.is_some() && match_state.life.lack.is_none();
@@ -353,13 +352,29 @@ impl Look {
                 }
             }
             _ if has_other_funds => offer(snapshot.recount(match_state)?, Work::Unpaced, None, rng),
-            _ if has_other_suspensions => {
+            _ if has_other_bars(db, context, match_state, &found)? => {
                 offer(snapshot.recheck(match_state)?, Work::Unpaced, None, rng)
             }
             Some((due, _)) => Ok(Finding::DueAt(due)),
             None => Ok(Finding::Nothing),
         }
     }
+}
+
+/// Whether the core has yet to hear of a bar, or to list the instruction under one that an earlier format found.
+/// One that is listed is woken when its bar is lifted.
+fn has_other_bars(
+    db: &dyn Read,
+    context: &Context,
+    MatchState { case, life, .. }: &MatchState,
+    found: &Assessment,
+) -> Result<bool, StoreError> {
+    let told = &life.waiting_for;
+    if found.suspensions.iter().any(|it| !told.contains(it)) {
+        return Ok(true);
+    }
+    let is_listed = told.iter().any(bars::is_stop) && STOPS.get(db, case)?.is_some();
+    Ok(!is_listed && !bars::behind(db, context, case, told)?.is_empty())
 }
 
 /// No holder instructs until it is told, so a payment's allegement does not wait for a burst to end.

@@ -334,6 +334,10 @@ impl Waitlists {
         }
     }
 
+    pub fn stir_all(&mut self) {
+        BTreeSet::from_iter(self.lists.keys().cloned()).iter().for_each(|it| self.stir(it));
+    }
+
     pub fn stir(&mut self, resource: &Resource) {
         if let Some(list) = self.lists.get_mut(resource).filter(|it| !it.is_stirred) {
             list.is_stirred = true;
@@ -586,7 +590,7 @@ impl Waitlists {
     fn wake(&mut self, context: &Context, now: Offset) {
         if self.calendar_changes_at.is_some_and(|at| at <= now) {
             self.calendar_changes_at = context.calendar().next_change(now);
-            BTreeSet::from_iter(self.lists.keys().cloned()).iter().for_each(|it| self.stir(it));
+            self.stir_all();
         }
         while self.dates.first().is_some_and(|(date, _)| *date <= now) {
             let (_, resource) = self.dates.pop_first().expect("it has just been seen");

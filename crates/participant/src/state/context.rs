@@ -13,7 +13,7 @@ use stream::{Abandoned, MemberId};
 
 use crate::state::directory::{Backing, StoredDirectory};
 use crate::state::earmarks::Earmarks;
-use crate::state::schema::Names;
+use crate::state::schema::{Bar, Names};
 
 #[derive(Clone)]
 pub struct Context {
@@ -36,6 +36,8 @@ pub struct Context {
     pub(crate) has_account_states: bool,
     /// No instrument matures earlier, so until then a leg need not look for a maturity.
     pub(crate) first_maturity: Offset,
+    /// While lifted [bars](crate::core::bars) have lists to wake: when the first and the last of their next pages are due.
+    pub(crate) waking: Option<(Offset, Offset)>,
     /// How many sub-accounts the core has opened since it was loaded. No vote depends on it.
     pub accounts_opened: usize,
 }
@@ -74,6 +76,7 @@ impl Context {
             && self.may_have_high_needs == other.may_have_high_needs
             && self.has_account_states == other.has_account_states
             && self.first_maturity == other.first_maturity
+            && self.waking.is_some() == other.waking.is_some()
     }
 
     pub(crate) fn replica_count(&self) -> usize {
@@ -161,6 +164,19 @@ impl Context {
         !self.directory.suspended_parties.is_empty()
             || !self.directory.suspended_instruments.is_empty()
             || self.keyring.roster().terms.values().any(|it| it.is_suspended)
+    }
+
+    pub(crate) fn suspension_bars(&self) -> Vec<Bar> {
+        let (roster, directory) = (self.keyring.roster(), &self.directory);
+        let parties =
+            directory.suspended_parties.keys().filter(|it| directory.is_party_suspended(it));
+        let instruments = directory.suspended_instruments.keys();
+        let instruments = instruments.filter(|it| directory.is_instrument_suspended(it));
+        let members = roster.terms.keys().copied().filter(|it| roster.is_suspended(*it));
+        let mut bars = Vec::from_iter(parties.cloned().map(Bar::SuspendedParty));
+        bars.extend(instruments.cloned().map(Bar::SuspendedInstrument));
+        bars.extend(members.map(Bar::SuspendedNode));
+        bars
     }
 
     pub(crate) fn suspends_as(&self, other: &Self) -> bool {

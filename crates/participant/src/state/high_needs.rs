@@ -5,31 +5,34 @@
 //!
 //! A date that comes writes nothing. Its row is added to the resource's own whenever the core next looks.
 
-use ledger::{Hours, Offset, Window};
+use ledger::{Hours, Offset, Priority, Window};
 use store::{Read, StoreError, Transaction};
 
 use crate::state::context::Context;
 use crate::state::schema::{
-    HIGH_NEEDS, HighNeeds, LATER_HIGH_NEEDS, LATER_NORMAL_NEEDS, NORMAL_NEEDS, Resource,
-    SumsByHours,
+    HIGH_NEEDS, HighNeeds, LATER_HIGH_NEEDS, LATER_NORMAL_NEEDS, LATER_STOPPED_NEEDS, NORMAL_NEEDS,
+    Resource, STOPPED_NEEDS, SumsByHours,
 };
-use crate::state::table::Table;
+use crate::state::table::{Key, Table};
 
-pub struct Sums {
-    due: Table<Resource, HighNeeds>,
-    later: Table<(Resource, Offset), SumsByHours>,
+pub struct Sums<K = Resource> {
+    due: Table<K, HighNeeds>,
+    later: Table<(K, Offset), SumsByHours>,
 }
 
 pub const HIGH: Sums = Sums { due: HIGH_NEEDS, later: LATER_HIGH_NEEDS };
 /// These keep funds from low priorities alone.
 pub const NORMAL: Sums = Sums { due: NORMAL_NEEDS, later: LATER_NORMAL_NEEDS };
+/// What those that a [bar](crate::core::bars) has stopped would keep, by their rank.
+pub const STOPPED: Sums<(Resource, Priority)> =
+    Sums { due: STOPPED_NEEDS, later: LATER_STOPPED_NEEDS };
 
-impl Sums {
+impl<K: Key + Clone> Sums<K> {
     pub fn sum(
         &self,
         db: &dyn Read,
         context: &Context,
-        resource: &Resource,
+        resource: &K,
         now: Offset,
     ) -> Result<u128, StoreError> {
         let (row, _) = self.read(db, resource, now)?;
@@ -41,7 +44,7 @@ impl Sums {
     pub fn add(
         &self,
         db: &mut Transaction,
-        resource: &Resource,
+        resource: &K,
         Window { from, hours }: Window,
         need: i128,
         now: Offset,
@@ -72,7 +75,7 @@ impl Sums {
     pub fn catch_up(
         &self,
         db: &mut Transaction,
-        resource: &Resource,
+        resource: &K,
         now: Offset,
     ) -> Result<(), StoreError> {
         match self.due.get(db, resource)?.and_then(|it| it.next) {
@@ -85,7 +88,7 @@ impl Sums {
     fn read(
         &self,
         db: &dyn Read,
-        resource: &Resource,
+        resource: &K,
         now: Offset,
     ) -> Result<(HighNeeds, Vec<Offset>), StoreError> {
         let (mut row, mut come) = (self.due.get(db, resource)?.unwrap_or_default(), Vec::new());

@@ -5,6 +5,7 @@
 
 mod account_states;
 mod accounts;
+mod bars;
 mod controls;
 mod directory;
 mod drift;
@@ -40,6 +41,7 @@ use stream::{DedupKey, EpochHistory, MemberId, Position};
 
 pub use self::account_states::{AccountReview, SettingRecord, StateRecord};
 pub use self::accounts::{Holding, Lot, Pooled, Span, Total, Undo};
+pub use self::bars::{Bar, Claim, Numbers, Stop};
 pub use self::controls::{
     Chance, Contention, ControlRecord, HighNeeds, Lane, Rank, Retiming, RetimingPlace, Seniority,
     SumsByHours, Timing, WaitKey,
@@ -185,6 +187,7 @@ pub const UNTOLD_STATES: Table<(MemberId, Account), ()> = Table::new(0x8b);
 pub const SETTINGS: Table<DedupKey, SettingRecord> = Table::new(0x8c);
 /// Each party's history of those states. None is ever pruned.
 pub const ACCOUNT_CHANGES: Table<(Party, Offset), AccountChange> = Table::new(0x8d);
+/// Only format 7 has it.
 pub const ACCOUNT_REVIEW: Table<(), AccountReview> = Table::new(0x8e);
 /// When each party here last opened all of its accounts and instruments.
 pub const PARTIES_REOPENED: Table<Party, Offset> = Table::new(0x8f);
@@ -291,8 +294,20 @@ pub const LATER_HIGH_NEEDS: Table<(Resource, Offset), SumsByHours> = Table::new(
 pub const COLLECTORS: Table<(Resource, ledger::Hours, Seniority), u128> = Table::new(0x19);
 /// The same from format 8 on, by the number of the page. See [`collectors`](super::collectors).
 pub const COLLECTOR_PAGES: Table<(Resource, u64), CollectorPage> = Table::new(0xa9);
-/// The open instructions of high priority that collect nothing because of a suspension.
+/// The open instructions of high priority that format 7 has left collecting nothing because of a bar.
 pub const DORMANT: Table<InstructionKey, ()> = Table::new(0xc8);
+/// Where each waiting instruction that a [bar](crate::core::bars) stops is listed, from format 8 on.
+pub const STOPS: Table<InstructionKey, Stop> = Table::new(0xaa);
+/// Those lists.
+pub const BARRED: Table<(Bar, u64), InstructionKey> = Table::new(0xab);
+/// The numbers that each list has given out since its bar was last lifted. None is ever pruned.
+pub const BAR_LISTS: Table<Bar, Numbers> = Table::new(0xac);
+/// What lifted bars have yet to wake, by when each has its next page.
+pub const WAKING: Table<Offset, (Bar, Numbers)> = Table::new(0xad);
+/// The sums of what the listed ones [would keep](Stop::claim), as for high priorities.
+pub const STOPPED_NEEDS: Table<(Resource, ledger::Priority), HighNeeds> = Table::new(0xae);
+pub const LATER_STOPPED_NEEDS: Table<((Resource, ledger::Priority), Offset), SumsByHours> =
+    Table::new(0xaf);
 /// What each instruction of normal priority, or of none, keeps from the low ones, and in which window.
 pub const NORMAL_CLAIMS: Table<InstructionKey, (ledger::Window, Vec<Shortfall>)> = Table::new(0xc3);
 /// The sums of those, as for high priorities.

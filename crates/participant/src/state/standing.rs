@@ -167,11 +167,18 @@ impl<'a> Collected<'a> {
         })
     }
 
+    /// By normal ones, and by those that may be about to be [woken](crate::core::bars). A high one of those may be earlier than any.
     fn claimed_from(&self, spenders: &[&Standing]) -> Result<u128, StoreError> {
-        match spenders.iter().any(|it| it.is_low()) {
-            true => high_needs::NORMAL.sum(self.db, self.context, self.resource, self.now),
-            false => Ok(0),
+        let Self { db, context, resource, now, .. } = *self;
+        let stopped = |priority| match context.waking {
+            Some(_) => high_needs::STOPPED.sum(db, context, &(resource.clone(), priority), now),
+            None => Ok(0),
+        };
+        let mut sum = stopped(Priority::High)?;
+        if spenders.iter().any(|it| it.is_low()) {
+            sum += high_needs::NORMAL.sum(db, context, resource, now)? + stopped(Priority::Normal)?;
         }
+        Ok(sum)
     }
 
     /// Whether what is [kept](Self::kept_from) from these is `spare`. It asks for no order if all that is collected is.

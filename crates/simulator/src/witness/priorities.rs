@@ -1,4 +1,5 @@
-//! Nothing settles with funds that an earlier instruction of high priority was collecting.
+//! Nothing settles with funds that an earlier instruction of high priority was collecting, and nothing low with those
+//! that a matched one of normal rank needs.
 //!
 //! For each settlement it asks what the payer's node showed just before the request, and adds up for itself.
 
@@ -35,8 +36,9 @@ pub fn judge(env: &mut Environment) -> Checked {
         for at in requests {
             let (settled, others): (Vec<_>, Vec<_>) =
                 end.instructions.iter().partition(|it| settled_at(it) == Some(at));
+            let has_low = settled.iter().any(|it| it.controls.priority == Priority::Low);
             let may_have_collected = |it: &&InstructionStatus| {
-                (it.controls.priority == Priority::High || it.controls.revision > 0)
+                (has_low || it.controls.priority == Priority::High || it.controls.revision > 0)
                     && it.filed_at < Some(at)
             };
             if others.iter().any(may_have_collected) {
@@ -120,7 +122,8 @@ impl Shown {
         let filed_at = parts.filter_map(|it| it.filed_at).min();
         match it.controls.priority {
             Priority::High => (latest_date(it).max(filed_at), filed_at),
-            _ => (Some(Offset::MAX), None),
+            Priority::Normal | Priority::Unspecified => (Some(Offset::MAX), None),
+            Priority::Low => (Some(Offset::MAX), Some(Offset::MAX)),
         }
     }
 }
@@ -129,17 +132,18 @@ fn latest_date(it: &InstructionStatus) -> Option<Offset> {
     it.allegements.iter().map(|it| it.settle_from).fold(it.controls.settle_from, Option::max)
 }
 
-/// One in flight names no obstacles, so it counts only if it has no hold and no hours.
+/// One in flight names no obstacles, so it counts only if it is high, and has no hold and no hours.
 fn collects(it: &InstructionStatus) -> bool {
     let stops = |it: &Obstacle| {
         use Obstacle::{Closed, Date, Frozen, Hold};
         it.is_suspension() || matches!(it, Hold(_) | Date(_) | Closed | Frozen)
     };
     let is_held = it.controls.is_held || it.allegements.iter().any(|it| it.is_held);
-    it.controls.priority == Priority::High
+    let is_high = it.controls.priority == Priority::High;
+    it.term.is_some_and(|it| it.retries())
         && match it.state {
             State::Pending => !it.waiting_for.iter().any(stops),
-            State::InFlight => !is_held && latest_date(it).is_none(),
+            State::InFlight => is_high && !is_held && latest_date(it).is_none(),
             _ => false,
         }
 }

@@ -59,11 +59,14 @@ impl Step<'_> {
         found: &Assessment,
         now: Offset,
     ) -> Result<(), StoreError> {
+        if self.context.is_revised() {
+            self.note_claim(case, life, found, now)?;
+            self.note_bars(case, life, found, now)?;
+        } else if self.context.is_live() {
+            self.note_claim_of_contender(case, life, found, now)?;
+        }
         if life.alleged_at.is_none() || !self.has_standings() {
             return Ok(());
-        }
-        if self.context.is_live() {
-            self.note_claim(case, life, found, now)?;
         }
         let before = CONTENTIONS.get(&self.db, case)?.unwrap_or_default();
         let has_turn = life.lack.is_some() && found.lack.is_none();

@@ -134,9 +134,14 @@ impl Step<'_> {
                 let clock = clock.max(end.minus(BURST)).plus(SPACING);
                 due = Some((expiry, clock, clock.max(end))).filter(|(.., at)| has_passed(*at));
             }
-            if let Some(first) = retiming.filter(|it| due.as_ref().is_none_or(|(.., at)| it <= at))
-            {
-                self.retime_some(first)?;
+            let waking = self.context.waking.map(|(at, _)| at).filter(|at| has_passed(*at));
+            let paced = retiming.into_iter().chain(waking).min();
+            if let Some(first) = paced.filter(|it| due.as_ref().is_none_or(|(.., at)| it <= at)) {
+                if paced == retiming {
+                    self.retime_some(first)?
+                } else {
+                    self.wake_some(first)?
+                }
                 continue;
             }
             let Some((expiry, clock, at)) = due else { return Ok(()) };
@@ -165,7 +170,7 @@ impl Step<'_> {
             Timer::HeldCoordination => self.forget_held_coordination(&case, end),
             Timer::Maturity => {
                 self.clear_expiry(&(end, case, timer));
-                self.begin_account_review(at)?
+                self.impose_bar(at)?
             }
             Timer::Retelling => self.retell_some(at)?,
             Timer::Offer(serial) => self.on_offer_timer(&(case.0, serial), at)?,

@@ -3,7 +3,7 @@
 //! **Invariant:** a node approves no request that would take what is [kept](Collected::kept_from) from its
 //! instructions. A release that is already out does not change that, so it trusts no coordinator.
 //!
-//! **Invariant:** a standing changes at the offset of its cause, but for what `suspensions.rs` says of a large book.
+//! **Invariant:** a standing changes at the offset of its cause, but for what is said of [bars](crate::core::bars).
 
 use base::version::Feature;
 use ledger::{InstructionState, Offset, Party, Priority};
@@ -13,10 +13,11 @@ use crate::core::Step;
 use crate::core::instruction::contest::{Share, Sum};
 use crate::matching::{Assessment, needs_under, offer_link};
 use crate::scheduler::News;
+use crate::state::bars::is_stop;
 use crate::state::high_needs;
 use crate::state::schema::{
-    EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Lane, LocalTrade,
-    NORMAL_CLAIMS, RANKED_WAITLISTS, Resource, Shortfall, Timer, WAITLISTS, WaitKey,
+    Claim, EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Lane, LocalTrade,
+    NORMAL_CLAIMS, RANKED_WAITLISTS, Resource, STOPS, Shortfall, Timer, WAITLISTS,
 };
 use crate::state::standing::{Collected, Standing};
 
@@ -45,7 +46,9 @@ impl Step<'_> {
     }
 
     pub(super) fn may_keep_from(&self, life: &InstructionRecord) -> bool {
-        self.context.may_have_high_needs || life.controls().priority == Priority::Low
+        self.context.may_have_high_needs
+            || self.context.waking.is_some()
+            || life.controls().priority == Priority::Low
     }
 
     /// The `spenders` would take `need` together.
@@ -66,6 +69,11 @@ impl Step<'_> {
             }
             self.count_earlier_claims(resource, now)?;
             high_needs::NORMAL.catch_up(&mut self.db, resource, now)?;
+        }
+        for priority in
+            [Priority::High, Priority::Normal].into_iter().filter(|_| self.context.waking.is_some())
+        {
+            high_needs::STOPPED.catch_up(&mut self.db, &(resource.clone(), priority), now)?;
         }
         let supply = self.funds.books.supply(&self.db, resource)?;
         let collected = Collected::of(&self.db, self.context, resource, now)?;
@@ -120,7 +128,8 @@ impl Step<'_> {
         Ok(standings)
     }
 
-    /// A contender of normal rank claims what it needs. It goes on doing so in flight, since the attempt may abort.
+    /// One of normal rank claims what it needs from when it is matched. In flight it does so whatever bars it, since
+    /// the attempt may abort after that has been lifted.
     pub(super) fn note_claim(
         &mut self,
         case: &InstructionKey,
@@ -130,20 +139,30 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let controls = life.controls();
         let may_claim = controls.priority.is_normal() && !controls.is_held;
-        match found.state {
-            InstructionState::InFlight if may_claim => Ok(()),
-            _ => self.set_claim(case, if may_claim { &found.contends_at } else { &[] }, now),
+        let claim = match found.state {
+            _ if !may_claim || found.waiting_for.iter().any(is_stop) => None,
+            InstructionState::InFlight => {
+                let stop = life.waiting_for.iter().any(is_stop).then(|| STOPS.get(&self.db, case));
+                let Some((_, claim)) = stop.transpose()?.flatten().and_then(|it| it.claim) else {
+                    return Ok(());
+                };
+                Some(claim)
+            }
+            _ => found.claim.clone(),
+        };
+        // That is the state of one that has just been filed.
+        if claim.is_none() && life.state == InstructionState::Alleged {
+            return Ok(());
         }
+        self.set_claim(case, claim, now)
     }
 
     pub(crate) fn set_claim(
         &mut self,
         case: &InstructionKey,
-        places: &[(Resource, WaitKey)],
+        after: Option<Claim>,
         now: Offset,
     ) -> Result<(), StoreError> {
-        let needs = || places.iter().map(|(it, place)| (it.clone(), place.need)).collect();
-        let after = places.first().map(|(_, it)| (Standing::at(it).rank.window, needs()));
         let before = NORMAL_CLAIMS.get(&self.db, case)?;
         if before == after {
             return Ok(());
@@ -223,7 +242,7 @@ impl Step<'_> {
         })
     }
 
-    pub(super) fn for_each_open(
+    pub(crate) fn for_each_open(
         &mut self,
         visit: impl Fn(&mut Self, &InstructionKey, &InstructionRecord) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {

@@ -8,8 +8,7 @@ use stream::{MemberId, Submission};
 use crate::account_notice::{AccountNotice, SentScope, SettingIds};
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
-    ACCOUNT_REVIEW, ACCOUNT_STATES, HOLDING_STATES, PENDING_REQUESTS, SETTINGS, UNTOLD_STATES,
-    oldest_possible,
+    ACCOUNT_STATES, HOLDING_STATES, PENDING_REQUESTS, SETTINGS, UNTOLD_STATES, oldest_possible,
 };
 use crate::{Notice, Tie, accounts};
 
@@ -114,12 +113,5 @@ impl LedgerSnapshot<'_> {
         let notice = Notice::from(AccountNotice::Told { holding, is_frozen, set_at });
         let notices = [member, self.context.me()].map(|it| (it, notice.clone()));
         Ok(Some(self.notices(notices, &("state", set_at), Offset::MAX)?.urgent()))
-    }
-
-    /// Has the core look at the next page of the open instructions, if it is reviewing them.
-    pub(crate) fn next_page_of_review(&self) -> Answer<Option<Submission>> {
-        let Some(review) = ACCOUNT_REVIEW.get(self.db, &())? else { return Ok(None) };
-        let subject = ("review", review.paged_at);
-        Ok(Some(self.note_to_self(AccountNotice::Review.into(), &subject, Offset::MAX)?))
     }
 }

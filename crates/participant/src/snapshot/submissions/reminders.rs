@@ -69,7 +69,6 @@ impl LedgerSnapshot<'_> {
                 reminders.push(self.notices(notices, &("expiry", row, since), Offset::MAX)?);
             }
         }
-        reminders.extend(self.next_page_of_review()?);
         reminders.extend(self.tell_events()?);
         for (member, rows) in self.first_rows(&UNTOLD_STATES, MAX_STATES.get())? {
             for (holding, ()) in rows {

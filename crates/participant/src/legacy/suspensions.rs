@@ -1,10 +1,7 @@
-//! How the standings of open instructions follow a suspension, without one step walking a whole book.
+//! How the standings of open instructions followed a suspension until format 8.
 //!
-//! The step that brings it reviews one page of the book, and the rest [follows](crate::core::calendar) a few at a time.
-//! Votes go by the registry itself, so nothing that is suspended settles meanwhile.
-//!
-//! **Invariant: no payment passes one of higher priority because that has yet to be reviewed.** High ones that a
-//! suspension has stopped are listed in [`DORMANT`], and are reviewed at once. Low ones give way until all have been.
+//! The step that brought it reviewed one page of the book, and the rest [followed](crate::core::calendar) a few at a
+//! time. High ones that it had stopped were listed in [`DORMANT`], and reviewed at once. Low ones gave way until all had been.
 
 use base::Bound;
 use ledger::{InstructionState, Obstacle, Offset, Priority};
@@ -26,13 +23,18 @@ impl Step<'_> {
         if !self.context.is_live() {
             return self.for_each_open(|step, case, _| step.review_standing(case, now));
         }
-        let dormant = DORMANT.with_prefix(&self.db, &()).collect::<Result<Vec<_>, _>>()?;
-        dormant.iter().try_for_each(|(case, ())| self.reconsider(case, now))?;
+        self.wake_dormant(now)?;
         let (page, rest) = EXPIRIES.page(&self.db, EXPIRIES.encode(&now), FIRST_PAGE.get())?;
         for (_, case, _) in page.iter().filter(|(.., timer)| *timer == Timer::InstructionRecord) {
             self.review_standing(case, now)?;
         }
         rest.map_or(Ok(()), |_| self.begin_retiming((Offset::MAX, true), now))
+    }
+
+    /// Under format 8 these are the few that the rescan has yet to list under their bars.
+    pub(crate) fn wake_dormant(&mut self, now: Offset) -> Result<(), StoreError> {
+        let dormant = DORMANT.with_prefix(&self.db, &()).collect::<Result<Vec<_>, _>>()?;
+        dormant.iter().try_for_each(|(case, ())| self.reconsider(case, now))
     }
 
     pub(crate) fn review_standing(
@@ -51,12 +53,12 @@ impl Step<'_> {
         if is_concerned { self.reconsider(case, now) } else { Ok(()) }
     }
 
-    pub(super) fn is_reviewing_standings(&self) -> Result<bool, StoreError> {
+    pub(crate) fn is_reviewing_standings(&self) -> Result<bool, StoreError> {
         Ok(RETIMING.get(&self.db, &())?.is_some_and(|it| it.reviews_standings))
     }
 
     /// `life` is as it was before it was `found` so.
-    pub(super) fn note_dormancy(
+    pub(crate) fn note_dormancy(
         &mut self,
         case: &InstructionKey,
         life: &InstructionRecord,
@@ -65,7 +67,9 @@ impl Step<'_> {
         let Some(control) = life.control.as_ref().filter(|_| self.context.is_live()) else {
             return;
         };
-        if is_dormant(found.standing.rank, found.state, &found.waiting_for) {
+        if !self.context.is_revised()
+            && is_dormant(found.standing.rank, found.state, &found.waiting_for)
+        {
             DORMANT.put(&mut self.db, case, &());
         } else if is_dormant(control.rank, life.state, &life.waiting_for) {
             DORMANT.delete(&mut self.db, case);
