@@ -26,6 +26,7 @@ pub(crate) mod legacy;
 pub(crate) mod openings;
 pub(crate) mod pool;
 pub(crate) mod rewind;
+pub(crate) mod rivals;
 pub mod schema;
 pub(crate) mod scout;
 pub(crate) mod small_map;

@@ -12,12 +12,14 @@ use crate::core::instruction::contest::Contest;
 use crate::core::offer::tallies::Tallies;
 use crate::core::trade::bookkeeper::Entry;
 use crate::scheduler::News;
-use crate::state::schema::{Expiry, OfferKey};
+use crate::state::schema::{Expiry, OfferKey, Resource, WaitKey};
 
 pub enum Consequence {
     SetTimer(Expiry),
     ClearTimer(Expiry),
     AdviceOwed(OfferKey, Offset),
+    /// A row of the contenders has this value now, or none.
+    Contends(Box<(Resource, WaitKey)>, Option<bool>),
 }
 
 /// What a helper has left for the core to do.
@@ -72,6 +74,9 @@ impl Step<'_> {
             Consequence::SetTimer(expiry) => self.instructions.expiries.insert(expiry.clone()),
             Consequence::ClearTimer(expiry) => self.instructions.expiries.remove(expiry),
             Consequence::AdviceOwed(key, now) => self.offers.outbox.push(key, *now),
+            Consequence::Contends(row, value) => {
+                self.instructions.rivals.get_mut().note(row, *value)
+            }
         }
     }
 }

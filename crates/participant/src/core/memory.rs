@@ -19,6 +19,7 @@ use crate::core::trade::reserve::queue_up;
 use crate::overload::Reporter;
 use crate::scheduler::Mailbox;
 use crate::state::cache::Cached;
+use crate::state::rivals::Rivals;
 use crate::state::schema::{MANDATES, MandateKey, PENDING_REQUESTS, RETIMING, oldest_possible};
 
 /// The requests in flight, what they have reserved, and the accounts that they draw on.
@@ -35,6 +36,7 @@ pub struct Instructions {
     pub expiries: Expiries,
     /// When the next rows catch up with a new [calendar](crate::core::calendar).
     pub retiming_at: Option<Offset>,
+    pub rivals: Mutex<Rivals>,
     pub scheduler: Mailbox,
     pub reporter: Reporter,
     pub reminders: Reminders,
@@ -73,6 +75,7 @@ impl Instructions {
         Ok(Self {
             expiries,
             retiming_at,
+            rivals: Mutex::default(),
             scheduler,
             reporter: Reporter::default(),
             registers: Registers::default(),
@@ -87,6 +90,7 @@ impl Default for Instructions {
         Self {
             expiries: Expiries::new(None),
             retiming_at: None,
+            rivals: Mutex::default(),
             scheduler,
             reporter: Reporter::default(),
             registers: Registers::default(),

@@ -19,6 +19,7 @@ use ledger::{Hours, Offset, Priority};
 use store::StoreError;
 
 use crate::core::Step;
+use crate::core::consequence::Consequence;
 use crate::core::instruction::contest::{Share, Sum};
 use crate::matching::{Assessment, MatchState, PATIENCE, needs_under};
 use crate::state::schema::{
@@ -81,12 +82,14 @@ impl Step<'_> {
             after.ready_at = if is_pausing { now.plus(PATIENCE) } else { now };
             for row @ (resource, place) in &before.places {
                 CONTENDERS.delete(&mut self.db, row);
+                self.in_order(Consequence::Contends(row.clone().into(), None));
                 CHANCES.delete(&mut self.db, &before.chance(resource, place));
                 self.add_demand(resource, -place.need.cast_signed())?;
             }
             for row @ (resource, place) in &after.places {
                 let allows_netting = &life.controls().netting;
                 CONTENDERS.put(&mut self.db, row, allows_netting);
+                self.in_order(Consequence::Contends(row.clone().into(), Some(*allows_netting)));
                 CHANCES.put(&mut self.db, &after.chance(resource, place), allows_netting);
                 self.add_demand(resource, place.need.cast_signed())?;
             }
@@ -167,8 +170,7 @@ impl Step<'_> {
             for hours in
                 Hours::ALL.into_iter().filter(|it| self.context.calendar().is_open(*it, now))
             {
-                for row in self.rivals_in((priority, hours), bid, now) {
-                    let (place, allows_netting) = row?;
+                for (place, allows_netting) in self.rivals_in((priority, hours), bid, now)? {
                     if passed == MAX_AHEAD {
                         return Ok(true);
                     }
@@ -182,25 +184,23 @@ impl Step<'_> {
     }
 
     /// Those ahead of it in one lane, each with whether it allows netting. All have their chance when its hours begin.
-    fn rivals_in<'a>(
-        &'a self,
+    fn rivals_in(
+        &self,
         lane @ (_, hours): Lane,
-        bid: &'a Bid,
+        bid: &Bid,
         now: Offset,
-    ) -> Box<dyn Iterator<Item = Result<(WaitKey, bool), StoreError>> + 'a> {
+    ) -> Result<Vec<(WaitKey, bool)>, StoreError> {
         let (prefix, lately) = ((bid.resource.clone(), lane), now.minus(PATIENCE));
-        let is_ahead = move |row: &Result<(WaitKey, bool), _>| {
-            !row.as_ref().is_ok_and(|(place, _)| bid.place <= *place || now < place.from)
+        let mut rivals = if bid.yields_to_all || !self.context.calendar().is_open(hours, lately) {
+            self.instructions.rivals.lock().ahead_of(&self.db, prefix, &bid.place, MAX_AHEAD + 1)?
+        } else {
+            let rows =
+                CHANCES.between(&self.db, &(prefix.clone(), lately), &(prefix, now.plus(PATIENCE)));
+            let rows = rows.map(|row| row.map(|(key, it)| (key.2, it)));
+            rows.take(MAX_AHEAD + 1).collect::<Result<_, _>>()?
         };
-        if bid.yields_to_all || !self.context.calendar().is_open(hours, lately) {
-            let rows = CONTENDERS.with_prefix(&self.db, &prefix);
-            return Box::new(rows.map(|row| row.map(|(key, it)| (key.1, it))).take_while(is_ahead));
-        }
-        let rows =
-            CHANCES.between(&self.db, &(prefix.clone(), lately), &(prefix, now.plus(PATIENCE)));
-        Box::new(
-            rows.map(|row| row.map(|(key, it)| (key.2, it))).take(MAX_AHEAD + 1).filter(is_ahead),
-        )
+        rivals.retain(|(place, _)| *place < bid.place && place.from <= now);
+        Ok(rivals)
     }
 }
 
