@@ -58,6 +58,7 @@ use self::parking::Parking;
 use self::waitlists::Waitlists;
 use crate::matching::MatchState;
 use crate::netting::{Netting, Surroundings};
+use crate::state::bars::is_stop;
 use crate::state::schema::{EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, Timer};
 use crate::state::scout::Scout;
 use crate::{CallError, Context, CoordinatorSignal, LedgerSnapshot};
@@ -457,8 +458,8 @@ impl Scheduler {
         Ok(usize::from(warns))
     }
 
-    /// A turn that a silent member keeps from an outcome holds up the others only until its release is in
-    /// the log. If that member is the coordinator's host there is no release, so it holds up none.
+    /// A turn that a silent member or a bar keeps from an outcome holds up the others only until the log has taken it
+    /// from its place. If that member is the coordinator's host nothing is sent, so it holds up none.
     fn next_turn(
         &mut self,
         db: &dyn Read,
@@ -476,7 +477,9 @@ impl Scheduler {
         } else if let Some(life) = INSTRUCTION_RECORDS.get(db, &case)? {
             if life.term.end() <= life.filed_at.plus(TIME_TO_SPARE) {
                 self.waitlists.free_from_window(&case);
-            } else if life.needed_members.iter().copied().any(is_silent) {
+            } else if life.needed_members.iter().copied().any(is_silent)
+                || life.waiting_for.iter().any(is_stop)
+            {
                 self.waitlists.expect_no_attempt(&case);
             }
         }

@@ -20,7 +20,7 @@ pub enum News {
     Due(InstructionKey, Option<Offset>),
     /// The range is the first half of the instruction's time.
     Joined(Resource, WaitKey, Range<Offset>),
-    Left(Resource, WaitKey),
+    Left(Resource, WaitKey, Offset),
     /// A commit has brought so much.
     Credited(Resource, u128),
     /// What higher priorities keep of it has changed.
@@ -78,7 +78,7 @@ impl Scheduler {
             News::Several(all) => all.into_iter().try_for_each(|it| self.hear(it, db, context))?,
             News::Due(case, due) => self.set(case, due),
             News::Joined(resource, place, half) => self.waitlists.join(resource, place, half),
-            News::Left(resource, place) => self.waitlists.leave(&resource, &place),
+            News::Left(resource, place, now) => self.waitlists.on_left(&resource, place, now),
             News::Credited(resource, amount) => self.waitlists.on_credit(&resource, amount),
             News::Stirred(resource) => self.waitlists.stir(&resource),
             News::Released { case, lack, rank, now } => {

@@ -207,7 +207,7 @@ struct Turn {
     is_overdue: bool,
     /// It has been released for a date and no attempt has begun, so the other sides are probably in their own waitlists.
     awaits_other_turns: bool,
-    /// Its trade needs a silent member, so it leaves the window as soon as its release is in the log.
+    /// Its trade needs a silent member or is barred, so it leaves the window as soon as it has left its place.
     expects_no_attempt: bool,
     /// Its attempt began without one, so it only keeps the funds.
     is_implied: bool,
@@ -298,13 +298,27 @@ impl Waitlists {
         self.stir(&resource);
     }
 
-    pub fn leave(&mut self, resource: &Resource, place: &WaitKey) {
+    fn leave(&mut self, resource: &Resource, place: &WaitKey) {
         if let Some(list) = self.lists.get_mut(resource) {
             list.waiting.remove(place);
             list.netting.remove(place);
             list.precedence.iter_mut().for_each(|it| _ = it.latecomers.remove(place));
         }
         self.stir(resource);
+    }
+
+    /// The log has taken an instruction from its place, with a release or without.
+    pub fn on_left(&mut self, resource: &Resource, place: WaitKey, now: Offset) {
+        self.leave(resource, &place);
+        let party = &resource.account().expect("nothing waits for a label").owner;
+        if let Some(turn) = self.turns.get_mut(&(party.clone(), place.key))
+            && turn.expects_no_attempt
+            && !std::mem::replace(&mut turn.is_overdue, true)
+        {
+            let gives_way = turn.gives_way;
+            self.turns_out -= 1;
+            self.resize(STEP_IF_DECIDED, gives_way, now);
+        }
     }
 
     pub(super) fn queue(&mut self, case: InstructionKey, queued: Queued) {
@@ -357,11 +371,6 @@ impl Waitlists {
         if let Some(turn) = self.turns.get_mut(case) {
             turn.awaits_other_turns = turn.is_dated;
             self.delay.on_release(turn.began_at, now);
-            if turn.expects_no_attempt && !std::mem::replace(&mut turn.is_overdue, true) {
-                let gives_way = turn.gives_way;
-                self.turns_out -= 1;
-                self.resize(STEP_IF_DECIDED, gives_way, now);
-            }
         } else if let Some(rank) = rank
             && f64::from(self.turns_out) < WINDOW.3
         {

@@ -67,6 +67,30 @@ fn an_event_pays_from_its_own_account_whose_name_only_those_who_are_paid_learn()
     assert_eq!(["b", "c"].map(|it| knows(it, "paying-agent")), [true, false]);
 }
 
+/// The smallest payments have the first turns, and those are `a`'s.
+#[test]
+fn the_turns_of_a_silent_or_suspended_holders_many_payments_hold_up_no_others() {
+    for is_silent in [true, false] {
+        let mut stage = holders();
+        for number in 0..300 {
+            stage.set_account(&format!("a opens a/s{number}")).unwrap();
+            stage.fund(&format!("a/s{number}"), "10 GILT");
+        }
+        if is_silent {
+            stage.silence("a", true);
+            stage.pause("a");
+        } else {
+            let subject = seal::Subject::Party(party("a"));
+            stage.govern(&seal::Change::Suspend { subject, is_suspended: true }).unwrap();
+        }
+        stage.announce(&tenth(&stage)).unwrap();
+        pass(&mut stage);
+        stage.fund("registrar", "1000 EUR");
+        (0..5).for_each(|_| stage.pass_to(stage.now().plus(SECOND / 10)));
+        assert_eq!(stage.balance("b", "EUR", "mint"), 5, "{is_silent}");
+    }
+}
+
 #[test]
 fn no_holders_silence_freeze_or_closure_delays_anothers_payment() {
     let mut stage = funded();

@@ -194,7 +194,7 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         if let Some((resource, place)) = life.place(key) {
-            self.tell_scheduler(News::Left(resource.clone(), place.clone()));
+            self.tell_scheduler(News::Left(resource.clone(), place.clone(), now));
             match place.lane() == Lane::default() {
                 true => WAITLISTS.delete(&mut self.db, &(resource, (place.need, place.key))),
                 false => RANKED_WAITLISTS.delete(&mut self.db, &(resource, place)),
