@@ -125,7 +125,7 @@ impl Tables<'_> {
     fn report_news(&mut self, news: News) -> Result<(), GatewayError> {
         news.changes.into_iter().try_for_each(|it| self.report_change(it))?;
         for (party, reference, at) in &news.moves {
-            self.note_move((party, reference), |it| (it.changed_at, it.is_void) = (*at, false))?;
+            self.note_move((party, reference), |it| it.changed_at = *at)?;
         }
         news.notifications.iter().try_for_each(|it| self.send(it))?;
         news.statements.iter().try_for_each(|it| self.order(it))

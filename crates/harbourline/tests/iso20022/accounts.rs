@@ -126,6 +126,8 @@ async fn the_txid_of_a_move_stays_taken_also_without_the_state() {
     let mut bank = Bank::start(&test, "bank-b", "");
     bank.send(&own_move("S/204", "10"));
     bank.expect("sese.024", &["S/204", "It has settled"]).await;
+    bank.send(&with(&own_move("S/204", "10"), &[("TradDt/Dt/Dt", "2026-03-01")]));
+    bank.expect("sese.024", &["S/204", "<Rjctd>", "REFE"]).await;
     bank.send(&own_move("failed", "999999"));
     bank.expect("sese.024", &["failed", "INSUFFICIENT_FUNDS"]).await;
     for round in ["first", "second"] {

@@ -400,7 +400,7 @@ async fn a_record_time_in_lost_history_stops_no_gateway() {
     let test = market().await;
     fund(test.cluster(), "bank-b", "XS0001", 4_009).await;
     begin_to_lose(&test).await;
-    let lost = fund(test.cluster(), "pension-fund", "EUR", 1).await.offset;
+    let lost = fund(test.cluster(), "bank-a", "EUR", 1).await.offset;
     resume_from_the_last_replica(&test).await;
     has_the_resumed_log(&test, "bank-b").await;
 

@@ -137,8 +137,13 @@ async fn the_answer_to_a_repeat_never_follows_a_later_status() {
     };
     buyer.send(&purchases);
     wait_for(&mut buyer, "<Umtchd>").await;
+    (0..12).for_each(|_| buyer.send(&purchases));
+    eventually("it answers the repeats", async || {
+        buyer.collect();
+        (buyer.of_kind("sese.024").len() > COUNT).then_some(())
+    })
+    .await;
     seller.send(&sales);
-    (0..3).for_each(|_| buyer.send(&purchases));
     // Each priority is answered after the repeats before it.
     let last = (1..=COUNT)
         .map(|it| modification("last", &it.to_string(), "<Prty><Nmrc>0004</Nmrc></Prty>"));
@@ -158,7 +163,7 @@ async fn the_answer_to_a_repeat_never_follows_a_later_status() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_move_waits_for_a_quota_for_longer_than_one_try_lasts() {
-    const COUNT: usize = 600;
+    const COUNT: usize = 400;
     let test = custodians().await;
     let settings = test.dir().join("nodes/custodian/node.toml");
     let limited = fs::read_to_string(&settings)

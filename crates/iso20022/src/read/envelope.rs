@@ -144,8 +144,12 @@ impl<'a> Finder<'a> {
     fn pass_text(&mut self, end: usize) -> Result<()> {
         let (span, is_message) =
             (self.at..end, |it: &str| halves(it).1 == "Document" || BODIES.contains(&halves(it).1));
-        let mut tags = self.text[span.clone()].split(['<', ';']).skip(1);
-        if tags.any(|it| is_message(name_in(it))) {
+        let has_tag = |opening| {
+            self.text[span.clone()].split(opening).skip(1).any(|it| is_message(name_in(it)))
+        };
+        if self.text[span.clone()].contains(['<', '&'])
+            && ["<", "&lt;", "&#60;", "&#x3c;", "&#x3C;"].into_iter().any(has_tag)
+        {
             self.add(Kind::Stray, span, None)?;
         }
         self.at = end;
@@ -230,9 +234,10 @@ impl<'a> Finder<'a> {
             self.holders.insert(place);
         } else if open.before.0 == self.parts.len() {
             self.others.truncate(self.others.partition_point(|it| it.1 < open.start));
-            if open.is_like_message {
+            let content = &self.text[open.content_start..content_end];
+            if open.is_like_message && content.contains('<') {
                 self.add(Kind::Stray, open.start..content_end, None)?;
-            } else if !self.text[open.content_start..content_end].trim_ascii().is_empty() {
+            } else if !content.trim_ascii().is_empty() {
                 self.others.push((place, open.start));
             }
         }

@@ -172,7 +172,12 @@ mod tests {
             format!("<![CDATA[{document}]]>"),
             document.replace('<', "&lt;").replace('>', "&gt;"),
         ];
-        let (good, summary) = (message(), "<Summary><Count>3</Count></Summary>");
+        let (good, summary) = (
+            message(),
+            format!(
+                "<Summary><Kind>a;Document</Kind><Count xmlns='{NAMESPACE}sese.023.001.11'>3</Count></Summary>"
+            ),
+        );
         for stray in &strays {
             assert_eq!(
                 sound(&format!("<All>{summary}{good}{stray}{good}</All>")),

@@ -33,7 +33,7 @@ fn digest_of(instruction: &Instruction) -> u64 {
     digest(&format!("{instruction:?}"))
 }
 
-fn other_particulars() -> Reason {
+pub(super) fn other_particulars() -> Reason {
     let why = "The TxId is taken by an instruction with another TradDt, SctiesTxTp, CmonId or form of quantity";
     Reason::new("REFE", why)
 }
@@ -88,7 +88,7 @@ impl Session {
     ) -> Result<(), Stop> {
         let offer = match self.offer_of(request, owner, instruction).await {
             Ok(offer) if own_accounts::is_move(&offer, instruction) => {
-                return Box::pin(self.move_between_accounts(case, owner, offer)).await;
+                return Box::pin(self.move_between_accounts(case, owner, offer, instruction)).await;
             }
             Ok(offer) => Ok(offer),
             Err(Stop::Rejected(reason)) => Err(reason),
@@ -98,7 +98,7 @@ impl Session {
             (case.number, case.task.clone(), instruction.particulars.clone());
         let known = self.state.note(&owner.party, &request.reference)?;
         if known.as_ref().is_none_or(|it| it.is_move)
-            && self.move_under(request, owner).await?.is_some()
+            && Box::pin(self.move_under(request, owner, known.is_some())).await?.is_some()
         {
             return Err(own_accounts::is_taken().into());
         }

@@ -10,6 +10,7 @@ use ledger::{
     TradeState,
 };
 
+use super::instruct::other_particulars;
 use super::{Case, Stop};
 use crate::GatewayError;
 use crate::directory::Holder;
@@ -63,7 +64,7 @@ impl Tables<'_> {
     ) -> Result<(), GatewayError> {
         let key = (party.as_str(), reference.as_str());
         let mut note = match self.notes.get(key)? {
-            Some(note) if note.is_move => note,
+            Some(note) if note.is_move && !note.is_void => note,
             Some(note) if !note.is_void && note.changed_at != Offset::ZERO => return Ok(()),
             _ => Note { is_move: true, ..Note::default() },
         };
@@ -78,16 +79,15 @@ impl Session {
         &self,
         request: &Request,
         Holder { party, .. }: &Holder,
-    ) -> Result<Option<TradeState>, GatewayError> {
+        is_noted: bool,
+    ) -> Result<Option<TradeState>, Problem> {
         // A move needs a sub-account. One that was made after this answer has a note.
         let ask = self.persist(|| {
             self.client
                 .accounts(party)
                 .try_any(async |page| page.value.iter().any(|it| it.account.sub_account.is_some()))
         });
-        if !self.has_sub_accounts.get_or_insert_async(party, ask).await?
-            && !self.state.note(party, &request.reference)?.is_some_and(|it| it.is_move)
-        {
+        if !is_noted && !self.has_sub_accounts.get_or_insert_async(party, ask).await? {
             return Ok(None);
         }
         let key = TradeKey { submitter: party.clone(), id: trade_id(&request.reference) };
@@ -102,9 +102,11 @@ impl Session {
         request: &Request,
         owner: &Holder,
     ) -> Result<Option<TradeState>, GatewayError> {
-        match self.move_under(request, owner).await {
-            Err(GatewayError::Node(problem)) if !crate::is_own_trouble(&problem) => Ok(None),
-            found => found,
+        let is_noted =
+            self.state.note(&owner.party, &request.reference)?.is_some_and(|it| it.is_move);
+        match self.move_under(request, owner, is_noted).await {
+            Err(problem) if !crate::is_own_trouble(&problem) => Ok(None),
+            found => Ok(found?),
         }
     }
 
@@ -151,8 +153,16 @@ impl Session {
         case: &Case,
         owner: &Holder,
         offer: Offer,
+        instruction: &Instruction,
     ) -> Result<(), Stop> {
         self.check_move(case, owner, &offer).await?;
+        // The node compares all else.
+        let particulars = instruction.particulars.clone();
+        let note =
+            self.state.note(&owner.party, &offer.reference)?.filter(|it| it.is_move && !it.is_void);
+        if note.and_then(|it| it.particulars).is_some_and(|first| first != particulars) {
+            return Err(other_particulars().into());
+        }
         let Offer { reference, terms, .. } = offer;
         let (own, other) = (terms.account_name(), terms.counterparty_account());
         let (from, to) = if terms.delivers() { (own, other) } else { (other, own) };
@@ -187,7 +197,8 @@ impl Session {
             (owner.party.clone(), case.request.owner.clone(), digest_of(&case.request));
         let finish = self.finish(case.number, move |tables| {
             tables.note_move((&party, &reference), |note| {
-                note.instruction = note.instruction.or(digest)
+                (note.instruction, note.particulars) =
+                    (note.instruction.or(digest), Some(particulars));
             })?;
             if tables.owners.get((reference.as_str(), party.as_str()))?.is_none() {
                 tables.owners.put((reference.as_str(), party.as_str()), &ids)?;
