@@ -34,7 +34,7 @@ All were argued from the code, and none was timed.
 
 ## What it does not mend
 
-These are from reading, and none has been staged.
+Only the first has been staged, once, on real processes: the trade aborted, and committed after the repeat.
 
 - Mandates. A grantor still has to repeat those that it gave or revoked in an instrument which the member issues.
 - A counterparty extends its deadline, and the old one passes before the member has been told again. The member's instruction expires at the old one.

@@ -6,7 +6,9 @@ from .messages import Json, Problem
 from .transport import NotDialled, unavailable
 
 # These say what the log holds under an id, and not what became of one try.
-ABOUT_EVERY_TRY = {"ID_CONFLICT", "CANCELLED", "TOO_LATE", "INSTRUCTION_MISMATCH", "EXPIRED"}
+ABOUT_EVERY_TRY = {
+    "ID_CONFLICT", "CANCELLED", "TOO_LATE", "INSTRUCTION_MISMATCH", "EXPIRED", "OVERLOADED_UNTIL_DEADLINE",
+}
 
 
 def leaves_doubt(problem: Problem) -> bool:

@@ -212,7 +212,7 @@ function Review({ api, background: latest, draft, onBack }) {
   const background = useMemo(() => latest, []);
   /** @type {[OfferRequest, TypedAmount[]]} */
   const [request, typed] = useMemo(() => [requestOf(draft, background), amountsTyped(draft)], []);
-  const sending = useSend(api, "make-offer", ["ID_CONFLICT", "EXPIRED"]);
+  const sending = useSend(api, "make-offer", ["ID_CONFLICT", "EXPIRED", "OVERLOADED_UNTIL_DEADLINE"]);
   const [sends, address] = [unconfirmedSends(request.party), link("offers", request.reference)];
   const wasInDoubt = useMemo(() => sends.all().has(address), []);
   if (sending.problem && !sending.isInDoubt && !wasInDoubt) sends.forget(address);

@@ -431,9 +431,11 @@ impl Task {
             Self::Make(it) if it.controls.settle_on.is_some() && code == Code::InvalidRequest => {
                 true
             }
-            Self::Make(_) => code == Code::Expired,
+            Self::Make(_) => matches!(code, Code::Expired | Code::OverloadedUntilDeadline),
             // Only what is still open may be given again with another hold.
-            Self::MakeAgain(_) => matches!(code, Code::IdConflict | Code::Expired),
+            Self::MakeAgain(_) => {
+                matches!(code, Code::IdConflict | Code::Expired | Code::OverloadedUntilDeadline)
+            }
             Self::Amend(_, it) if it.settle_by.is_some() && code == Code::InvalidRequest => true,
             Self::Amend(..) | Self::Cancel(_) => code == Code::TooLate,
         }

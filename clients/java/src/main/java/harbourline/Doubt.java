@@ -16,7 +16,13 @@ final class Doubt {
 
   /** These say what the log holds under an id, and not what became of one try. */
   private static final Set<String> ABOUT_EVERY_TRY =
-      Set.of("ID_CONFLICT", "CANCELLED", "TOO_LATE", "INSTRUCTION_MISMATCH", "EXPIRED");
+      Set.of(
+          "ID_CONFLICT",
+          "CANCELLED",
+          "TOO_LATE",
+          "INSTRUCTION_MISMATCH",
+          "EXPIRED",
+          "OVERLOADED_UNTIL_DEADLINE");
 
   private boolean isRaised;
 
