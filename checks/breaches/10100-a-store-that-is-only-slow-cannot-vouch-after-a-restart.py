@@ -7,7 +7,7 @@ One member's node is down. All sequencers are killed, and started again on their
 Cause: `Archive::note_head` (crates/sequencer/src/archive/notes.rs) makes five requests and one more for each replica that has
 ever led, one after another. `Audit::noted` (replica/disaster/audit.rs) then waits a second, and the head is taken before the
 first request. So the latest note is 2 to 5 s old, and `store_vouches` allows 3 s (NOTE_LAG). The notes never get any newer.
-CONTROL=1 leaves the store quick.
+CONTROL=1 leaves the store quick. ROUND_TRIP and SEQUENCERS set the delay and the count.
 """
 import glob
 import os
@@ -21,7 +21,7 @@ ROUND_TRIP = 0 if os.environ.get("CONTROL") else float(os.environ.get("ROUND_TRI
 
 
 def scenario():
-    c = Cluster({"central-bank": 1, "bank-a": 1, "small-bank": 1}, object_server=True, sequencers=4)
+    c = Cluster({"central-bank": 1, "bank-a": 1, "small-bank": 1}, object_server=True, sequencers=int(os.environ.get("SEQUENCERS", "4")))
     sequencers = [node for node in c.nodes if node.startswith("sequencer")]
     notes = lambda: set(glob.glob(c.dir + "/nodes/objects-0/data/*/archive/heads/*[0-9]"))
     line = distant.line_to_the_store(c)

@@ -167,7 +167,9 @@ impl S3 for Bucket {
             false => self.path(&request, asked)?,
         };
         let (quota, store) = (&self.quotas[own], self.store.clone());
-        let page = Page::after(request.input.continuation_token.clone().unwrap_or_default());
+        let after =
+            request.input.continuation_token.as_ref().or(request.input.start_after.as_ref());
+        let page = Page::after(after.cloned().unwrap_or_default());
         let on_disk = request.input.delimiter.is_some().then(|| self.root.join(folder.as_ref()));
         let unsent = quota.begin_answer(PAGE_BYTES as u64).await;
         let listing = async move {

@@ -8,7 +8,8 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderName, Method};
 use shell::objects::AS_OF;
 
-const LISTING_PARAMETERS: [&str; 4] = ["list-type", "prefix", "delimiter", "continuation-token"];
+const LISTING_PARAMETERS: [&str; 5] =
+    ["list-type", "prefix", "delimiter", "start-after", "continuation-token"];
 
 /// Whether a header's value has the form that a node gives it.
 type Form = fn(&str) -> bool;

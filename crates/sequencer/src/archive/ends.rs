@@ -150,14 +150,14 @@ impl Archive<'_> {
                 }
             }
         }
-        let notes = self.notes().await?;
-        let has_damaged_note = !notes.damaged.is_empty();
+        let notes = self.notes_around(reached).await?;
+        let has_damaged_note = notes.may_latest_be_damaged();
         Ok(End { base, position, notes: notes.all()?, has_damaged_note, damaged })
     }
 
     /// Reads what it can of the notes and the newest segment, for when [`Self::end`] has failed.
     pub(super) async fn partial_end(&self) -> Result<PartialEnd, Error> {
-        let mut positions = Vec::from_iter(self.notes().await?.heads());
+        let mut positions = Vec::from_iter(self.notes(Timestamp::MAX).await?.heads());
         let newest = match self.list(SEGMENTS).await?.pop() {
             Some(last) => self.open(last).await,
             None => Ok(None),

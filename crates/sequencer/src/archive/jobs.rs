@@ -7,15 +7,17 @@ use base::version::Protocol;
 use object_store::ObjectStore;
 use shell::objects::{Guard, WrongStore};
 use shell::version_alarm::RaiseAlarm;
-use stream::{Batch, MemberId, Run, StreamError, Timestamp};
+use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
 use super::kept::{Beginnings, Direction};
 use super::patrol::Patrol;
 use super::records::FailedRead;
-use super::{Archive, Boundary, Directories, End, Error, Findings, Key, PartialEnd, Pruning};
+use super::{
+    Archive, Boundary, Directories, End, Error, Findings, Key, NotedLog, PartialEnd, Pruning,
+};
 use crate::ConnectionId;
-use crate::entry::{Base, Stamp};
-use crate::lineage::{Epoch, Lineage};
+use crate::entry::Base;
+use crate::lineage::Lineage;
 use crate::segment::Segment;
 
 /// Work for [`Session::perform`].
@@ -44,8 +46,11 @@ pub enum Task {
     Skip { serial: u64, boundary: Arc<Boundary>, uncovered: Option<Arc<Segment>>, end: Box<Base> },
     /// How far the archive reaches.
     FindEnd,
-    /// Records that the log of these `epochs` is committed up to `head`, unless a note says that it lacks something.
-    NoteHead { replica: u8, at: Timestamp, head: Box<Stamp>, epochs: Vec<Epoch> },
+    /// Records under `name` that the log is committed up to its head. That takes two requests if the store has the
+    /// note that it `follows`. Otherwise it reads all notes first, and stores none if one says that the log lacks something.
+    NoteHead { log: Box<NotedLog>, name: Timestamp, at: Timestamp, follows: Option<Timestamp> },
+    /// Reads all notes, and deletes the needless ones.
+    TendNotes(Box<NotedLog>),
     /// What `member` has after `from`, to the end of that segment or a later one.
     Read { connection: ConnectionId, member: MemberId, from: Timestamp },
     /// The same for the mediator, though it may hold only what `member` has sent to it.
@@ -70,8 +75,10 @@ pub enum Outcome {
         problem: String,
         end: PartialEnd,
     },
-    /// The run of the head that is noted, or `None` if a note disputes that head.
-    HeadNoted(Result<Option<Run>, String>),
+    /// With the note's name. It has been stored unless there are any heads, which are those of other notes that the job's log lacks.
+    HeadNoted(Timestamp, Result<Vec<Position>, String>),
+    /// The noted heads that the job's log lacks.
+    NotesTended(Result<Vec<Position>, String>),
 }
 
 pub struct Stored {
@@ -104,7 +111,8 @@ impl Job {
         match self.task {
             Task::Store { .. } | Task::Skip { .. } => Outcome::Stored(Err(problem)),
             Task::FindEnd => Outcome::End(Err(problem)),
-            Task::NoteHead { .. } => Outcome::HeadNoted(Err(problem)),
+            Task::NoteHead { name, .. } => Outcome::HeadNoted(name, Err(problem)),
+            Task::TendNotes(_) => Outcome::NotesTended(Err(problem)),
             Task::Read { connection, .. } | Task::ReadSent { connection, .. } => {
                 Outcome::Read(connection, Err(problem))
             }
@@ -157,10 +165,16 @@ impl Session {
             local,
             lineage,
         };
+        if let Task::NoteHead { log, name, at, follows: Some(follows) } = &job.task
+            && log.is_noted_in(store, key, *follows).await
+        {
+            log.put_note(store, key, *name, *at).await?;
+            return Ok(Outcome::HeadNoted(*name, Ok(Vec::new())));
+        }
         let found = match guard.check_against(store, local.at.0, local.at.0).await {
             Err(error) if matches!(job.task, Task::FindEnd) && WrongStore::is_older(&error) => {
-                let positions =
-                    Vec::from_iter(under(guard.serial(store).await?).notes().await?.heads());
+                let notes = under(guard.serial(store).await?).notes(Timestamp::MAX).await?;
+                let positions = Vec::from_iter(notes.heads());
                 let end = PartialEnd { positions, covers_segments: false };
                 return Ok(Outcome::PartialEnd { problem: report(error.into()), end });
             }
@@ -204,10 +218,14 @@ impl Session {
                 guard.adopt(store, found, reached).await?;
                 Ok(Outcome::End(Ok(end.into())))
             }
-            Task::NoteHead { replica, at, head, epochs } => {
-                let is_noted = archive.note_head(*replica, *at, head, epochs).await?;
-                Ok(Outcome::HeadNoted(Ok(is_noted.then_some(head.position.run))))
+            Task::NoteHead { log, name, at, .. } => {
+                let lacked = archive.objections_to_noting(log).await?;
+                if lacked.is_empty() {
+                    log.put_note(store, key, *name, *at).await?;
+                }
+                Ok(Outcome::HeadNoted(*name, Ok(lacked)))
             }
+            Task::TendNotes(log) => Ok(Outcome::NotesTended(Ok(archive.tend_notes(log).await?))),
             Task::Read { connection, member, from } => {
                 let stretch = archive.read_for(*member, Direction::Received, *from).await?;
                 Ok(Outcome::Read(*connection, Ok(stretch)))

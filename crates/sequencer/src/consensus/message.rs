@@ -44,6 +44,8 @@ pub struct PeerMessage {
     pub(crate) wall_clock: Timestamp,
     /// Members' backups cover the log up to here, as far as the sender knows. The replica fills it in.
     pub(crate) covered_through: Timestamp,
+    /// From a leader, the name of its last note in the object store, for its successor. The replica fills it in.
+    pub(crate) latest_note: Option<Timestamp>,
     /// Whether the sender may lack a commit that the receiver has forgotten. The replica fills it in.
     pub(crate) is_out_of_touch: bool,
     pub(super) body: Body,
@@ -145,6 +147,7 @@ impl PeerMessage {
             end: None,
             wall_clock: Timestamp::ZERO,
             covered_through: Timestamp::ZERO,
+            latest_note: None,
             is_out_of_touch: false,
             body,
         }

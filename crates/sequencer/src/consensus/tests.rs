@@ -138,6 +138,7 @@ impl Subject {
             retirement: Retirement::default(),
             wall_clock: NOW.wall,
             covered_through: NOW.wall,
+            latest_note: Some(NOW.wall),
             body,
         }
     }

@@ -3,6 +3,7 @@
 pub(crate) mod audit;
 pub(crate) mod candidacy;
 pub(crate) mod corroboration;
+pub(crate) mod noting;
 pub(crate) mod orders;
 pub(crate) mod replay;
 pub(crate) mod resuming;

@@ -42,7 +42,7 @@ pub fn get(world: &World, path: &Path) -> Bytes {
     block_on(async { world.store.get(path).await?.bytes().await }).unwrap()
 }
 
-fn put(world: &World, path: &Path, bytes: impl Into<Bytes>) {
+pub fn put(world: &World, path: &Path, bytes: impl Into<Bytes>) {
     block_on(world.store.put(path, bytes.into().into())).unwrap();
 }
 
@@ -468,6 +468,7 @@ const POLLS_PER_TURN: usize = 500;
 
 thread_local! {
     static POLLS: Cell<usize> = const { Cell::new(0) };
+    static WHOLE_LISTINGS_OF_NOTES: Cell<u64> = const { Cell::new(0) };
 }
 
 fn turn() -> usize {
@@ -531,12 +532,22 @@ impl ObjectStore for Distant {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let is_of_notes = prefix.is_some_and(|it| it.as_ref() == "heads");
+        WHOLE_LISTINGS_OF_NOTES.set(WHOLE_LISTINGS_OF_NOTES.get() + u64::from(is_of_notes));
         // `markers/NAME` stands for an object `NAME/`, which is listed as `NAME`.
         let marker = prefix.and_then(|folder| {
             let found = self.inner.head(&format!("markers/{folder}").into()).now_or_never()?;
             Some(Ok(ObjectMeta { location: folder.clone(), ..found.ok()? }))
         });
         futures::stream::iter(marker).chain(self.inner.list(prefix)).boxed()
+    }
+
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.inner.list_with_offset(prefix, offset)
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
@@ -556,10 +567,14 @@ impl ObjectStore for Distant {
     }
 }
 
-pub fn perform_with_faults(world: &World, session: &Session, job: &Job) -> Outcome {
+/// Also returns for how many ms a slow store would have been at it.
+pub fn perform_with_faults(world: &World, session: &Session, job: &Job) -> (Outcome, u64) {
     let (inner, unreadable) = (world.store.clone(), world.unreadable.clone());
-    let room_bytes = world.store_room_bytes.unwrap_or(u64::MAX);
-    finish(session.perform(&Distant { inner, unreadable, room_bytes }, job))
+    let (room_bytes, began) = (world.store_room_bytes.unwrap_or(u64::MAX), turn());
+    WHOLE_LISTINGS_OF_NOTES.set(0);
+    let outcome = finish(session.perform(&Distant { inner, unreadable, room_bytes }, job));
+    let requests_ms = (turn() - began) as u64 * world.store_request_ms;
+    (outcome, requests_ms + WHOLE_LISTINGS_OF_NOTES.get() * world.delete_markers_ms)
 }
 
 /// Prunes a copy of the archive as if backups covered everything. Returns how many turns that took.

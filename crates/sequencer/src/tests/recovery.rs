@@ -474,7 +474,8 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
                 }
                 Outcome::End(_)
                 | Outcome::PartialEnd { .. }
-                | Outcome::HeadNoted(_)
+                | Outcome::HeadNoted(..)
+                | Outcome::NotesTended(_)
                 | Outcome::Refilled(_) => {
                     unreachable!("it was not asked for")
                 }

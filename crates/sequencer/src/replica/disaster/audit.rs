@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use base::Fingerprint;
 use shell::Alarm;
-use stream::{MemberId, Policy, Position, Run, Timestamp};
+use stream::{MemberId, Policy, Position, Run};
 
 use crate::archive::{End, Note, PartialEnd, Task};
 use crate::consensus::Loss;
@@ -35,15 +35,10 @@ use crate::entry::Resumed;
 use crate::lineage::{self, Placement};
 use crate::replica::Replica;
 use crate::replica::delivery::read_index::ReadIndex;
+use crate::replica::disaster::noting::{NOTE_EVERY, NOTE_LAG};
 use crate::{Now, Output};
 
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
-const NOTE_EVERY: Duration = Duration::from_secs(1);
-/// A store that has taken no note of a run that has lasted so long counts as away.
-const WAIT_FOR_FIRST_NOTE: Duration = Duration::from_secs(5);
-const RETRY_FIRST_NOTE: Duration = Duration::from_millis(100);
-/// In time during which the log ran. A note is due every second, and may be slow to arrive.
-const NOTE_LAG: Duration = Duration::from_secs(3);
 /// If the log ends this soon after a note was written, the store has missed none, however long commits had stalled.
 const NEXT_NOTE: Duration = NOTE_EVERY.saturating_add(Duration::from_millis(200));
 /// A member may have several nodes, of which any may have read furthest. Each dials within this time.
@@ -124,12 +119,6 @@ pub struct Audit {
     check_at: Option<u64>,
     /// A member's position or a partial end's that the log lacks, and the question at which that becomes a proof.
     claim: Option<(Position, u64)>,
-    /// `None` while a job is out.
-    note_at: Option<Duration>,
-    /// The run of the last note that this replica has stored.
-    noted: Option<Run>,
-    /// Why its last attempt stored none.
-    note_problem: Option<String>,
 }
 
 impl Audit {
@@ -148,9 +137,6 @@ impl Audit {
             has_passed: false,
             check_at: None,
             claim: None,
-            note_at: Some(Duration::ZERO),
-            noted: None,
-            note_problem: None,
         }
     }
 
@@ -162,8 +148,7 @@ impl Audit {
             all_shown_at: None,
             lacks_witness: false,
         });
-        self.has_passed = false;
-        self.look_afresh(now);
+        self.check_again(now);
     }
 
     /// Whether the next leader begins a new run. Followers know too, since the one that was audited may stamp nothing.
@@ -213,16 +198,14 @@ impl Audit {
         (self.look_at, self.found) = (Some(now + LOOK_AGAIN), Some(end));
     }
 
-    pub fn noted(&mut self, now: Duration, noted: Result<Option<Run>, String>) {
-        (self.note_at, self.note_problem) = (Some(now + NOTE_EVERY), None);
-        match noted {
-            Ok(Some(run)) => self.noted = Some(run),
-            Ok(None) => {
-                self.has_passed = false;
-                self.look_afresh(now);
-            }
-            Err(problem) => self.note_problem = Some(problem),
-        }
+    /// The log must pass a fresh look.
+    pub fn check_again(&mut self, now: Duration) {
+        self.has_passed = false;
+        self.look_afresh(now);
+    }
+
+    pub fn allows_notes(&self) -> bool {
+        matches!(self.found, Some(Ok(_))) && self.check_at.is_none()
     }
 }
 
@@ -245,7 +228,8 @@ impl Replica {
         let (time, now) = (self.clock.counted(now).unwrap_or_default(), now.monotonic);
         self.begin_audit(now);
         self.audit.note_halt(now, self.consensus.halt().is_some());
-        self.ask_the_store(now, time);
+        self.ask_the_store(now);
+        self.take_notes(now, time);
         let (audit, reached) = (&mut self.audit, self.heads.reached());
         let mut due = Vec::from_iter(audit.claim.take_if(|it| it.1 <= reached).map(|it| it.0));
         if audit.check_at.take_if(|question| *question <= reached).is_some()
@@ -313,16 +297,6 @@ impl Replica {
         })
     }
 
-    /// Segments may still be stored meanwhile, and nothing else would show it until the next cold start waits.
-    pub(crate) fn failing_notes(&self) -> Option<(Alarm, String)> {
-        let problem = self.audit.note_problem.as_ref().filter(|_| self.leader.is_some())?;
-        let what = "so it could not vouch for the log after a restart";
-        Some((
-            Alarm::ArchiveFailing,
-            format!("the object store takes no notes ({problem}), {what}"),
-        ))
-    }
-
     /// Its order may be void, and the archive that of the disks which went on without it. That would pass
     /// for a log that is merely ahead.
     fn has_unchecked_resumption(&self) -> bool {
@@ -332,46 +306,17 @@ impl Replica {
             && !found.flat_map(|end| &end.base).any(|base| base.has_resumption(resumed))
     }
 
-    fn ask_the_store(&mut self, now: Duration, time: Timestamp) {
-        let awaits_resumption = self.has_unchecked_resumption();
-        let (awaits_note, is_asking) = (self.awaits_first_note(), self.is_asking_witnesses());
-        let has_stamped = self.leader.is_some() && self.is_head_decided();
-        let audit = &mut self.audit;
-        let is_found = matches!(audit.found, Some(Ok(_)));
-        let must_look = !is_found
-            || awaits_resumption
-            || audit.lacks_witness()
-            || is_asking
+    fn ask_the_store(&mut self, now: Duration) {
+        let must_look = !matches!(self.audit.found, Some(Ok(_)))
+            || self.has_unchecked_resumption()
+            || self.audit.lacks_witness()
+            || self.is_asking_witnesses()
             || self.consensus.halt().is_some()
             || self.archiving.problem().is_some();
-        // A note of the run that is ending would only hold up the one that is awaited.
-        let is_early = awaits_note && audit.has_doubted(self.history.head.position.run);
-        let may_note = is_found && audit.check_at.is_none() && has_stamped && !is_early;
-        let sooner = if awaits_note { NOTE_EVERY - RETRY_FIRST_NOTE } else { Duration::ZERO };
-        let task = if must_look && audit.look_at.take_if(|at| now >= *at).is_some() {
-            audit.was_store_present = self.archiving.is_store_present();
-            Task::FindEnd
-        } else if may_note && audit.note_at.take_if(|at| now + sooner >= *at).is_some() {
-            let replica = self.consensus.seat().replica;
-            let (head, epochs) = (self.history.head.into(), self.history.epochs().to_vec());
-            Task::NoteHead { replica, at: time, head, epochs }
-        } else {
-            return;
-        };
-        self.connections.outputs.push(Output::Archive(self.history.archive_job(task)));
-    }
-
-    /// Whether it leads, and the store might still vouch for copies of the disks from before this run.
-    pub(crate) fn awaits_first_note(&self) -> bool {
-        let (audit, head) = (&self.audit, &self.history.head);
-        let is_young = || {
-            lineage::time_since_restart(self.history.epochs(), head)
-                .is_some_and(|it| it < WAIT_FOR_FIRST_NOTE)
-        };
-        self.leader.is_some()
-            && matches!(audit.found, Some(Ok(_)))
-            && (audit.has_doubted(head.position.run)
-                || (audit.noted != Some(head.position.run) && is_young()))
+        if must_look && self.audit.look_at.take_if(|at| now >= *at).is_some() {
+            self.audit.was_store_present = self.archiving.is_store_present();
+            self.connections.outputs.push(Output::Archive(self.history.archive_job(Task::FindEnd)));
+        }
     }
 
     /// For its whole log, of which a candidate may have applied little.
