@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""docs/limits.md: old disks go unnoticed "if the members that know better are away, and the object store took no note after the copies were made [...]
-The log then forks, and halts once a witness that knows better is back."
+"""docs/operate/recovery.md: the object store vouches only "once more than half of the mediators have shown their positions".
 
 The object store goes away as the sequencers' disks are copied, and the ledger trades on for 15 s. Everything then stops, and the copies are put back.
-The mediators have read that time, so every sequencer must halt before it serves. What is left is the same with mediators that have lost their disks:
-two members whose machines were off all along then trade on the copies. Once the others have booted, every sequencer must halt. CONTROL=1 leaves the store running."""
+The mediators have read that time, so every sequencer must halt before it serves. If they have lost their disks, the sequencers must wait,
+and halt once the members that know have booted. CONTROL=1 leaves the store running. This case is fixed."""
 from harness import *
 
 
@@ -42,14 +41,12 @@ def scenario():
     if not until(have_halted, 20) or any(c.health(node)["ready"] for node in bonds):
         raise Broken("disks that lack 15 s of commits go on, although the mediators that decided those are back")
     start_on_the_copies(*mediators)
-    if not until(lambda: all(c.health(node)["ready"] for node in c.processes), 20):
-        return "the old disks did not go on: {}".format(c.health(sequencers[0]).get("waiting_for"))
-    if outcome(c.submit("registrar", "second", leg("registrar", "bank-b", 5, "XS1", kind="KIND_ISSUE"))) != "COMMITTED":
-        return "nothing committed on the old disks"
+    if until(lambda: any(c.health(node)["ready"] for node in sequencers), 20):
+        raise Broken("disks that lack 15 s of commits go on, although no mediator has shown a position")
     c.start(*cash)
     if not until(have_halted, 15):
         raise Broken("disks that lack 15 s of commits go on, although members that have read those are back")
-    return "the mediators halted the old disks; without their files the log forked, and halted once a witness was back"
+    return "the mediators halted the old disks; without their files the log waited, and halted once a witness was back"
 
 
 run(scenario)

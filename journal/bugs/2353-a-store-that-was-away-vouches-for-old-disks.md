@@ -17,3 +17,6 @@ and 14 of the sequencer's tests of cold starts and old disks failed, among them 
 [A later reading](../reviews/review-the-proofs-of-the-limits.md) found that the proof covers only a part, since the mediators had read the lost time and were back. [They now keep their position](../a-mediator-keeps-its-position.md), and halt that run before it forks. The limit is what is left when they are away or wiped too.
 
 The tests of a mediator's faults had asserted that it loses no bytes with its disk. They now assert that a wipe takes its position, and that it keeps no more than that file.
+
+**Since format 8** a cold start [waits for most of the mediators](../who-vouches-after-a-restart.md#the-mediators), so mediators that are away or wiped no longer let old disks go on. The script now demands that wait,
+and so does `old_disks_wait_for_a_mediator_that_is_late_and_then_halt`. The loss is left where most mediators come back and know no better.

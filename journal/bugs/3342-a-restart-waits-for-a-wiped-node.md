@@ -14,3 +14,6 @@ The sequencers' real disks are put back. The store has no note, and `member-4` n
 
 **A second reading,** by a model that had not written the argument. **It stands.** Either twin confirms a commit to its client without the other, so the lost disk may have been the only one to have read it.
 The store was away, so no backup or note can be later than the copies. The wait is the only way in which anybody learns that a commit may be gone.
+
+**Since format 8** the wait ends with [`govern vouch-for-log`](../who-vouches-after-a-restart.md#the-order), which freezes nothing, and `status` names it. The wait itself stays, for the reason above.
+`an_order_ends_the_wait_of_a_cold_start_and_gives_nothing_up` and the script show it. Four tests that demanded the words `govern resume-log` now demand those of the new order.

@@ -21,3 +21,6 @@ Ordering goes on once the absent sequencers are back, on their own disks or empt
 `a_replica_says_why_a_store_that_is_back_may_not_vouch_and_each_other_way_on_works` has the words and the three ways on.
 
 **The cost.** None.
+
+**Since format 8** [`govern vouch-for-log`](../who-vouches-after-a-restart.md#the-order) ends the wait too, and the replica names it. Before, no order did.
+`an_order_lets_a_replica_rejoin_while_half_are_away_and_the_store_is_stale` and the script show it.

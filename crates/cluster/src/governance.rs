@@ -21,6 +21,7 @@ mod rekeying;
 mod releases;
 mod rotation;
 mod upgrade;
+mod vouching;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -47,6 +48,7 @@ pub use self::proposal::{Enacted, Proposal, Review};
 pub use self::rekeying::{SequencerKey, rekey_sequencer};
 pub use self::rotation::{NewKeys, new_keys};
 pub use self::upgrade::Stragglers;
+pub use self::vouching::{Unvouched, Vouched, preview_vouching, vouch_for_upgrade};
 use crate::files::{self, Readers};
 use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, GOVERNANCE_FOLDER, NODE_FILE};
 use crate::processes::POLL_INTERVAL;

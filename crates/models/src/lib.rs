@@ -13,6 +13,7 @@ mod check;
 pub mod cold_start;
 pub mod commit;
 pub mod freeze;
+pub mod hearings;
 pub mod leases;
 pub mod prefix;
 pub mod preview;

@@ -1,6 +1,7 @@
 //! The rules by which the sequencers recover hold, and each is there for a reason.
 
 use models::cold_start::{self, ColdStart};
+use models::hearings::{self, Hearings};
 use models::leases::{self, Leases};
 use models::resumption::{self, Resumption};
 use models::runs::{self, Runs};
@@ -35,6 +36,24 @@ fn old_disks_go_on_only_where_no_witness_can_know_better() {
     }
     for weakening in [TellsUnsynced, ShowsLess] {
         is_broken(weakening, refute(Witnesses(Some(weakening)), witnesses::NOTHING_TOLD_IS_LOST));
+    }
+}
+
+#[test]
+fn mediators_and_orders_turn_no_wait_into_a_loss() {
+    use hearings::Weakening::*;
+    (1..=3).for_each(|mediators| holds(check(Hearings { mediators, weakening: None })));
+    for (weakening, promise) in [
+        (AnyNote, hearings::NO_WAIT_BECOMES_A_LOSS),
+        (HalfOfTheMediators, hearings::MOST_MEDIATORS_ARE_HEARD),
+        (WipedIsHeard, hearings::MOST_MEDIATORS_ARE_HEARD),
+        (OrderWithoutStore, hearings::ANY_OBJECTION_OVERRIDES),
+        (NoHearingNumber, hearings::AN_ORDER_SERVES_ONCE),
+    ] {
+        is_broken(
+            weakening,
+            refute(Hearings { mediators: 2, weakening: Some(weakening) }, promise),
+        );
     }
 }
 

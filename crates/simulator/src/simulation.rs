@@ -129,7 +129,7 @@ impl Simulation<'_> {
     fn run_to_the_end(&mut self) -> Checked {
         self.run_until(self.calm_at)?;
         narrate!(self.env, "the faults are over");
-        self.resume_if_nobody_can_vouch()?;
+        self.vouch_if_nobody_else_can()?;
         if self.env.scenario.thieves_hide_legs && self.env.scenario.history.is_some() {
             self.waive_pruned_legs()?;
         }

@@ -182,9 +182,19 @@ pub enum Order {
         /// See [`Order::serial`].
         serial: u64,
     },
+    /// The log is whole, although too few witnesses can say so. Nothing is given up, and nothing is frozen.
+    VouchForLog {
+        /// Where it ends.
+        through: Timestamp,
+        /// A replica has drawn this for one wait, so the order serves once.
+        hearing: u64,
+    },
 }
 
 impl Order {
+    /// How a replica's health names the command that gives [`Self::VouchForLog`].
+    pub const VOUCHING_COMMAND: &str = "`govern vouch-for-log`";
+
     /// It counts the retirements and reinstatements so far, so that an order cannot be given a second time, and the
     /// [voidings](crate::Policy::voidings), so that it can be taken back.
     pub fn serial(earlier_orders: u64, voidings: u32) -> u64 {

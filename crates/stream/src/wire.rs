@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Abandoned, Approval, Attestation, AttestedChange, Batch, Class, EpochHistory, Liveness,
-    MAX_SUBMISSION_BYTES, MemberId, Position, Premise, Preview, Quota, QuotaUsage, RotationSecret,
-    Submission, Timestamp, WantedChange,
+    MAX_SUBMISSION_BYTES, MemberId, Order, Position, Premise, Preview, Quota, QuotaUsage,
+    RotationSecret, Submission, Timestamp, WantedChange,
 };
 
 /// Room for the largest submission and its recipients.
@@ -91,7 +91,7 @@ pub enum Request {
     Synced(Timestamp),
     /// How much this node's own link or machine delays it, for [`Status::typical_delay`].
     Delay(Duration),
-    /// Before `Resume` or `Retire`: the governors' signatures on that [order](crate::Order).
+    /// Before `Resume`, `Retire` or `Vouch`: the governors' signatures on that [`Order`].
     Approve(Approval),
     /// As `Submit`, for a submission that rests on a [`Preview`].
     SubmitIf { premise: Premise, number: u64, submission: Submission },
@@ -119,6 +119,8 @@ pub enum Request {
     HandIn(Option<AttestedChange>),
     /// As `HasRead`, on a connection of its own to the [`SecondFront`](crate::SecondFront). It counts only against silence.
     SecondReport(Timestamp),
+    /// From governance: an [`Order::VouchForLog`], or else the question whether one is wanted.
+    Vouch(Option<Order>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,6 +182,23 @@ pub enum Reply {
     Invitation,
     /// To a reader, after the head and whenever it changes: another replica in this one's site, if the ledger has several sites.
     Neighbour(u8),
+    /// The last word, in answer to [`Request::Vouch`].
+    Vouching(Vouching),
+}
+
+/// Whether a replica wants the governors to vouch for its log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vouching {
+    /// The log is moving.
+    Running,
+    /// It has halted for lost commits, which no order to vouch overrides.
+    Lost,
+    /// Not yet, or not from this replica, which is waiting for this.
+    Waiting(String),
+    /// The fields of the order, and the participants of which some node has shown no position.
+    Wanted { through: Timestamp, hearing: u64, unheard: Vec<MemberId> },
+    /// It has that very order, and goes on unless a witness objects.
+    Taken,
 }
 
 /// How far an operator's order to resume the log has got.

@@ -13,6 +13,7 @@ use stream::wire::{MAX_REPLAY_WEIGHT, Reply, Request, Resumption};
 use stream::{Approval, Charter, MAX_SUBMISSION_BYTES, Order, Submission, Ticket};
 
 use super::proposal::{not_approved, wall_clock};
+use super::vouching::{self, Vouched};
 use super::{Credentials, Governance, PATIENCE, changes, connect, sequencer_addresses};
 use crate::layout::CLUSTER_FILE;
 use crate::processes::POLL_INTERVAL;
@@ -24,16 +25,16 @@ const STEPS_OF_AN_ORDER: u32 = 8;
 /// Far longer than a resumed log takes to get its changes back, even if it is halted once more meanwhile.
 const REPLAYED_WITHIN: Duration = Duration::from_secs(24 * 3600);
 
-struct Replicas {
+pub(super) struct Replicas {
     tls: Tls,
     addresses: Addresses,
-    count: u8,
+    pub count: u8,
     /// For an order to resume the log: the changes to the registry that it would lose.
     lost: Vec<Submission>,
 }
 
 impl Replicas {
-    fn of(cluster: &Cluster, folder: &Path) -> Result<Self, ClusterError> {
+    pub fn of(cluster: &Cluster, folder: &Path) -> Result<Self, ClusterError> {
         let tls = Tls::load(&Credentials::load(cluster, folder)?.tls)?;
         let addresses = sequencer_addresses(cluster);
         Ok(Self {
@@ -45,7 +46,7 @@ impl Replicas {
     }
 
     /// `None` if it does not answer.
-    async fn ask(&self, replica: u8, request: &Request, approval: &Approval) -> Option<Reply> {
+    pub async fn ask(&self, replica: u8, request: &Request, approval: &Approval) -> Option<Reply> {
         let mut requests = vec![Request::Approve(approval.clone())];
         requests.extend(replays(&self.lost));
         requests.push(request.clone());
@@ -81,6 +82,7 @@ fn replays(mut changes: &[Submission]) -> impl Iterator<Item = Request> {
 pub enum Obeyed {
     Retirement { replica: u8, is_retired: bool },
     Resumption(Resumed),
+    Vouching(Vouched),
 }
 
 /// With the signature of this governor alone, which must be a quorum.
@@ -92,7 +94,7 @@ pub async fn order_alone(
     // A resumption renews other signatures for as long as its own hold.
     let mut approval = Approval::until(match order {
         Order::ResumeLog { lost_after } => wall_clock().max(lost_after).plus(REPLAYED_WITHIN),
-        Order::RetireSequencer { .. } => Offset::MAX,
+        Order::RetireSequencer { .. } | Order::VouchForLog { .. } => Offset::MAX,
     });
     let subject = order.digest(Charter::ledger_named(&cluster.id));
     Credentials::load(cluster, folder)?.sign(&mut approval, subject)?;
@@ -133,6 +135,11 @@ pub(super) async fn give(
                 }
             }
             Ok(Obeyed::Resumption(resumed))
+        }
+        Order::VouchForLog { through, hearing } => {
+            vouching::give(cluster, &replicas, (through, hearing), approval)
+                .await
+                .map(Obeyed::Vouching)
         }
         Order::RetireSequencer { replica, is_retired, serial } => {
             set_retired(&replicas, (replica, is_retired, serial), approval).await?;

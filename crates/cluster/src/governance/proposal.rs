@@ -385,6 +385,10 @@ fn order_in_words(order: &Order) -> String {
         Order::ResumeLog { lost_after } => {
             format!("Resume the log, and give up every commit after offset {lost_after}.")
         }
+        Order::VouchForLog { through, hearing } => format!(
+            "Vouch that the log ends at offset {through}, and that no sequencer runs on an old copy of its disk.\n\
+             It counts only in hearing {hearing}. `harbourline govern vouch-for-log` names who has not been heard."
+        ),
         Order::RetireSequencer { replica, is_retired, serial } => {
             let what = match is_retired {
                 true => {

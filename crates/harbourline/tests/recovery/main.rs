@@ -17,3 +17,4 @@ mod s3;
 mod space;
 #[path = "../support/mod.rs"]
 mod support;
+mod vouching;

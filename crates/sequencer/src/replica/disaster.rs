@@ -9,3 +9,4 @@ pub(crate) mod replay;
 pub(crate) mod resuming;
 pub(crate) mod rivals;
 pub(crate) mod salvage;
+pub(crate) mod vouching;

@@ -163,6 +163,11 @@ impl History {
         Ok(())
     }
 
+    /// Whether the log has anything but the registry.
+    pub fn has_envelopes(&self) -> bool {
+        !self.open.boundary().last_envelopes.is_empty() || self.open.recipients().next().is_some()
+    }
+
     pub fn closed_weight(&self) -> usize {
         self.closed_weight
     }

@@ -10,9 +10,9 @@ use super::submission;
 use super::world::World;
 use crate::Retention;
 
-const LEDGER: Fingerprint = Fingerprint([7; 32]);
+pub const LEDGER: Fingerprint = Fingerprint([7; 32]);
 
-fn signed(governor: &Signer, subject: Fingerprint) -> Approval {
+pub fn signed(governor: &Signer, subject: Fingerprint) -> Approval {
     let mut approval = Approval::until(Timestamp::MAX);
     let signature = governor.sign(Approval::PURPOSE, &approval.statement(subject));
     approval.signatures.insert(Fingerprint(governor.public()), signature);
@@ -32,7 +32,12 @@ fn appointment(previous: Fingerprint, by: &Signer, next: &Signer) -> Amendment {
 }
 
 /// Makes `next` the only governor, and returns the digest of that change.
-fn appoint(world: &mut World, previous: Fingerprint, by: &Signer, next: &Signer) -> Fingerprint {
+pub fn appoint(
+    world: &mut World,
+    previous: Fingerprint,
+    by: &Signer,
+    next: &Signer,
+) -> Fingerprint {
     let change = appointment(previous, by, next);
     let leader = world.leader();
     let governance = world.join_from_the_beginning(MemberId::GOVERNANCE.0, leader);

@@ -62,6 +62,12 @@ impl Link {
         }
     }
 
+    /// Its outbox shows this position, wherever it begins to read.
+    pub fn showing(mut self, position: stream::Position, epochs: &EpochHistory) -> Self {
+        self.outbox.set_epochs(epochs.clone());
+        Self { outbox: self.outbox.based_on(position), ..self }
+    }
+
     pub fn set_epochs(&mut self, epochs: &EpochHistory) {
         self.subscription.set_epochs(epochs.clone());
         self.outbox.set_epochs(epochs.clone());

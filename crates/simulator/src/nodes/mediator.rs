@@ -2,7 +2,7 @@
 
 use base::NodeError;
 use mediator::Mediator;
-use stream::{Event, MemberId, StreamError, Timestamp};
+use stream::{EpochHistory, Event, MemberId, Position, StreamError, Timestamp};
 
 use super::link::Link;
 use super::{Loss, Process};
@@ -13,11 +13,19 @@ use crate::tally::Group;
 pub struct MediatorNode {
     process: ProcessId,
     running: Option<(Mediator, Link)>,
+    /// How far it has read, which outlasts a crash. Only a registry that lists its certificate asks for that.
+    position: Position,
+    epochs: EpochHistory,
 }
 
 impl MediatorNode {
     pub fn new(process: ProcessId) -> Self {
-        Self { process, running: None }
+        Self {
+            process,
+            running: None,
+            position: Position::default(),
+            epochs: EpochHistory::default(),
+        }
     }
 
     fn work(&mut self, env: &mut Environment) -> Checked {
@@ -42,6 +50,9 @@ impl MediatorNode {
                     link.send(env, verdict).unwrap_or_else(|_| core.on_lost_verdict());
                 }
                 core.note().into_iter().for_each(|note| _ = link.send(env, note));
+                if core.is_caught_up() {
+                    self.position = batch.through;
+                }
             }
             Some(Event::Broken(StreamError::Pruned { .. })) => {
                 env.tally.count(Group::Recovery, "mediators left behind by pruning");
@@ -51,13 +62,15 @@ impl MediatorNode {
             Some(Event::Broken(StreamError::Fork { .. } | StreamError::Abandoned(_)))
                 if env.witness.log.is_in_a_disaster() =>
             {
+                self.position = Position::default();
                 env.begin_again(self.process);
                 self.start(env)?;
             }
             Some(Event::Broken(error)) => {
                 return Err(Breach(format!("a mediator halted: {error}")));
             }
-            Some(Event::Abandoned(_) | Event::Epochs(_) | Event::Disconnected) | None => {}
+            Some(Event::Epochs(epochs)) => self.epochs = epochs,
+            Some(Event::Abandoned(_) | Event::Disconnected) | None => {}
         }
         Ok(())
     }
@@ -84,7 +97,10 @@ impl Process for MediatorNode {
 
     fn start(&mut self, env: &mut Environment) -> Checked<bool> {
         let keys = env.seed_files[&MemberId::MEDIATOR].clone();
-        let link = Link::open(env, self.process, MemberId::MEDIATOR, Mediator::START);
+        let mut link = Link::open(env, self.process, MemberId::MEDIATOR, Mediator::START);
+        if env.scenario.lists_twins {
+            link = link.showing(self.position, &self.epochs);
+        }
         self.running = Some((Mediator::new(keys, env.consortium.governance.public()), link));
         Ok(true)
     }

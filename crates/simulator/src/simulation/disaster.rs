@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
-use stream::wire::{Reply, Resumption};
-use stream::{Position, Timestamp};
+use stream::wire::{Reply, Request, Resumption, Vouching};
+use stream::{Order, Position, Timestamp};
 
 use super::{LOOK_EVERY, Simulation, TIME_TO_END};
 use crate::clients::reopenings;
@@ -54,7 +54,7 @@ impl Simulation<'_> {
     /// Ends when every node has recovered, and every trade has its outcome.
     pub(super) fn run_through_a_disaster(&mut self) -> Checked {
         self.run_until(self.env.scenario.calm_at)?;
-        self.resume_if_nobody_can_vouch()?;
+        self.vouch_if_nobody_else_can()?;
         self.wait_for(|it| it.node_behind(Timestamp::ZERO).or_else(|| it.clients.waiting_for()))?;
         self.wait_for(|it| (it.env.witness.late_copies > 0).then(|| "a late copy".to_owned()))?;
         let wreck = self.suffer_and_recover()?;
@@ -78,28 +78,13 @@ impl Simulation<'_> {
 
     /// Most replicas have restarted, the object store was away for the end of the log, and a participant
     /// is hostile or has lost its disk, and does not vouch for it either. The log must then wait for governance, as the
-    /// guide says, and the order may give up nothing.
-    pub(super) fn resume_if_nobody_can_vouch(&mut self) -> Checked {
-        let (deadline, mut proposed) = (self.calm_at + TIME_TO_END, None);
-        let mut wreck = None;
+    /// guide says, and the order gives up nothing.
+    pub(super) fn vouch_if_nobody_else_can(&mut self) -> Checked {
+        let deadline = self.calm_at + TIME_TO_END;
         while self.env.now() < deadline
             && self.nodes.sequencers.iter().any(|it| it.health(&self.env).is_err())
         {
             let Self { env, nodes, .. } = self;
-            if let Some(mut wreck) =
-                wreck.take_if(|_| nodes.sequencers.iter().any(|it| it.has_halted(env)))
-            {
-                self.recover(&mut wreck, None)?;
-                let log = &mut self.env.witness.log;
-                require!(
-                    log.contains(wreck.head),
-                    "commits were given up, though no disk was lost"
-                );
-                log.end_the_disaster(self.env.schedule.now);
-                self.env.tally.count(Group::Recovery, "logs for which only governance could vouch");
-                self.calm_at = self.env.now();
-                return Ok(());
-            }
             let is_blank = |it: &ParticipantNode| it.position() == Some(Position::default());
             let has_cause = |what: String| {
                 what.contains(&HostileNode::MEMBER.to_string())
@@ -107,24 +92,16 @@ impl Simulation<'_> {
             };
             let is_waiting = |it: &SequencerNode| it.missing_witnesses(env).is_some_and(has_cause);
             if env.objects.was_disturbed_after(noted_by(env))
-                && let Some(leader) = nodes.sequencers.iter().position(is_waiting)
+                && let Some(leader) = nodes.sequencers.iter_mut().find(|it| is_waiting(it))
+                && let Some(Reply::Vouching(Vouching::Wanted { through, hearing, .. })) =
+                    leader.order(env, None, Request::Vouch(None))?
             {
-                if proposed.is_some() && wreck.is_none() {
-                    narrate!(env, "nobody can vouch for the log, so governance resumes it");
-                    let head = env.witness.log.head();
-                    env.witness.log.disaster_ended_at = Duration::MAX;
-                    env.witness.log.expect_loss(Vec::new(), false, head);
-                    wreck = Some(Wreck { head, disks: Vec::new(), cuts_the_order_short: false });
-                }
-                match nodes.sequencers[leader].order_to_resume(env, proposed)? {
-                    Some(Reply::Resumption(Resumption::Proposed { lost_after, .. })) => {
-                        proposed = Some(lost_after);
-                    }
-                    Some(Reply::Resumption(Resumption::Waiting(what))) => {
-                        env.objects.put_back_named(&what);
-                    }
-                    _ => {}
-                }
+                narrate!(env, "nobody can vouch for the log, so governance does");
+                let order = Order::VouchForLog { through, hearing };
+                let approval = env.consortium.approve(order);
+                leader.order(env, Some(approval), Request::Vouch(Some(order)))?;
+                env.tally.count(Group::Recovery, "logs for which only governance could vouch");
+                self.calm_at = env.now();
             }
             self.run_until(self.env.now() + LOOK_EVERY)?;
         }

@@ -115,6 +115,7 @@ impl Reader {
             | Reply::Epochs(_)
             | Reply::Prefer(_)
             | Reply::Resumption(_)
+            | Reply::Vouching(_)
             | Reply::NotApproved { .. }
             | Reply::Pending(_)
             | Reply::Retired(_) => {}

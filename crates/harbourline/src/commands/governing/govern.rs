@@ -39,6 +39,7 @@ Examples:
   harbourline govern release-archive bank-c
   harbourline govern suspend --instrument USD
   harbourline govern set-governors --add alice.governor bob.governor --threshold 2
+  harbourline govern vouch-for-log
   harbourline govern resume-log
   harbourline govern upgrade
 
@@ -264,6 +265,20 @@ enum Action {
         #[command(flatten)]
         governed: Governed,
     },
+    /// Let a whole log go on after a restart, if the sequencers wait for witnesses that are absent
+    ///
+    /// It gives nothing up and freezes nothing. Without options it changes nothing, names who has not been
+    /// heard, and exits with 1. Never vouch if a sequencer may run on an old copy of its disk.
+    VouchForLog {
+        /// Where the log ends, as the command named it
+        #[arg(long, value_name = "OFFSET", requires = "hearing")]
+        through: Option<u64>,
+        /// The number of this wait, as the command named it. An order serves no other
+        #[arg(long, value_name = "NUMBER", requires = "through", value_parser = clap::value_parser!(u64).range(..1 << 63))]
+        hearing: Option<u64>,
+        #[command(flatten)]
+        governed: Governed,
+    },
     /// Go on from the best log that is left, after the sequencers have halted with LOG_LOST
     ///
     /// Without --lost-after it changes nothing, names the offset after which commits may be lost
@@ -465,11 +480,23 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             let add = add.iter().map(|it| Candidate::load(it)).collect::<Result<_, _>>()?;
             governed.change(output, |it| it.set_governors(add, remove, threshold))
         }
-        Action::Upgrade { lower_quotas, governed } => governed.change_after(output, async |it| {
-            if !lower_quotas {
-                it.check_quotas_are_chosen().await?;
+        Action::Upgrade { lower_quotas, governed } => governed.governor.act(async |cluster, key| {
+            if cluster::vouch_for_upgrade(&cluster, key, governed.propose.is_none()).await? {
+                eprintln!("The log has been vouched for, as no participant's node has read beyond its end.");
             }
-            Ok(it.upgrade())
+            let draft = async |it: &Governance| {
+                if !lower_quotas {
+                    it.check_quotas_are_chosen().await?;
+                }
+                Ok(it.upgrade())
+            };
+            governed.enact(cluster, key, output, draft).await
+        }),
+        Action::VouchForLog { through: Some(through), hearing: Some(hearing), governed } => {
+            governed.order(output, async |_, _| Ok(Order::VouchForLog { through: Offset(through), hearing }))
+        }
+        Action::VouchForLog { governed, .. } => governed.governor.act(async |cluster, key| {
+            report::vouching(cluster::preview_vouching(&cluster, key).await?, output)
         }),
         Action::RetireSequencer { node, governed } => governed
             .order(output, async |cluster, key| {

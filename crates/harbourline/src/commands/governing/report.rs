@@ -3,7 +3,9 @@
 use std::path::Path;
 use std::process::ExitCode;
 
-use cluster::{Cluster, Governance, Grown, Made, Obeyed, Resumed, Review, Stragglers};
+use cluster::{
+    Cluster, Governance, Grown, Made, Obeyed, Resumed, Review, Stragglers, Unvouched, Vouched,
+};
 use ledger::Offset;
 use serde_json::json;
 
@@ -131,6 +133,7 @@ pub fn rekeying(
 pub fn order(obeyed: Obeyed, output: Output) -> Result<ExitCode, Failure> {
     let (node, is_retired) = match obeyed {
         Obeyed::Retirement { replica, is_retired } => (format!("sequencer-{replica}"), is_retired),
+        Obeyed::Vouching(vouched) => return vouching(vouched, output),
         Obeyed::Resumption(resumed) => return resumption(resumed, output),
     };
     let text = match is_retired {
@@ -141,6 +144,38 @@ pub fn order(obeyed: Obeyed, output: Output) -> Result<ExitCode, Failure> {
     };
     output.print(text, json!({ "node": node, "retired": is_retired }))?;
     Ok(ExitCode::SUCCESS)
+}
+
+pub fn vouching(vouched: Vouched, output: Output) -> Result<ExitCode, Failure> {
+    match vouched {
+        Vouched::NotYet(Unvouched { through, hearing, unheard, absent }) => {
+            let unheard = Vec::from_iter(unheard.iter().map(ToString::to_string));
+            let list = |names: &[String]| {
+                if names.is_empty() { "none".to_owned() } else { names.join(", ") }
+            };
+            let text = format!(
+                "The log ends at offset {through}, and no node that answers has read further.\n\
+                 Participants that the sequencers have not heard in full: {}.\n\
+                 Nodes that do not answer here, or have read nothing: {}.\n\
+                 Any of those may know of a later commit, if a sequencer runs on an old copy of its disk.\n\
+                 Nothing has been changed. If you know that none does, run:\n  \
+                 harbourline govern vouch-for-log --through {through} --hearing {hearing}",
+                list(&unheard),
+                list(&absent)
+            );
+            let json = json!({ "running": false, "through": through, "hearing": hearing, "unheard": unheard, "absent": absent });
+            output.print(text, json)?;
+            Ok(ExitCode::FAILURE)
+        }
+        Vouched::Running { is_by_order } => {
+            let text = match is_by_order {
+                true => "The log goes on. Nothing has been given up or frozen.",
+                false => "The log is running, and needs no order.",
+            };
+            output.print(text, json!({ "running": true, "vouched": is_by_order }))?;
+            Ok(ExitCode::SUCCESS)
+        }
+    }
 }
 
 fn what_is_kept(lost_after: Offset, kept_through: Offset) -> String {

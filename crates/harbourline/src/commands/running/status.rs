@@ -164,7 +164,15 @@ fn halts(statuses: &[NodeStatus]) -> Vec<Finding> {
     if healths.clone().any(|it| it.alarms.contains_key(lost)) {
         halt(lost, "the log may lack commits: put the disks back, or see `govern resume-log`")
     } else if !healths.clone().any(|it| it.leader && it.ready) {
-        halt("NO_LEADER", "no sequencer replica leads and is ready, so no new trade is ordered")
+        let what = "no sequencer replica leads and is ready, so no new trade is ordered";
+        let command = cluster::Order::VOUCHING_COMMAND;
+        match healths.flat_map(|it| &it.waiting_for).any(|it| it.contains(command)) {
+            true => halt(
+                "NO_LEADER",
+                &format!("{what}: start the witnesses that they wait for, or see {command}"),
+            ),
+            false => halt("NO_LEADER", what),
+        }
     } else if healths.clone().any(awaits_upgrade) {
         let what =
             "the sequencers run a newer build than the format in force, so run `govern upgrade`";

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 use serde::{Deserialize, Serialize};
-use stream::Timestamp;
+use stream::{Order, Timestamp};
 
 use crate::config::MAX_REPLICAS;
 use crate::consensus::message::Body;
@@ -50,6 +50,8 @@ pub enum Witness {
     Store,
     /// Every node of every one.
     Participants,
+    /// By [an order](crate::replica::disaster::vouching), for the participants that are absent.
+    Governors,
 }
 
 /// What a voucher has [heard from the witnesses](crate::replica::disaster::corroboration).
@@ -69,6 +71,8 @@ pub struct CrashVector {
     pub known: Incarnations,
     /// The sender joined without the receiver's answer, so the receiver may still hear an earlier run.
     pub has_skipped_receiver: bool,
+    /// The sender has gone on from a round since it last claimed its seat.
+    pub has_joined: bool,
 }
 
 impl Survey {
@@ -135,7 +139,10 @@ impl Survey {
         }
         vouchers()
             .all(|it| it.corroboration.by < needed)
-            .then(|| format!("there was no commit without sequencer-{missed}, so {demand}"))
+            .then(|| {
+                let order = Order::VOUCHING_COMMAND;
+                format!("there was no commit without sequencer-{missed}, so {demand}. Governance can vouch instead, with {order}")
+            })
     }
 }
 

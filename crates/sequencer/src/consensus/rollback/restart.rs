@@ -200,7 +200,12 @@ impl Restart {
 
     pub fn vector_for(&self, peer: u8) -> CrashVector {
         let has_skipped_receiver = self.has_skipped(peer);
-        CrashVector { own: self.incarnation, known: self.known, has_skipped_receiver }
+        CrashVector {
+            own: self.incarnation,
+            known: self.known,
+            has_skipped_receiver,
+            has_joined: self.has_joined,
+        }
     }
 
     pub fn is_latest(&self, replica: u8, incarnation: u64) -> bool {

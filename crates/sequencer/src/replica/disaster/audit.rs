@@ -8,11 +8,12 @@
 //! witness that can vouch for it, and it has waited a bounded time for the rest. These can vouch:
 //!
 //! - The object store, if all its notes are read and sound, and reach to within [`NOTE_LAG`] of the log's end.
-//!   It was then taking notes when the disks were last written, and would know of much that followed.
+//!   It was then taking notes when the disks were last written, and would know of much that followed. It may have gone away
+//!   at that very moment, so most of the mediators must show their positions too. No trade commits without one.
 //! - All the nodes of the participants that have not left. Fewer cannot, since those may have been rolled back too.
 //!   One that has lost its disk has nothing to show, and nobody speaks for it, since its backup may know more.
-//! - Governance, by resuming the log. That counts as a note, so the store must still answer: the disks
-//!   may be copies from just after an order that was given long ago.
+//! - Governance, by [an order for this hearing](super::vouching), or by resuming the log. That counts as a note, so the
+//!   store must still answer: the disks may be copies from just after an order that was given long ago.
 //!
 //! Disks are most often copied while the ledger is stopped, and the store would vouch for such copies until it had a note
 //! of the next run. So after a cold start a leader takes no submission until it has stored one, unless the store is away.
@@ -26,8 +27,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use base::Fingerprint;
+use base::version::Feature;
 use shell::Alarm;
-use stream::{MemberId, Policy, Position, Run};
+use stream::{MemberId, Order, Policy, Position, Run};
 
 use crate::archive::{End, Note, PartialEnd, Task};
 use crate::consensus::Loss;
@@ -36,6 +38,7 @@ use crate::lineage::{self, Placement};
 use crate::replica::Replica;
 use crate::replica::delivery::read_index::ReadIndex;
 use crate::replica::disaster::noting::{NOTE_EVERY, NOTE_LAG};
+use crate::replica::disaster::vouching::Word;
 use crate::{Now, Output};
 
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
@@ -58,6 +61,7 @@ struct Hearing {
     all_shown_at: Option<Duration>,
     /// Its bounded waits are over, and nobody has vouched for the log.
     lacks_witness: bool,
+    governors: Word,
 }
 
 /// The members that have connected, each with the certificates of its nodes that have shown a position.
@@ -72,6 +76,12 @@ impl Shown {
     /// Whether the participants vouch.
     pub fn has_all(&self, policy: &Policy) -> bool {
         !policy.terms.is_empty() && self.silent(policy).next().is_none()
+    }
+
+    fn has_most_mediators(&self, policy: &Policy) -> bool {
+        let Some(pins) = policy.certificates.get(&MemberId::MEDIATOR) else { return true };
+        let shown = self.0.get(&MemberId::MEDIATOR).into_iter().flatten();
+        2 * shown.filter(|it| pins.contains(it)).count() > pins.len()
     }
 
     /// The participants of which some node has not shown its position.
@@ -147,6 +157,7 @@ impl Audit {
             shown: Shown::default(),
             all_shown_at: None,
             lacks_witness: false,
+            governors: Word::default(),
         });
         self.check_again(now);
     }
@@ -162,6 +173,12 @@ impl Audit {
 
     pub fn lacks_witness(&self) -> bool {
         self.hearing.as_ref().is_some_and(|hearing| hearing.lacks_witness)
+    }
+
+    /// Of a hearing that nobody has vouched in: who has been heard, and what the governors have said.
+    pub fn unvouched(&mut self) -> Option<(&Shown, &mut Word)> {
+        let hearing = self.hearing.as_mut().filter(|it| it.lacks_witness)?;
+        Some((&hearing.shown, &mut hearing.governors))
     }
 
     pub fn archive_end(&self) -> Option<&Result<Box<End>, String>> {
@@ -336,19 +353,35 @@ impl Replica {
             || (!found.has_damaged_note && found.notes.iter().any(vouches))
     }
 
+    /// Whether the store's word would not be enough yet. A mediator from before format 7 has no position to show, and nor
+    /// may one of a ledger that is still being set up. A log that was resumed just now has the governors' word.
+    fn lacks_mediators(&self, hearing: &Hearing) -> bool {
+        let history = &self.history;
+        hearing.needs_witness
+            && history.protocol().allows(Feature::RevisedRules)
+            && history.has_envelopes()
+            && lineage::time_run_since(history.epochs(), &history.head, history.head.resumed.at)
+                > NOTE_LAG
+            && !hearing.shown.has_most_mediators(&history.policy)
+    }
+
     /// What a leader waits for that nobody has vouched for, in words.
     pub(crate) fn missing_witnesses(&self) -> Option<String> {
-        const RESUME: &str = "governance to resume the log with `govern resume-log`";
         let hearing = self.audit.hearing.as_ref().filter(|it| it.lacks_witness)?;
         let silent =
             crate::replica::list(&Vec::from_iter(hearing.shown.silent(&self.history.policy)))?;
+        let order = format!("governance to vouch with {}", Order::VOUCHING_COMMAND);
         let (store, otherwise) = match &self.audit.found {
-            Some(Ok(found)) if found.has_damaged_note => ("has a damaged note", RESUME),
+            Some(Ok(_)) if self.store_vouches() => (
+                "cannot vouch alone",
+                format!("more than half of the mediators on their own disks, or {order}"),
+            ),
+            Some(Ok(found)) if found.has_damaged_note => ("has a damaged note", order),
             Some(Err(_)) if self.archiving.has_unreadable_object() => {
-                ("has an object that cannot be read", "that object to be readable again")
+                ("has an object that cannot be read", "that object to be readable again".into())
             }
-            Some(Ok(_)) => ("has no recent note of it", RESUME),
-            _ => ("does not answer", "the store to come back"),
+            Some(Ok(_)) => ("has no recent note of it", order),
+            _ => ("does not answer", "the store to come back".into()),
         };
         Some(format!(
             "the leader to check its log, as its disks may be old: the object store {store}, so it \
@@ -357,19 +390,21 @@ impl Replica {
     }
 
     fn hear_the_members(&mut self, now: Duration) {
-        let store_vouches = !self.audit.is_over() && self.store_vouches();
+        let store_vouches = (self.audit.hearing.as_ref())
+            .is_some_and(|hearing| self.store_vouches() && !self.lacks_mediators(hearing));
         let audit = &mut self.audit;
         let Some(hearing) = &mut audit.hearing else { return };
         for connection in self.pending_sessions.connections() {
             let position = self.connections.basis(connection);
+            let placement = self.history.place(position);
             // A node with an empty disk knows nothing of the log, unless that has never had a leader.
             let knows = position != Position::default() || self.history.head.epoch_count <= 1;
             if let Some(node) = self.connections.node(connection) {
-                hearing.shown.note(node, knows);
+                // A mediator goes on from a file of another ledger or branch, which says nothing of this one.
+                let is_astray = node.0 == MemberId::MEDIATOR && placement != Placement::OnLog;
+                hearing.shown.note(node, knows && !is_astray);
             }
-            if audit.claim.is_none()
-                && let Placement::Missing { .. } = self.history.place(position)
-            {
+            if audit.claim.is_none() && matches!(placement, Placement::Missing { .. }) {
                 audit.claim = Some((position, self.heads.want()));
             }
         }
@@ -392,7 +427,13 @@ impl Replica {
         }
         let members_vouch = hearing.all_shown_at.is_some_and(|at| now >= at + WAIT_FOR_NODES);
         hearing.lacks_witness = now >= hearing.began + WAIT_FOR_STORE;
-        if store_vouches || members_vouch || (hearing.lacks_witness && !hearing.needs_witness) {
+        let governors_vouch =
+            hearing.governors.is_given() && audit.has_passed && matches!(audit.found, Some(Ok(_)));
+        if store_vouches
+            || members_vouch
+            || governors_vouch
+            || (hearing.lacks_witness && !hearing.needs_witness)
+        {
             audit.hearing = None;
             self.lost_time.is_unaudited = false;
         }

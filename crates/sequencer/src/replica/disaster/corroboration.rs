@@ -6,16 +6,32 @@
 
 use std::time::Duration;
 
+use crate::consensus::Consensus;
 use crate::consensus::rollback::quorum::{Corroboration, Witness};
 use crate::consensus::rollback::survey::Runs;
 use crate::replica::Replica;
 use crate::replica::disaster::audit::{Shown, WAIT_FOR_MEMBERS};
+use crate::replica::disaster::vouching::Word;
 
 /// It lasts until the next commit, or until another replica starts.
 pub struct Appeal {
     runs: Runs,
     began: Duration,
     pub shown: Shown,
+    governors: Word,
+}
+
+impl Appeal {
+    /// If it still stands, and the witnesses have had their time: who has been heard, and what the governors have said.
+    pub fn unvouched(
+        &mut self,
+        now: Duration,
+        consensus: &Consensus,
+    ) -> Option<(&Shown, &mut Word)> {
+        let stands = consensus.is_leaderless() && self.runs == consensus.runs();
+        (stands && now >= self.began + 2 * WAIT_FOR_MEMBERS)
+            .then_some((&self.shown, &mut self.governors))
+    }
 }
 
 impl Replica {
@@ -27,12 +43,14 @@ impl Replica {
         let runs = self.consensus.runs();
         let appeal = self.appeal.take().filter(|it| it.runs == runs).unwrap_or_else(|| {
             self.audit.look_afresh(now);
-            Appeal { runs, began: now, shown: Shown::default() }
+            Appeal { runs, began: now, shown: Shown::default(), governors: Word::default() }
         });
         // Each kind of witness is given a moment to object to the other.
         let has_waited = now >= appeal.began + WAIT_FOR_MEMBERS;
         let has_looked = has_waited || self.audit.archive_end().is_some();
-        let by = if has_looked && appeal.shown.has_all(&self.latest_policy()) {
+        let by = if appeal.governors.is_given() && matches!(self.audit.archive_end(), Some(Ok(_))) {
+            Witness::Governors
+        } else if has_looked && appeal.shown.has_all(&self.latest_policy()) {
             Witness::Participants
         } else if has_waited && self.store_vouches() {
             Witness::Store

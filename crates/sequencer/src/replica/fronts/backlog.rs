@@ -61,6 +61,7 @@ impl Parcel {
             | Request::BasedOn(..)
             | Request::Resume { .. }
             | Request::Retire { .. }
+            | Request::Vouch(_)
             | Request::Approve(_)
             | Request::Quiet(_)
             | Request::HandIn(_)
