@@ -56,7 +56,7 @@ It does not serve while the store is away. The store is the one record of earlie
 
 ## What each rule costs
 
-These ran on four cores of a machine with a load of about 100, with the development build. The cost to the main job was not measured. No rule is on a trade's path, but each message from the leader to a replica is nine bytes longer.
+These ran on four cores of a machine with a load of about 100, with the development build. The cost to the main job was not measured. No rule is on a trade's path, but each message from the leader to a replica is eight bytes longer.
 
 | rule | a restart | otherwise |
 | --- | --- | --- |

@@ -135,19 +135,49 @@ pub struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
-    ColdStart { voters: Seats, leader: usize },
+    ColdStart {
+        voters: Seats,
+        leader: usize,
+    },
     Stop(usize),
     Propose,
     Vote(usize),
-    Count { leader: usize },
-    WarmStart { replica: usize, vouchers: Seats },
-    JoinAlone { replica: usize, leader: usize },
-    Elect { candidate: usize, voters: Seats },
+    Count {
+        leader: usize,
+    },
+    WarmStart {
+        replica: usize,
+        vouchers: Seats,
+    },
+    JoinAlone {
+        replica: usize,
+        leader: usize,
+    },
+    Elect {
+        candidate: usize,
+        voters: Seats,
+    },
     Stamp(usize),
-    Append { leader: usize, follower: usize, through: EntryId },
-    Commit { leader: usize, through: EntryId },
+    Append {
+        leader: usize,
+        follower: usize,
+        through: EntryId,
+    },
+    /// Without a leader, to a voter whose floor is the holder's last entry.
+    HandOn {
+        holder: usize,
+        voter: usize,
+        through: EntryId,
+    },
+    Commit {
+        leader: usize,
+        through: EntryId,
+    },
     Steady(usize),
-    AnotherDisk { replica: usize, log: EntryId },
+    AnotherDisk {
+        replica: usize,
+        log: EntryId,
+    },
     Snapshot(usize),
     RunOnFromSnapshot(usize),
 }
@@ -372,6 +402,16 @@ impl Ballots {
                 let log = if state.holds(own.log, through) { own.log } else { through };
                 state.replicas[follower] = Replica { log, term, role: Role::Follows, ..own };
             }
+            Action::HandOn { holder, voter, through } => {
+                let (floor, own) = (state.replicas[holder].log, state.replicas[voter]);
+                let Entry { term, is_stamp, .. } = state.entry(floor);
+                require(own.floor == floor && own.term == term && !is_stamp)?;
+                require(
+                    !state.holds(own.log, through)
+                        && state.holds(through, state.last_stamp(own.log)),
+                )?;
+                state.replicas[voter].log = through;
+            }
             Action::Commit { leader, through } => self.commit(state, leader, through)?,
             Action::Steady(replica) => {
                 let own = state.replicas[replica];
@@ -464,6 +504,14 @@ impl Model for Ballots {
             let majorities = self.sets_of(count / 2 + 1).filter(|it| it >> replica & 1 == 1);
             actions.extend(majorities.map(|voters| Action::Elect { candidate: replica, voters }));
             actions.extend([Action::Steady(replica), Action::Stamp(replica)]);
+            for through in state.walk(own.log).filter(|_| own.mode == Mode::Joined) {
+                let voters = others().filter(|it| state.replicas[*it].floor == own.log);
+                actions.extend(voters.map(|voter| Action::HandOn {
+                    holder: replica,
+                    voter,
+                    through,
+                }));
+            }
             for through in state.walk(own.log).filter(|_| own.role != Role::Follows) {
                 let append = |follower| Action::Append { leader: replica, follower, through };
                 actions.extend(others().map(append));

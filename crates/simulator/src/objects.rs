@@ -129,13 +129,6 @@ impl Objects {
         (0..count).map(damage).collect()
     }
 
-    /// Puts back the object that an order to resume the log says it `waits_for`, if a fault has damaged that.
-    pub fn put_back_named(&mut self, waits_for: &str) {
-        let name = waits_for.strip_suffix(", which is damaged, to be put back");
-        let named = self.left_damaged.extract_if(.., |it| Some(it.path.as_ref()) == name);
-        named.for_each(Damaged::put_back);
-    }
-
     /// Whether any process can have failed to store something after `time`, or it has ever lost anything.
     pub fn was_disturbed_after(&self, time: Duration) -> bool {
         self.has_lost || self.was_out_after(time)

@@ -93,13 +93,24 @@ impl Consensus {
             let fittest = self.detector.fittest_peer(now, has_store);
             fittest.or_else(|| self.seat.others().find(|peer| has_store(*peer)))
         };
-        let sought =
-            self.better_placed.filter(|it| self.keeps_up(*it) && !self.would_hand_back(now, *it));
+        let sought = self.better_placed.and_then(|first| self.first_fit_from(now, first));
         self.lacks_store_alone(now)
             .then(with_store)
             .flatten()
             .or(sought)
             .or_else(|| self.deputy(now))
+    }
+
+    /// Members that lose the leader try the replicas after it in turn, and only the `first` that they reach ever sees them.
+    /// If that one cannot lead, they may well reach the next. If not, the lead moves on from there, and never back.
+    fn first_fit_from(&self, now: Duration, first: u8) -> Option<u8> {
+        let could_lead = |peer: u8| {
+            self.detector.fitness(now).any(|(it, fitness)| it == peer && fitness.received.is_some())
+        };
+        let in_turn = (0..self.seat.replica_count).cycle().skip(first.into());
+        in_turn
+            .take_while(|it| *it != self.seat.replica)
+            .find(|it| could_lead(*it) && self.keeps_up(*it) && !self.would_hand_back(now, *it))
     }
 
     /// Whether that peer would soon give the lead up again, for want of the object store or as it has before.

@@ -18,6 +18,7 @@ use crate::consensus::rollback::quorum::{ClockLeads, Corroboration, CrashVector}
 use crate::consensus::rollback::restart::Claim;
 use crate::consensus::rollback::retirement::{Consultation, Retirement};
 use crate::consensus::rollback::survey::{Loss, Report};
+use crate::consensus::rollback::tails::Tail;
 use crate::entry::{Base, Entry, LogId};
 use crate::hinted_handoff::Synced;
 
@@ -44,8 +45,8 @@ pub struct PeerMessage {
     pub(crate) wall_clock: Timestamp,
     /// Members' backups cover the log up to here, as far as the sender knows. The replica fills it in.
     pub(crate) covered_through: Timestamp,
-    /// From a leader, the name of its last note in the object store, for its successor. The replica fills it in.
-    pub(crate) latest_note: Option<Timestamp>,
+    /// From a leader, the name of its last note in the object store, for its successor, and otherwise zero. The replica fills it in.
+    pub(crate) latest_note: Timestamp,
     /// Whether the sender may lack a commit that the receiver has forgotten. The replica fills it in.
     pub(crate) is_out_of_touch: bool,
     pub(super) body: Body,
@@ -58,6 +59,7 @@ impl PeerMessage {
         matches!(
             self.body,
             Body::Probe(_)
+                | Body::Tail(_)
                 | Body::Fanned { .. }
                 | Body::Relayed { .. }
                 | Body::Raft { call: Call::Append { .. } | Call::Snapshot(_), .. }
@@ -147,7 +149,7 @@ impl PeerMessage {
             end: None,
             wall_clock: Timestamp::ZERO,
             covered_through: Timestamp::ZERO,
-            latest_note: None,
+            latest_note: Timestamp::ZERO,
             is_out_of_touch: false,
             body,
         }
@@ -208,6 +210,8 @@ pub(super) enum Body {
     Readmitted(u64),
     /// An append for another follower, which the receiver should fill from its own log.
     Referred(Box<Referral>),
+    /// A request or an answer, after a cold start that has elected nobody.
+    Tail(Box<Tail>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,3 +10,4 @@ pub(crate) mod recovery;
 pub(crate) mod restart;
 pub(crate) mod retirement;
 pub(crate) mod survey;
+pub(crate) mod tails;

@@ -62,7 +62,7 @@ fn a_cold_start_with_a_stale_note_goes_on_once_it_is_ordered_to_and_loses_nothin
     let paid = world.paid_at(member);
     (0..6).for_each(|replica| world.restart(replica, |_, _| {}));
     world.store_is_away = false;
-    waits_and_names(&mut world, "`govern resume-log`");
+    waits_and_names(&mut world, "`govern vouch-for-log`");
     assert!(world.resume_log() >= paid);
     world.say(member, "resumed");
 }
@@ -204,7 +204,7 @@ fn restarted_beside_a_wiped_twin() -> World {
 #[test]
 fn no_twin_speaks_for_one_that_has_lost_its_disk() {
     let mut world = restarted_beside_a_wiped_twin();
-    waits_and_names(&mut world, "`govern resume-log`");
+    waits_and_names(&mut world, "`govern vouch-for-log`");
 }
 
 /// Bug 3342.
@@ -213,7 +213,7 @@ fn a_restart_beside_a_wiped_node_and_a_stale_store_loses_nothing_once_it_is_orde
     let (mut world, member) = six_with_an_absent_participant();
     restart_beside_a_wiped_member(&mut world);
     let read = world.members[member].position.offset;
-    waits_and_names(&mut world, "`govern resume-log`");
+    waits_and_names(&mut world, "`govern vouch-for-log`");
     assert!(world.resume_log() >= read);
     world.say(member, "resumed");
 }
@@ -228,7 +228,7 @@ fn no_other_member_speaks_for_one_that_has_lost_every_disk() {
         let position = world.members[member].position;
         let returned = world.join(2, Start::After(position), 0);
         world.members[returned].position = position;
-        waits_and_names(&mut world, "`govern resume-log`");
+        waits_and_names(&mut world, "`govern vouch-for-log`");
     }
 }
 
@@ -274,4 +274,27 @@ fn old_disks_that_a_stale_store_has_vouched_for_halt_once_the_member_that_knows_
     world.until("the fork is served", |world| world.members[latecomer].has_read("forked"));
     halts_for(&mut world, member);
     assert!(world.resume_log() < paid, "members are not told of the loss");
+}
+
+/// Nobody can tell whether the last entries were committed, so they must be kept.
+#[test]
+fn a_replica_whose_disk_is_full_hands_on_the_last_entries_that_it_alone_has() {
+    for count in [4, 6] {
+        let (mut world, member) = running(count, Retention::default());
+        let leader = world.leader();
+        world.machines[leader].is_cut_off = true;
+        for text in ["first", "second"] {
+            world.send(member, super::submission(stream::Class::NewWork, text, &[2, 3]));
+            world.run_ms(20);
+        }
+        world.members[member].is_frozen = true;
+        (0..count).for_each(|replica| world.lose_power(replica));
+        world.machines[leader].is_cut_off = false;
+        (0..count).for_each(|replica| world.start(replica));
+        world.machines[leader].disk.0.borrow_mut().is_full = true;
+        assert!(commits_within(&mut world, Duration::from_secs(10)), "{:?}", world.health(leader));
+        world.machines[leader].disk.0.borrow_mut().is_full = false;
+        assert_eq!(world.whole_log(), ["founding", "ready", "first", "second", "end"]);
+        world.all_ready();
+    }
 }

@@ -77,3 +77,33 @@ fn the_old_process_does_not_take_back_a_seat_that_was_retired_and_reinstated() {
     world.run_ms(3000);
     world.all_ready();
 }
+
+/// The old machine was left at some moment of its start, and hears the run of replica 1 that there was then.
+#[test]
+fn an_old_process_that_never_joined_ends_no_other_replica() {
+    for (lead_ms, left_after_ms) in
+        [0, 2, 60].into_iter().flat_map(|it| (1..9).map(move |ms| (it, ms)))
+    {
+        let (mut world, member) = running(4, Retention::default());
+        world.lose_power(1);
+        world.restart(2, |_, _| {});
+        world.run_ms(lead_ms);
+        world.start(1);
+        world.run_ms(left_after_ms);
+        let mut other = Machine::default();
+        world.swap_machine(2, &mut other);
+        world.restart(1, |_, _| {});
+        world.start(2);
+        world.all_ready();
+
+        world.cuts.extend([1, 2].into_iter().flat_map(|it| [(it, 0), (0, it), (it, 3), (3, it)]));
+        other.may_end = true;
+        world.swap_machine(2, &mut other);
+        world.machines[1].may_end = true;
+        world.run_ms(3000);
+        assert_eq!(world.machines[1].ended_with, None, "{lead_ms} and {left_after_ms} ms");
+        world.cuts.clear();
+        world.restart(2, |_, _| {});
+        world.say(member, "after");
+    }
+}

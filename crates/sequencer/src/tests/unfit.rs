@@ -343,3 +343,22 @@ fn a_leader_gives_way_once_if_the_mediator_or_most_participants_reach_only_its_f
 fn one_participant_that_does_not_reach_the_leader_does_not_move_the_lead() {
     assert_eq!(leaders_when_unreached_by(&[4]).1.len(), 1);
 }
+
+/// The mediator goes from the leader to the next replica and back, so no other sees it.
+#[test]
+fn a_leader_that_the_mediator_cannot_reach_gives_way_although_the_next_replica_lacks_the_store() {
+    let (mut world, _) = super::lost_disks::running(4, crate::Retention::default());
+    let (mediator, leader) = (world.join_from_the_beginning(1, 0), world.leader());
+    world.machines[(leader + 1) % 4].lacks_store = true;
+    world.run_ms(15_000);
+    world.members[mediator].cannot_reach = Some(leader);
+    let leaders = leaders_during(&mut world, 40, |_| {});
+    assert_eq!(leaders.len(), 2, "{leaders:?}");
+    assert!(
+        world.members[mediator]
+            .outbox
+            .send(super::submission(stream::Class::NewWork, "verdict", &[2]))
+            .is_ok()
+    );
+    world.until("it is ordered", |world| world.members[0].has_read("verdict"));
+}

@@ -8,6 +8,7 @@
 //! 3. Each replica that finds the same in a round of its own votes, by naming that ballot in its answers.
 //! 4. Each that sees all name it goes on, in [doubt](super::doubt). Those with that stamp put the ballot's entry right after it,
 //!    in place of any elections. That entry is everybody's floor, and Raft elects one of its holders.
+//!    If none is elected, they [hand their log on](super::tails).
 //!
 //! **Invariant.** Until a leader's first stamp is committed, the log goes on from the latest stamp that any disk has shown. It holds
 //! because every voter has been stopped ever since the ballot was proposed, so any restart voids it, and most stay unconfirmed
@@ -35,7 +36,7 @@ pub(super) const LEAST_TERMS_SKIPPED: u64 = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ballot {
     pub term: u64,
-    stamp: LogId,
+    pub(super) stamp: LogId,
     /// The [stop](super::survey::Report::stop) in which each replica must vote, in their order.
     stops: [Option<u64>; MAX_REPLICAS],
 }
@@ -140,6 +141,11 @@ impl Consensus {
             self.ballot.take_if(|it| survey.floor() < it.entry());
             return;
         };
+        self.append_ballots_entry(ballot);
+    }
+
+    /// If its log ends with the ballot's stamp.
+    pub(super) fn append_ballots_entry(&mut self, ballot: Ballot) {
         let (last, log) = (self.stamped_at(u64::MAX).0, &mut self.node.raft.raft_log);
         if last == ballot.stamp && log.last_term() < ballot.term {
             let entry = to_raft(&Entry { id: ballot.entry(), data: Default::default() });

@@ -3,7 +3,7 @@
 //! begin, because it waits for the members to vouch for its log or its time.
 //!
 //! **Invariant.** The lead moves only to a replica that is sought by the mediator, or by more members than the leader
-//! has. So members that are down do not pass it round, and nor does one participant that cannot or will not reach it.
+//! has, or else to the next after that one which is fit to lead. So members that are down do not pass it round, and nor does one participant that cannot or will not reach it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
