@@ -23,6 +23,7 @@ mod call_ages;
 mod calls;
 mod certificates;
 mod cursors;
+mod deadlines;
 mod deferred_calls;
 mod earlier_stores;
 mod exchange;

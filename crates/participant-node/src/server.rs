@@ -21,6 +21,7 @@ use tower::util::MapResponseLayer;
 
 use crate::ApiConfig;
 use crate::certificates::from_seeds;
+use crate::deadlines::Deadlines;
 use crate::large_answers::encode_elsewhere;
 use crate::metrics::refused;
 use crate::places::COMMON_PLACES;
@@ -92,6 +93,7 @@ pub async fn serve(
         .http2_max_pending_accept_reset_streams(Some(COMMON_PLACES))
         .http2_keepalive_interval(Some(KEEPALIVE))
         .http2_keepalive_timeout(Some(KEEPALIVE))
+        .layer(layer_fn(Deadlines))
         .layer(MapResponseLayer::new(api::explain_refusal))
         .layer(layer_fn(move |routes| Identify::new(routes, issuers.clone(), accounts.clone())))
         .add_routes(Routes::from(web))
