@@ -83,6 +83,10 @@ CHANGES = {
     "/v1/announce-event",
     "/v1/cancel-event",
 }
+# Without a `change_id`, each try of these would be a new change.
+TAKE_AN_ID = {"amend_instruction", "amend_offer", "cancel_offer", "set_mandates", "set_account"}
+# An answer may have been this long on its way, which makes the call seem older than it is.
+WAY_BACK_SECONDS = 0.5
 Batch = TypeVar("Batch", UpdateBatch, AllUpdatesBatch)
 
 
@@ -318,7 +322,8 @@ class Client:
 
         Returns the answer or the problem of each, in the same order. `patience` counts from the last call that has ended.
         """
-        return self._exchange(list(calls), lambda answer: answer)
+        tied = [{name: _with_id(name, it) for name, it in call.items()} if isinstance(call, dict) else call for call in calls]
+        return self._exchange(tied, lambda answer: answer)
 
     def _exchange(self, calls: Sequence[Json], read: Callable[[Json], T]) -> list[T | Problem]:
         exchange = Exchange(self._transport, calls, read, self._seen)
@@ -634,7 +639,7 @@ class Client:
 
     def call(self, path: str, /, **request: Any) -> Json:
         """Any call in /openapi.json but a stream. Give an id and an expiry if it takes them."""
-        return self._persist(path, request, lambda answer: True)
+        return self._persist(path, _with_id(path.removeprefix("/v1/").replace("-", "_"), request), lambda answer: True)
 
     def _hand_in(
         self,
@@ -791,9 +796,12 @@ class Client:
         return int(clock["now"]) + LIFETIME // timedelta(microseconds=1)
 
     def _offset_before_change(self, counts_with_holds: bool) -> int:
-        """An offset that follows every change which was confirmed before this call."""
+        """An offset that follows every change which was confirmed before this call, and none that came while it waited."""
         purpose = "before_change" if counts_with_holds else "before_ordinary_change"
-        return int(self._persist("/v1/offset", {purpose: True}, lambda answer: True)["offset"])
+        seen, began = self._seen, time.monotonic()
+        answer = self._persist("/v1/offset", {purpose: True}, lambda answer: True)
+        offset, waited = int(answer["offset"]), time.monotonic() - began - WAY_BACK_SECONDS
+        return min(offset, max(seen, max(offset, int(answer["now"])) - int(waited * 1e6)))
 
     def _ask(self, path: str, at_least: int, **request: str) -> Json:
         return self.call(path, party=self.party, min_offset=max(at_least, self._seen), **request)
@@ -828,6 +836,12 @@ class Client:
 def _given(**fields: Any) -> Json:
     """Those that are given. A node of an earlier release refuses the very names."""
     return {name: value for name, value in fields.items() if value}
+
+
+def _with_id(name: str, request: Any) -> Any:
+    if name not in TAKE_AN_ID or not isinstance(request, dict) or request.get("change_id") or request.get("changeId"):
+        return request
+    return request | {"change_id": uuid.uuid4().hex}
 
 
 def _floor_of(request: Json) -> object:

@@ -261,8 +261,10 @@ def _understand(text: bytes, response: HTTPResponse) -> Json:
         line: Json = json.loads(text)
     except ValueError:
         raise unavailable(f"The answer, of status {response.status}, broke off") from None
-    if "error" in line:
-        raise parse(Problem, line["error"])
-    if response.status != 200:
+    # A proxy may word its own errors in JSON too, and those say nothing of what the node has done.
+    error = line.get("error") if isinstance(line, dict) else "not an object"
+    if isinstance(error, dict) and {"code", "message", "retryable"} <= error.keys():
+        raise parse(Problem, error)
+    if error is not None or response.status != 200:
         raise unavailable(f"Something other than the node answered, with {response.status}")
     return line

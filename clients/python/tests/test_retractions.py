@@ -11,7 +11,7 @@ from test_client import AUTHORITY, HOUR, client, profile, url
 
 from harbourline import Client, Problem
 from harbourline.messages import Json
-from harbourline.transport import Transport
+from harbourline.transport import Transport, _understand
 
 
 class RetractionsTest(unittest.TestCase):
@@ -81,3 +81,46 @@ class RetractionsTest(unittest.TestCase):
         self.assertEqual((offer.cancel_requested, offer.hold), (False, True))
         for side in buyer, seller:
             side.cancel_offer("withdrawn")
+
+    def test_a_release_that_waits_for_its_line_lifts_no_hold_that_came_meanwhile(self) -> None:
+        job, desk, lines = client("bank-b"), client("bank-b"), Transport.lines
+        job.make_offer("waited", "deliver", "pension-fund", "XS0001", 80, settle_by=HOUR, hold=True)
+        outages = [2]
+
+        def down_once(transport: Transport, path: str, request: Json) -> Iterator[Json]:
+            if outages:
+                time.sleep(outages.pop())
+                desk.amend_offer("waited", hold=True)
+                raise Problem("UNAVAILABLE", "", retryable=True)
+            yield from lines(transport, path, request)
+
+        with mock.patch.object(Transport, "lines", down_once), self.assertRaises(Problem) as refusal:
+            job.amend_offer("waited", hold=False)
+        self.assertEqual((refusal.exception.code, desk.offer("waited").hold), ("ID_CONFLICT", True))
+        desk.cancel_offer("waited")
+
+    def test_a_raw_hold_whose_answer_is_lost_is_not_made_again_over_a_release(self) -> None:
+        job, desk, lines = client("bank-b"), client("bank-b"), Transport.lines
+        job.make_offer("raw", "deliver", "pension-fund", "XS0001", 81, settle_by=HOUR)
+        hold, losses = {"party": "bank-b", "reference": "raw", "hold": "HOLD_ON"}, []
+
+        def lossy(transport: Transport, path: str, request: Json | bytes) -> Iterator[Json]:
+            for line in lines(transport, path, request):
+                if line and losses:
+                    losses.pop()
+                    desk.amend_offer("raw", hold=False)
+                    raise Problem("UNAVAILABLE", "", retryable=True)
+                yield line
+
+        for send in lambda: job.exchange([{"amend_offer": hold}]), lambda: job.call("/v1/amend-offer", **hold):
+            losses.append(1)
+            with mock.patch.object(Transport, "lines", lossy):
+                send()
+            self.assertFalse(desk.offer("raw").hold)
+        desk.cancel_offer("raw")
+
+    def test_a_proxys_error_in_json_is_not_taken_for_the_nodes(self) -> None:
+        for body in b'{"error": {"code": "BAD_GATEWAY", "message": ""}}', b'{"error": "Bad Gateway"}', b"502":
+            with self.assertRaises(Problem) as failure:
+                _understand(body, mock.Mock(status=502))
+            self.assertEqual((failure.exception.code, failure.exception.retryable), ("UNAVAILABLE", True))

@@ -27,6 +27,9 @@ pub use ticket::{TICKET_HEADER, parse_ticket};
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// What every release answers to a call of an exchange that is newer than itself. Clients go by these words.
 pub const UNKNOWN_CALL: &str = "This node does not know that call";
+/// The highest offset that a client has been given. A read waits for it, since one address may lead to several
+/// replicas. Unlike a minimum offset it is no question about that history, so an abandoned one is no error.
+pub const SEEN_HEADER: &str = "harbourline-seen";
 
 /// The largest response that a client accepts. Pages and batches of updates stay far below it, but
 /// a party's balances, its mandates and the registry come whole.

@@ -235,6 +235,9 @@ impl Client {
                 let value = ticket.to_string().parse().expect("it is hexadecimal");
                 request.metadata_mut().insert(api::TICKET_HEADER, value);
             }
+            if self.floor().is_none() {
+                request.metadata_mut().insert(api::SEEN_HEADER, self.highest_offset().0.into());
+            }
             let answer = method(connection.stub(), request);
             async { Ok(answer.await?.into_inner()) }
         })

@@ -206,8 +206,14 @@ impl Service {
         request: Request<T>,
         handle: impl FnOnce(&'a Arc<Shared>, Caller, T) -> F,
     ) -> Reply<M> {
-        let paced = |shared, caller: Caller, body| async move {
+        let seen = request.metadata().get(api::SEEN_HEADER);
+        let seen = seen.and_then(|it| it.to_str().ok()?.parse().ok()).map(Offset);
+        let paced = |shared: &'a Arc<Shared>, caller: Caller, body| async move {
             caller.pace().await?;
+            if let Some(seen) = seen.filter(|it| !shared.has_reached(*it)) {
+                let reaching = changes::reach_for(Purpose::Retraction, shared, &caller, seen.0);
+                Box::pin(reaching).await?;
+            }
             let began = std::time::Instant::now();
             let answer: M = handle(shared, caller.clone(), body).await?.into();
             let (bytes, answer) = measured(answer, began.elapsed()).await?;

@@ -389,6 +389,10 @@ impl Shared {
         Ok(self.serving()?.link.lag(offset).max(by_the_clock))
     }
 
+    pub fn has_reached(&self, offset: Offset) -> bool {
+        *self.offset.borrow() >= offset
+    }
+
     /// Whether some call waits for the node to [reach](Self::reach) an offset.
     pub fn is_awaited(&self) -> bool {
         self.offset.receiver_count() > 0

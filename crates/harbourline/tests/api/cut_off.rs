@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use client::{Client, TradeQuery, Wait};
+use client::{Client, Profile, TradeQuery, Wait};
 use cluster::{Role, Supervisor};
 use futures::future::join_all;
 use ledger::{Amendment, Amount, Offer, OfferDirection, OfferTerms};
@@ -12,6 +12,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::following::read_to;
 use crate::helpers::*;
+
+const HOLD: Amendment = Amendment { hold: Some(true), ..Amendment::NONE };
 
 /// Restarts the first replica of `bank-a` behind a line that carries nothing once the token is cancelled.
 async fn behind_a_line(test: &TestCluster) -> CancellationToken {
@@ -129,8 +131,7 @@ async fn clients_old_and_new_read_from_the_twin_of_a_replica_that_is_cut_off() {
     read_to(&mut batches, client.offset().await.unwrap()).await;
     cut.cancel();
 
-    let hold = Amendment { hold: Some(true), ..Amendment::NONE };
-    let hold = async || client.amend_offer(&owner, &made.reference, hold).await.ok();
+    let hold = async || client.amend_offer(&owner, &made.reference, HOLD).await.ok();
     read_to(&mut batches, eventually("the offer is held", hold).await.offset).await;
     lags_by(&test, Duration::from_secs(3)).await;
     let status = test.client("bank-a").await.offer(&owner, &made.reference).await.unwrap();
@@ -145,4 +146,57 @@ async fn a_node_whose_log_has_halted_still_shows_what_it_has() {
     sequencers(&test, Supervisor::pause);
     gives_up(&client).await;
     assert!(!client.offer(&party("bank-a"), &made.reference).await.unwrap().state.is_final());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn behind_one_address_a_client_reads_nothing_older_than_it_has_seen() {
+    let test = market_with_a_twin().await;
+    let (cut, first) = (behind_a_line(&test).await, first_replica(&test).await);
+    let (owner, made) = (party("bank-a"), offer("r1"));
+    eventually("the offer is made", async || first.make_offer(&made, Wait::No).await.ok()).await;
+    cut.cancel();
+    // The address leads to the twin while that is up, and to the first replica after that.
+    let (balancer, both) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), test.profile("bank-a"));
+    let endpoints = vec![balancer.local_addr().unwrap().to_string()];
+    let client = Client::connect(&Profile { endpoints, ..both.clone() }).await.unwrap();
+    tokio::spawn(async move {
+        while let Ok((near, _)) = balancer.accept().await {
+            let far = match TcpStream::connect(&both.endpoints[1]).await {
+                Ok(twin) => twin,
+                Err(_) => TcpStream::connect(&both.endpoints[0]).await.unwrap(),
+            };
+            tokio::spawn(carry(near, far, CancellationToken::new()));
+        }
+    });
+    let hold = async || client.amend_offer(&owner, &made.reference, HOLD).await.ok();
+    eventually("the offer is held", hold).await;
+
+    test.nodes.kill("bank-a-1").unwrap();
+    let read = async || match client.offer(&owner, &made.reference).await {
+        Err(problem) if problem.code == Code::Unavailable => None,
+        answer => Some(answer),
+    };
+    assert_eq!(failed(eventually("the first replica answers", read).await), Code::NotReady);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_release_that_waits_for_its_node_lifts_no_hold_that_came_meanwhile() {
+    let test = market_with_a_twin().await;
+    let (job, desk) = (first_replica(&test).await, Client::connect(&only_replica(&test, 1)).await);
+    let (desk, owner, made) = (desk.unwrap(), party("bank-a"), offer("r1"));
+    eventually("the offer is made", async || job.make_offer(&made, Wait::No).await.ok()).await;
+    let hold = async || desk.amend_offer(&owner, &made.reference, HOLD).await.ok();
+    eventually("the offer is held", &hold).await;
+
+    test.nodes.pause("bank-a").unwrap();
+    let release = Amendment { hold: Some(false), ..Amendment::NONE };
+    let (released, ()) = tokio::join!(job.amend_offer(&owner, &made.reference, release), async {
+        // The time that the release has waited. It is no wait for anything to happen.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        eventually("the offer is held again", &hold).await;
+        test.nodes.resume("bank-a").unwrap();
+    });
+    assert!(released.is_err(), "{released:?}");
+    assert!(desk.offer(&owner, &made.reference).await.unwrap().controls.is_held);
 }

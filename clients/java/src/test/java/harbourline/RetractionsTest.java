@@ -6,6 +6,7 @@ import static harbourline.Cluster.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import harbourline.v1.LedgerOuterClass.AccountStatus;
 import harbourline.v1.LedgerOuterClass.CancelOfferRequest;
 import harbourline.v1.LedgerOuterClass.ExchangeRequest;
 import harbourline.v1.LedgerOuterClass.ExchangeResponse;
@@ -14,6 +15,7 @@ import harbourline.v1.LedgerOuterClass.ListMandatesRequest;
 import harbourline.v1.LedgerOuterClass.ListMandatesResponse;
 import harbourline.v1.LedgerOuterClass.Problem;
 import harbourline.v1.LedgerOuterClass.Revocation;
+import harbourline.v1.LedgerOuterClass.SetAccountRequest;
 import harbourline.v1.LedgerOuterClass.SetMandatesRequest;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -49,6 +51,24 @@ class RetractionsTest {
       var revocation = Revocation.newBuilder().setGrantee(BANK);
       var request = SetMandatesRequest.newBuilder().addRevoke(revocation).build();
       assertTrue(bank.setMandates(request).getOffset() > 0);
+    }
+  }
+
+  @Test
+  void openingThatWaitsForItsNodeCoversNothingThatCameMeanwhile() {
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    Problem later =
+        Problem.newBuilder().setCode("NOT_READY").setRetryable(true).setRetryAfterMs(2000).build();
+    Tap tap =
+        new Tap(it -> it instanceof GetOffsetResponse && isFirst.getAndSet(false) ? later : it);
+    try (Client bank = client("registrar", tap)) {
+      var opening =
+          SetAccountRequest.newBuilder()
+              .setAccount("registrar/waited")
+              .setState(AccountStatus.State.STATE_OPEN);
+      long opened = bank.setAccount(opening.build()).getOffset();
+      long asOf = tap.sent(SetAccountRequest.class).get(0).getAsOf();
+      assertTrue(asOf < opened - 1_000_000, asOf + " is too near to " + opened);
     }
   }
 
