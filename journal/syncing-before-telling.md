@@ -1,6 +1,6 @@
 # Syncing before telling
 
-A participant now writes down how far it has read before it tells a client of a change. A quiet node syncs that first, and a busy one within 50 ms, since syncing first every time cost far over a tenth.
+A participant syncs how far it has read before it tells a client of a change. Under format 7 a busy one only wrote that first, and synced within 50 ms. [That was taken back](#syncing-first-after-all).
 
 ## The problem
 
@@ -43,3 +43,17 @@ If that history has been given up, it forgets the file and goes by its store. Th
 ## What it costs
 
 A slow disk now delays a quiet node's answers, though still no vote. The simulator's shell does not have this file, so the rule is checked by the model and on real processes.
+
+## Syncing first after all
+
+The window of 50 to 100 ms had been listed as a limit, but it was a choice of speed over a confirmed commit, and no proof. `a31d412b` restores the form of `98e916ed`, and deletes the busy path.
+
+It was timed by itself against its parent, alternately, on an idle machine of 32 cores, with the command and the profile above. Each cell has three runs, in ms. The host held the processors back in the first run of each.
+
+| | median | 99th percentile | processor time for a trade |
+| --- | --- | --- | --- |
+| writes first | 21.1, 15.9, 15.3 | 57.9, 32.1, 31.0 | 3.25, 3.15, 3.15 |
+| always syncs first | 42.9, 26.7, 30.2 | 121.9, 51.1, 55.4 | 3.23, 3.29, 3.37 |
+
+So it costs the main job 11 to 15 ms of its median and about 20 of its 99th percentile, where 150 members and the sequencers share one disk. It has not been timed with a disk for each, and has not yet been made cheaper.
+An answer can wait for two syncs, the one under way and its own, and its own begins only once the batch has been applied. Neither beginning it when the batch arrives, nor a direct write with `O_DSYNC`, has been tried.
