@@ -332,3 +332,30 @@ fn an_only_attempt_that_meets_a_frozen_side_is_not_said_to_have_contended() {
     stage.coordinate("c/t", &["a", "b"]).unwrap();
     assert_eq!(stage.outcome("c", "c/t"), Some(Outcome::Aborted(Code::InstructionMismatch)));
 }
+
+#[test]
+fn a_repeat_with_the_present_priority_thaws_and_stays_a_repeat_whichever_hold_it_states() {
+    for case in 0..8 {
+        let [first, present, states] = std::array::from_fn(|bit| case >> bit & 1 == 1);
+        let mut stage = Stage::default();
+        give(&mut stage, "a", "c/t", held_if(first)).unwrap();
+        stage.make_offer(Offer { controls: held_if(first), ..offer("s", SALE) }).unwrap();
+        let high = Amendment { priority: Some(Priority::High), ..hold(present) };
+        stage.amend("a", "c/t", high).unwrap();
+        stage.amend_offer("a", "s", high).unwrap();
+        resume(&mut stage);
+        let controls = Controls { priority: Priority::High, ..held_if(states) };
+        for _ in 0..2 {
+            let answers = [
+                give(&mut stage, "a", "c/t", controls).err(),
+                stage.make_offer(Offer { controls, ..offer("s", SALE) }).err(),
+            ];
+            assert_eq!(answers, [None, None], "{case:03b}");
+            pass(&mut stage);
+        }
+        assert!(!is_frozen(&stage, "a", "c/t"));
+        assert!(!stage.offer("a", "s").waiting_for.contains(&Obstacle::Frozen));
+        let low = Controls { priority: Priority::Low, ..controls };
+        assert_eq!(give(&mut stage, "a", "c/t", low).unwrap_err().code, Code::IdConflict);
+    }
+}

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use ledger::{
-    Amendment, Amount, Code, Deadline, InstructionState, Offer, OfferStatus, Offset, Party,
-    Problem, Reference, Term, TradeState,
+    Amendment, Amount, Code, Controls, Deadline, InstructionState, Offer, OfferStatus, Offset,
+    Party, Problem, Reference, Term, TradeState,
 };
 use rand::CryptoRng;
 
@@ -112,21 +112,24 @@ impl Command for MakeOffer {
                 snapshot.find_offer(&offer.terms.party, &offer.reference)?
             {
                 let present = snapshot.retimed(&record)?;
-                if snapshot.awaits_thaw(&record)? {
-                    // It is given again with whatever hold its party now wants.
-                    let mut given = offer.clone();
-                    let mut repeats_with = |is_held| {
-                        given.controls.is_held = is_held;
-                        Self::check_repeats(&given, &record, &present)
-                    };
-                    repeats_with(record.offer.controls.is_held)
-                        .or_else(|_| repeats_with(record.made_with.1.is_held))?;
+                let is_frozen = snapshot.awaits_thaw(&record)?;
+                let repeats_with = |is_held| {
+                    let controls = Controls { is_held, ..offer.controls };
+                    Self::check_repeats(&Offer { controls, ..offer.clone() }, &record, &present)
+                };
+                if repeats_with(offer.controls.is_held).is_err() {
+                    let subject = Changeable::offer(&offer.terms.party, &offer.reference);
+                    let holds = [offer.controls, record.made_with.1, present.controls];
+                    let [one, other] =
+                        snapshot.holds_of_repeat(subject, is_frozen, holds.map(|it| it.is_held))?;
+                    repeats_with(other).or_else(|_| repeats_with(one))?;
+                }
+                if is_frozen {
                     return Ok((
                         waiting,
                         (!is_on_its_way).then(|| snapshot.thaw_of_offer(offer)).transpose()?,
                     ));
                 }
-                Self::check_repeats(offer, &record, &present)?;
                 return Ok(match self.waits && !record.state.is_final() {
                     true => (waiting, None),
                     false => (Step::Done(snapshot.describe_offer(&key, record, &|_| false)?), None),

@@ -12,6 +12,7 @@ use seal::{Authority, CommandHash, SidesDigest};
 use crate::matching::contribution;
 use crate::snapshot::queries::dates::repeats_deadline;
 use crate::snapshot::{Answer, CallError, LedgerSnapshot};
+use crate::state::change_log::Changeable;
 use crate::state::dates::given_in_role;
 use crate::state::schema::{
     COORDINATED_UNTIL, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, LegsDigest,
@@ -89,15 +90,7 @@ impl LedgerSnapshot<'_> {
                 .side
                 .as_ref()
                 .map(|filed| *filed == Side::of(&side.legs, SidesDigest::of(side)));
-            // One that is frozen is given again with whatever hold its party now wants.
-            let is_held = match crate::freeze::has_instruction(self.db, self.context, &case, &life)?
-            {
-                true => life.control.as_ref().is_some_and(|it| it.first_controls.is_held),
-                false => controls.is_held,
-            };
-            if is_same == Some(true)
-                && !self.repeats_controls(&case, &life, Controls { is_held, ..controls })?
-            {
+            if is_same == Some(true) && !self.has_controls_of(&case, &life, controls)? {
                 return Err(self.claimed(&side.key, &life, other_controls).into());
             }
             return self.standing(&case, &life, is_same);
@@ -114,6 +107,24 @@ impl LedgerSnapshot<'_> {
             }
             _ => Ok(DedupStatus::Sequenced(state)),
         }
+    }
+
+    fn has_controls_of(
+        &self,
+        case @ (party, key): &InstructionKey,
+        life: &InstructionRecord,
+        given: Controls,
+    ) -> Answer<bool> {
+        if self.repeats_controls(case, life, given)? {
+            return Ok(true);
+        }
+        let is_frozen = crate::freeze::has_instruction(self.db, self.context, case, life)?;
+        let first = life.control.as_ref().is_some_and(|it| it.first_controls.is_held);
+        let holds = [given.is_held, first, life.controls().is_held];
+        let [one, other] =
+            self.holds_of_repeat(Changeable::instruction(party, key), is_frozen, holds)?;
+        let repeats = |is_held| self.repeats_controls(case, life, Controls { is_held, ..given });
+        Ok(repeats(one)? || repeats(other)?)
     }
 
     /// Whether the party's legs in a commit are those of its instruction.

@@ -5,8 +5,9 @@ use stream::Submission;
 
 use crate::notice::Thawed;
 use crate::snapshot::{Answer, LedgerSnapshot};
+use crate::state::change_log::Changeable;
 use crate::state::schema::{
-    FREEZE_SHOWN_TO, INSTRUCTION_RECORDS, InstructionKey, OfferRecord, Role,
+    FREEZE_SHOWN_TO, GIVEN_AGAIN, INSTRUCTION_RECORDS, InstructionKey, OfferRecord, Role,
 };
 use crate::{Notice, freeze};
 
@@ -28,6 +29,18 @@ impl LedgerSnapshot<'_> {
             }
             _ => Ok(None),
         }
+    }
+
+    /// The holds with which a repeat that `states` one is compared, in its place, with the first controls and the present
+    /// ones. What is frozen may be given with either hold. A thaw makes its own the `first`, and its call stays a repeat.
+    pub(crate) fn holds_of_repeat(
+        &self,
+        subject: Changeable,
+        is_frozen: bool,
+        [states, first, present]: [bool; 3],
+    ) -> Answer<[bool; 2]> {
+        let was_thawed = states == first && GIVEN_AGAIN.get(self.db, &subject.key())?.is_some();
+        Ok(if is_frozen || was_thawed { [first, present] } else { [states; 2] })
     }
 
     /// Whether a repeat of the offer must thaw it.
