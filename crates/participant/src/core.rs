@@ -501,8 +501,8 @@ impl Participant {
         }
         let is_current = self.is_current();
         if is_current && self.instructions.reminders.is_due(now) {
-            let reminders =
-                self.instructions.reminders.take(&*self.state.snapshot(), &self.context)?;
+            let (db, congestion) = (self.state.snapshot(), &self.instructions.reporter.congestion);
+            let reminders = self.instructions.reminders.take(&*db, &self.context, congestion)?;
             reminders.into_iter().for_each(|it| _ = send(it, Work::Unpaced));
         }
         let lag = || self.instructions.scheduler.gauges(now).lag;

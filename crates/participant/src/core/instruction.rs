@@ -12,6 +12,7 @@ pub(crate) mod dates;
 pub(crate) mod expiries;
 pub(crate) mod life_cycle;
 mod netting_consents;
+mod pace;
 mod priorities;
 pub(crate) mod reminders;
 pub(crate) mod shared_expiry;

@@ -12,16 +12,17 @@ use std::time::Duration;
 
 use ledger::{Offset, Party, Term};
 use store::{Read, StoreError};
-use stream::{MemberId, Submission};
+use stream::{Congestion, MemberId, Submission};
 
 use crate::core::Step;
+use crate::core::instruction::pace::{Pace, REPEAT_AFTER};
 use crate::legacy::missed::Journal;
 use crate::legacy::{census, roll_call};
 use crate::state::schema::{InstructionKey, MandateKey, UNTOLD_CANCELLATIONS, UNTOLD_REVOCATIONS};
 use crate::{CallError, Context, LedgerSnapshot};
 
 /// Between two rounds: the first if the rows have changed since the last one, and else the second.
-const PAUSE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
+const PAUSE: (Duration, Duration) = (Duration::from_millis(50), REPEAT_AFTER);
 
 /// When the node next tells the others. It is not stored, as a round too many is harmless.
 #[derive(Default)]
@@ -30,6 +31,7 @@ pub struct Reminders {
     /// The last round found no rows.
     is_idle: bool,
     has_news: bool,
+    pace: Pace,
     pub journal: Option<Journal>,
     /// The last round could not answer the roll call without that.
     pub lacks_journal: bool,
@@ -48,17 +50,23 @@ impl Reminders {
         &mut self,
         db: &dyn Read,
         context: &Context,
+        congestion: &Congestion,
     ) -> Result<Vec<Submission>, StoreError> {
         let for_twins = census::owed_to_twins(db, context, self.journal.as_mut())?;
         self.lacks_journal = self.journal.is_none() && roll_call::awaits_answer(db, context)?;
-        match LedgerSnapshot::new(db, context)
-            .and_then(|snapshot| Ok((snapshot.offset(), snapshot.reminders(&for_twins)?)))
-        {
-            Ok((sent_at, reminders)) => {
-                (self.sent_at, self.is_idle, self.has_news) =
-                    (sent_at, reminders.is_empty(), false);
-                Ok(reminders)
-            }
+        let round = LedgerSnapshot::new(db, context).and_then(|snapshot| {
+            let (now, mut has_rows) = (snapshot.offset(), false);
+            self.pace.begin_round(now);
+            let reminders = snapshot.reminders(&for_twins, &mut |member, tag| {
+                has_rows = true;
+                self.pace.admits((member, tag), congestion, now)
+            })?;
+            (self.sent_at, self.has_news) = (now, false);
+            self.is_idle = reminders.is_empty() && !has_rows;
+            Ok(reminders)
+        });
+        match round {
+            Ok(reminders) => Ok(reminders),
             Err(CallError::Problem(_)) => Ok(Vec::new()),
             Err(CallError::Store(error)) => Err(error),
         }

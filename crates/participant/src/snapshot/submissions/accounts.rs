@@ -106,12 +106,17 @@ impl LedgerSnapshot<'_> {
         &self,
         member: MemberId,
         holding: Account,
+        admits: super::reminders::Admits,
     ) -> Answer<Option<Submission>> {
         let Some(record) = HOLDING_STATES.get(self.db, &holding)? else { return Ok(None) };
         let (is_frozen, set_at) = (record.state == AccountState::Frozen, record.set_at);
+        let subject = ("state", set_at);
+        if !admits(member, self.dedup_key(&subject)) {
+            return Ok(None);
+        }
         let holding = SentScope::of(&AccountScope::Holding(holding));
         let notice = Notice::from(AccountNotice::Told { holding, is_frozen, set_at });
         let notices = [member, self.context.me()].map(|it| (it, notice.clone()));
-        Ok(Some(self.notices(notices, &("state", set_at), Offset::MAX)?.urgent()))
+        Ok(Some(self.notices(notices, &subject, Offset::MAX)?.urgent()))
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use base::Bound;
 use ledger::{Instrument, Offset, Party, Revocation, Term};
-use stream::{MemberId, Submission};
+use stream::{DedupKey, MemberId, Submission};
 
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
@@ -15,20 +15,24 @@ use crate::state::schema::{
 use crate::state::table::{Key, Row, Table};
 use crate::{Notice, OfferNotice, SideRecord, SideState};
 
-/// For each member, in one round.
-const MAX_CANCELLATIONS: Bound = Bound::window(16, 1);
-const MAX_EXPIRIES: Bound = Bound::window(256, 1);
-const MAX_STATES: Bound = Bound::window(16, 1);
-const MAX_REVOCATIONS: Bound = Bound::window(256, 1);
+/// Of each kind, so many of a member's rows may be on their way at once.
+const WINDOW: Bound = Bound::window(256, 1);
+
+/// Says whether to make the message for a member that has this tag.
+pub(crate) type Admits<'a> = &'a mut dyn FnMut(MemberId, DedupKey) -> bool;
 
 /// A member, and the first of its rows.
 type Owed<K, V> = (MemberId, Vec<(K, V)>);
 
 impl LedgerSnapshot<'_> {
-    /// With the notices that this replica owes its twins. It is empty only if every node has been told everything.
-    pub(crate) fn reminders(&self, for_twins: &[OfferNotice]) -> Answer<Vec<Submission>> {
+    /// With the notices that this replica owes its twins.
+    pub(crate) fn reminders(
+        &self,
+        for_twins: &[OfferNotice],
+        admits: Admits,
+    ) -> Answer<Vec<Submission>> {
         let (me, mut reminders) = (self.context.me(), Vec::from_iter(self.next_page_of_freeze()?));
-        for (member, rows) in self.first_rows(&UNTOLD_REVOCATIONS, MAX_REVOCATIONS.get())? {
+        for (member, rows) in self.first_rows(&UNTOLD_REVOCATIONS)? {
             let mut by_grantor = BTreeMap::<Party, BTreeMap<Party, Vec<Instrument>>>::new();
             for ((grantor, grantee, instrument), ()) in rows {
                 by_grantor.entry(grantor).or_default().entry(grantee).or_default().push(instrument);
@@ -44,8 +48,12 @@ impl LedgerSnapshot<'_> {
                 reminders.push(reminder.with_copies_for(me).urgent());
             }
         }
-        for (member, rows) in self.first_rows(&UNTOLD_CANCELLATIONS, MAX_CANCELLATIONS.get())? {
+        for (member, rows) in self.first_rows(&UNTOLD_CANCELLATIONS)? {
             for (case, (term, to)) in rows {
+                let subject = ("reminder", member, &case);
+                if !admits(member, self.dedup_key(&subject)) {
+                    continue;
+                }
                 let told = Notice::Told { member, from: case.0.clone(), key: case.1.clone() };
                 let mut notices = vec![(me, told)];
                 // Once the instruction's time is over, nobody needs to hear of it.
@@ -57,22 +65,25 @@ impl LedgerSnapshot<'_> {
                         if is_passed_on { SideState::SideCancelled } else { SideState::Cancelled };
                     notices.push((member, SideRecord::ended(case.clone(), term, state, to).into()));
                 }
-                let subject = ("reminder", member, case);
                 reminders.push(self.notices(notices, &subject, Offset::MAX)?.urgent());
             }
         }
-        for (member, rows) in self.first_rows(&UNTOLD_EXPIRIES, MAX_EXPIRIES.get())? {
+        for (member, rows) in self.first_rows(&UNTOLD_EXPIRIES)? {
             for (row, (since, until)) in rows {
-                let notice = self.expiry_notice(&row.0, row.1.clone())?;
                 let other = (member != me && self.offset < until).then_some(member);
+                let subject = ("expiry", &row, since);
+                if !admits(other.unwrap_or(me), self.dedup_key(&subject)) {
+                    continue;
+                }
+                let notice = self.expiry_notice(&row.0, row.1.clone())?;
                 let notices = other.into_iter().chain([me]).map(|it| (it, notice.clone()));
-                reminders.push(self.notices(notices, &("expiry", row, since), Offset::MAX)?);
+                reminders.push(self.notices(notices, &subject, Offset::MAX)?);
             }
         }
         reminders.extend(self.tell_events()?);
-        for (member, rows) in self.first_rows(&UNTOLD_STATES, MAX_STATES.get())? {
+        for (member, rows) in self.first_rows(&UNTOLD_STATES)? {
             for (holding, ()) in rows {
-                reminders.extend(self.tell_state(member, holding)?);
+                reminders.extend(self.tell_state(member, holding, admits)?);
             }
         }
         for notice in for_twins {
@@ -94,12 +105,11 @@ impl LedgerSnapshot<'_> {
     fn first_rows<K: Key, V: Row>(
         &self,
         table: &Table<(MemberId, K), V>,
-        count: usize,
     ) -> Answer<Vec<Owed<K, V>>> {
         let (mut found, mut next) = (Vec::new(), MemberId::FIRST_PARTICIPANT);
         while let Some(row) = table.between(self.db, &next, &MemberId::SEQUENCER).next() {
             let ((member, _), _) = row?;
-            let rows = table.with_prefix(self.db, &member).take(count);
+            let rows = table.with_prefix(self.db, &member).take(WINDOW.get());
             let rows = rows.map(|row| row.map(|((_, key), value)| (key, value)));
             found.push((member, rows.collect::<Result<_, _>>()?));
             next = MemberId(member.0 + 1);
