@@ -14,4 +14,6 @@ The options were argued from the code, and none was timed.
 | What does a reader show between the deadline and the core's step? | That it is still open, if any member's overload could count. It has only the row | `EXPIRED`, which the core might then contradict |
 | Does an offer get a made-up instruction, so that there is one entry? | No. It shares the tests | It has no attempts, place or obstacles, so most of that rule would be dead for it |
 
+A later test read that a freeze by a resumed log was not among the causes that rule overload out. From format 8 it is.
+
 **What it does not mend.** A node that is too starved to report looks like one that is paused ([941](bugs/941-expiry-is-said-on-a-starved-machine.md)). We made no new attempt at that, or at its converse.

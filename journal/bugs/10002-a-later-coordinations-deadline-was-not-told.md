@@ -8,7 +8,7 @@
 
 **The fix.** From format 8 it owes one, which waits for no burst. See [one function for a row's terms](../one-function-for-terms.md).
 
-**Why the simulator missed it.** It had the invariant: when all is calm, each node shows its counterparty's true deadline. But its clients gave both roles one long deadline, or a short one that had passed by then. Every other coordination now has half of the instructions' time.
+**Why the simulator missed it.** It had the invariant: when all is calm, each node shows its counterparty's true deadline. But its clients gave both roles one long deadline, or a short one that had passed by then. Every other coordination now has half of the instructions' time. Without the fix, 17 seeds of `an_instruction_settles_by_itself_and_at_most_once_under_every_kind_of_fault` then fail on that invariant.
 
 **What it cost.** One more record for such a trade, if it has to wait.
 

@@ -13,7 +13,7 @@
 | An attempt, which used up its own release | A side that only receives never released again | `a_side_that_only_receives_releases_again_for_an_attempt_that_it_missed` |
 | A hold, a cancellation or an earlier deadline | It showed the trade as pending, and kept funds for it | `the_member_learns_of_the_holds_and_endings_that_it_missed` |
 | The end of an unmatched offer | It was shown as alleged until its first deadline | the same |
-| A request to cancel an offer | Both sides had asked, and only one side's node knew | `a_request_to_cancel_that_the_member_missed_meets_its_own` |
+| A request to cancel an offer | It was never shown that request | `the_member_learns_of_a_request_to_cancel_that_it_missed` |
 
 **What it cost.** The offers that are alleged to the member are withdrawn and alleged again, under new numbers.
 

@@ -112,3 +112,16 @@ fn overload_is_named_only_if_the_trade_was_within_its_hours_whoever_gave_the_dat
         }
     }
 }
+
+#[test]
+fn what_a_resumed_log_has_frozen_expires_whatever_the_load() {
+    let mut stage = funded("100 EUR");
+    let settle_by = stage.now().plus(3 * SECOND);
+    instruct(&mut stage, "a", "b/t", Term::SettleBy(settle_by), Controls::default());
+    stage.make_offer(Offer { settle_by, ..offer("p", PURCHASE) }).unwrap();
+    stage.resume_log(stage.now().plus(SECOND / 10));
+    stage.reopen_accounts();
+    overload(&mut stage, "b", 4);
+    let ends = [stage.instruction("a", "b/t").unwrap().state, stage.offer("a", "p").state];
+    assert_eq!(ends, [Expired; 2]);
+}

@@ -138,13 +138,15 @@ fn the_member_learns_of_the_holds_and_endings_that_it_missed() {
 }
 
 #[test]
-fn a_request_to_cancel_that_the_member_missed_meets_its_own() {
+fn the_member_learns_of_a_request_to_cancel_that_it_missed() {
     let mut stage = Stage::default();
     stage.make_offer(offer("s", "a delivers b 1 BOND for 1 EUR")).unwrap();
     stage.make_offer(offer("p", "b receives a 1 BOND for 1 EUR")).unwrap();
     lose_a_seed(&mut stage, |stage| _ = stage.cancel_offer("b", "p").unwrap());
-    stage.cancel_offer("a", "s").unwrap();
     pass(&mut stage, 12);
+    assert!(stage.offer("a", "s").waiting_for.contains(&Obstacle::CancelRequested(party("b"))));
+    stage.cancel_offer("a", "s").unwrap();
+    pass(&mut stage, 1);
     assert_eq!([stage.offer("a", "s").state, stage.offer("b", "p").state], [Cancelled; 2]);
 }
 

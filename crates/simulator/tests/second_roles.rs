@@ -157,6 +157,7 @@ fn a_coordination_that_cuts_the_deadline_takes_a_revision_and_one_that_does_not_
         desk.instruct("a", 100, Controls::default());
         let seen = desk.status("a");
         desk.coordinate(by);
+        assert_eq!(desk.status("a").controls.revision, u32::from(answer.is_err()), "{by}");
         let late = Amendment { settle_by: Some(desk.at(60)), ..Amendment::NONE };
         assert_eq!(desk.amend(Some(seen.offset), late), answer, "{by}");
     }

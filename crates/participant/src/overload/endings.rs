@@ -144,6 +144,7 @@ fn may_have_stopped_among(
         it.is_objection()
             || it.is_suspension()
             || matches!(it, Obstacle::Hold(_))
+            || *it == Obstacle::Frozen && context.is_revised()
             || matches!(it, Obstacle::Side(_)) && !has_timed_out
     };
     if life.state.is_final()

@@ -45,7 +45,7 @@ impl Step<'_> {
         let name = (terms.counterparty.clone(), terms.party.clone(), advice.id);
         let earlier =
             match ALLEGED_OFFER_SERIALS.get(&self.db, &name)?.map(|it| (name.0.clone(), it)) {
-                Some(key) if self.drop_if_frozen(&key, now)? => None,
+                Some(key) if self.drop_if_void(&key, now)? => None,
                 earlier => earlier,
             };
         let case = advice.disclosure.pairing.map(|it| (name.0.clone(), it.trade_key(terms, 1)));
@@ -201,7 +201,7 @@ impl Step<'_> {
             && found.cash.abs_diff(cash) <= tolerance
         {
             let theirs = (key.0.clone(), found.serial);
-            if self.drop_if_frozen(&theirs, now)? {
+            if self.drop_if_void(&theirs, now)? {
                 continue;
             }
             let advice = self.remove_alleged_offer(&theirs, now)?;
@@ -289,11 +289,7 @@ impl Step<'_> {
     /// An offer that was alleged before the log was resumed is frozen at its own node, which alleges it again once
     /// it is thawed. One from before this node's keys were given up may have ended unseen, and is alleged again
     /// if it has not. Returns whether this was either.
-    pub(crate) fn drop_if_frozen(
-        &mut self,
-        key: &OfferKey,
-        now: Offset,
-    ) -> Result<bool, StoreError> {
+    pub(crate) fn drop_if_void(&mut self, key: &OfferKey, now: Offset) -> Result<bool, StoreError> {
         if self.context.ticket().is_none() && self.context.keyring.roster().lost.is_empty() {
             return Ok(false);
         }

@@ -45,7 +45,7 @@ impl Step<'_> {
             match timer {
                 Timer::InstructionRecord => self.reconsider(&case, now)?,
                 Timer::Offer(serial) => self.update_offer(&(case.0, serial), now, |_, _| Ok(()))?,
-                Timer::AllegedOffer(serial) => _ = self.drop_if_frozen(&(case.0, serial), now)?,
+                Timer::AllegedOffer(serial) => _ = self.drop_if_void(&(case.0, serial), now)?,
                 _ => {}
             }
         }

@@ -189,7 +189,7 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let Some(record) = OFFERS.get(&self.db, key)? else {
-            return self.drop_if_frozen(key, now).map(drop);
+            return self.drop_if_void(key, now).map(drop);
         };
         if !self.is_among(members, &record.offer.terms.counterparty) {
             return Ok(());
