@@ -13,4 +13,5 @@ Notes alone would have been free, but no state of format 7 has any for its moves
 
 **Which tests show it.** `the_txid_of_a_move_stays_taken_also_without_the_state` and `a_move_that_the_ledger_gives_up_is_declared_void_and_frees_its_txid`.
 
-**What it cost.** For a party with sub-accounts, one more call for each new instruction, which counts against its token's quota. The speed is unmeasured.
+**What it cost.** For a party with sub-accounts, one more call for each new instruction, which counts against its token's quota. On four busy cores, a development build booked 20,000 instructions in 8.9, 9.6 and 9.5 s for a party without
+sub-accounts, and in 13.3, 11.3 and 10.5 s for one with. The gateway's processor time was 7.4 to 8.2 s against 9.7 to 10.5. No release build was compared with `1ef33cd4`.

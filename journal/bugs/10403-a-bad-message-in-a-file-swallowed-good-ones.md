@@ -14,4 +14,4 @@ Taking no notice of comments at all was simpler. It would have carried out a mes
 **Which tests show it.** `no_character_that_is_added_to_a_message_or_left_out_of_it_reaches_another`, which tries nine faults at every place of a message, and `every_message_of_a_file_is_answered_whatever_stands_beside_it`.
 `<All><Document><Document/></All>` was among the files that a test wanted refused whole. It is now two bad messages, and three files that are truly in doubt have taken its place.
 
-**What it cost.** No format changed. The speed is in [10400](10400-the-txid-of-a-move-was-taken-again.md).
+**What it cost.** No format changed. The speed is unmeasured.

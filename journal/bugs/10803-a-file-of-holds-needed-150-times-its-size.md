@@ -10,4 +10,5 @@
 
 **Which test shows it.** `a_message_is_stored_once_and_for_as_long_as_any_of_its_requests_is_open`.
 
-**What it cost.** One more read for such a task. Tasks of earlier releases open as they are, but an earlier release cannot open a state that has the new ones. Each task still parses its whole message.
+**What it cost.** One more read for such a task. Tasks of earlier releases open as they are, but an earlier release cannot open a state that has the new ones. The script's file now takes 174 MiB, and ten times as much took 494 MiB in its first 70 s.
+Each task still parses its whole message, so only 15,540 of those million holds were answered in that time, on a busy machine.

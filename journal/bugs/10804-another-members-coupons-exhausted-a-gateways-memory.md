@@ -12,4 +12,4 @@ An offset of their own for events was the first plan. Events could then have bee
 
 **Which test shows it.** `events_are_told_in_bounded_stretches_that_end_with_an_offset`.
 
-**What it cost.** A sync for each 8,192 messages. The list of the events themselves is still held whole.
+**What it cost.** A sync for each 8,192 messages. The list of the events themselves is still held whole. The script now takes 112 MiB, and ten times as many parties took 465 MiB for their first 566,000 messages.

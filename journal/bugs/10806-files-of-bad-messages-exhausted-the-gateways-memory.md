@@ -10,4 +10,4 @@
 
 **Which test shows it.** `a_claim_is_bounded_by_its_messages_and_leaves_the_other_files_in_their_order`.
 
-**What it cost.** A few more syncs for a backlog of large files.
+**What it cost.** A few more syncs for a backlog of large files. The script's files now take 124 MiB, and ten times as many took 347 MiB for their first three million answers.

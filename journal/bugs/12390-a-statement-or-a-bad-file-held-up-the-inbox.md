@@ -1,6 +1,6 @@
 # 12390: a statement's order or a bad file held up the whole inbox
 
-**Who found it.** An independent, model-run test of the operator's tools, as the gateway's share of bug 10505.
+**Who found it.** An independent, model-run test of the operator's tools, as the gateway's share of bug 10505. One of the connectors met it under a token's quota, as bug 12111.
 
 **How it showed.** While the leader refused new work, a bank asked for a statement and then sent a hold. The hold lay unread until the refusal ended.
 

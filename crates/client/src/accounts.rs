@@ -64,7 +64,7 @@ impl Client {
     /// The node's parties for which the token may act. It fails if there is none.
     pub async fn parties_acted_for(&self) -> Result<Vec<Party>, Problem> {
         self.catch_up().await?;
-        let answer = self.call(v1::GetAccessRequest {}, rpc!(get_access)).await?;
+        let answer = self.call(v1::GetAccessRequest::default(), rpc!(get_access)).await?;
         if answer.act.is_empty() {
             return Err(Problem::new(
                 Code::PermissionDenied,

@@ -195,15 +195,22 @@ impl Client {
         Ok((AsOf { offset: self.observe(offset), value }, next_page_token))
     }
 
+    /// An offset that follows every change which was confirmed before this call, for a program that carries out
+    /// changes later than it takes them. Through [`before_change`](Self::before_change) it waits for no other work.
+    pub async fn offset_for_changes(&self) -> Result<Offset, Problem> {
+        self.offset_before_change(self.is_before_change).await
+    }
+
     /// Which of the node's parties the token may read, and for which it may act.
     pub async fn access(&self) -> Result<Access, Problem> {
-        self.call(v1::GetAccessRequest {}, rpc!(get_access)).await?.try_into()
+        self.call(v1::GetAccessRequest::default(), rpc!(get_access)).await?.try_into()
     }
 
     /// The same for another token, such as one that a caller has shown to a service in front of the node.
     pub async fn access_of(&self, token: &str) -> Result<Access, Problem> {
         let header = authorization(token).map_err(|_| Code::Unauthenticated)?;
-        let answer = self.call(v1::GetAccessRequest {}, |mut stub, mut request| {
+        let request = v1::GetAccessRequest { before_change: self.is_before_change };
+        let answer = self.call(request, |mut stub, mut request| {
             request.metadata_mut().insert("authorization", header.clone());
             async move { stub.get_access(request).await }
         });

@@ -9,6 +9,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::fs::{self, AtFlags, Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
@@ -92,6 +93,13 @@ impl Folder {
             Err(Errno::NOENT) => Ok(None),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// When the file was last written or renamed, whatever time its writer has given it.
+    pub fn touched_at(&self, name: &OsStr) -> io::Result<SystemTime> {
+        let it = fs::statat(&self.file, name, AtFlags::SYMLINK_NOFOLLOW)?;
+        let seconds = Duration::from_secs(it.st_ctime.try_into().unwrap_or_default());
+        Ok(UNIX_EPOCH + seconds + Duration::from_nanos(it.st_ctime_nsec as _))
     }
 
     pub fn rename<N: AsRef<OsStr>>(&self, name: N, into: &Self, new_name: N) -> io::Result<()> {

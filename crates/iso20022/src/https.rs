@@ -2,13 +2,14 @@
 
 use std::collections::BinaryHeap;
 use std::convert::Infallible;
+use std::ffi::OsString;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
-use axum::extract::{FromRequestParts, Path, RawPathParams};
+use axum::extract::{FromRequestParts, Path, RawPathParams, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::http::request::Parts;
@@ -66,12 +67,25 @@ impl FromRequestParts<Sessions> for Caller {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, sessions: &Sessions) -> Result<Self, Refusal> {
+        Self::check(parts, sessions, false).await
+    }
+}
+
+impl Caller {
+    /// The node counts the check of the token with holds if the call `withholds`.
+    async fn check(
+        parts: &mut Parts,
+        sessions: &Sessions,
+        withholds: bool,
+    ) -> Result<Self, Refusal> {
         let header =
             parts.headers.get(AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
         let token = header.filter(|it| it.0.eq_ignore_ascii_case("bearer"));
         let (_, token) = token.ok_or(Problem::from(Code::Unauthenticated))?;
         let session = sessions.borrow().clone().ok_or(Problem::from(Code::NotReady))?;
-        let access = session.token_checker.access_of(token).await?;
+        let checker = &session.token_checker;
+        let checker = if withholds { checker.before_change() } else { checker.clone() };
+        let access = checker.access_of(token).await?;
         parts.extensions.get::<Arc<Visit>>().inspect(|it| it.showed_credentials());
 
         let path = RawPathParams::from_request_parts(parts, sessions).await;
@@ -85,15 +99,19 @@ impl FromRequestParts<Sessions> for Caller {
         }
         Ok(Self { session, party })
     }
-}
 
-impl Caller {
-    async fn accept(&self, message: Incoming) -> Result<Response, Refusal> {
+    async fn accept(&self, mut message: Incoming) -> Result<Response, Refusal> {
         let most = if message.withholds { MAX_BACKLOG } else { BUSY_BACKLOG };
         if self.session.backlog() >= most {
             let retry_after = Some(Duration::from_secs(1));
             return Err(Refusal(Problem { retry_after, ..Code::Overloaded.into() }));
         }
+        if message.may_undo {
+            let came_at = SystemTime::now();
+            message.seen_through =
+                self.session.clock_of_arrivals(&self.session.client).await?(came_at);
+        }
+        message.party = Some(self.party.clone());
         self.session.state.change(move |tables| tables.accept(message)).await?;
         Ok(StatusCode::ACCEPTED.into_response())
     }
@@ -118,11 +136,26 @@ fn xml(status: StatusCode, body: impl Into<Body>) -> Response {
     (status, [(CONTENT_TYPE, "application/xml")], body.into()).into_response()
 }
 
-async fn receive(caller: Caller, body: Body) -> Result<Response, Refusal> {
+async fn receive(State(sessions): State<Sessions>, call: Request) -> Result<Response, Refusal> {
+    let (mut parts, body) = call.into_parts();
+    // The node says this only of a token that it has accepted, and the message may be one that passes other work.
+    let caller = match Caller::check(&mut parts, &sessions, false).await {
+        Err(Refusal(it)) if matches!(it.code, Code::QuotaExceeded | Code::Overloaded) => {
+            Err(Refusal(it))
+        }
+        caller => Ok(caller?),
+    };
     let bytes = axum::body::to_bytes(body, MAX_MESSAGE_BYTES).await;
     let why = || format!("The body broke off, or has more than {} KiB", MAX_MESSAGE_BYTES >> 10);
     let bytes = bytes.map_err(|_| Unreadable { id: None, why: why() });
-    match bytes.and_then(|it| Incoming::of_whole(Some(&caller.party), &it)) {
+    let message = bytes.and_then(|it| Incoming::of_whole(None, &it));
+    let caller = match caller {
+        Err(_) if message.as_ref().is_ok_and(|it| it.withholds) => {
+            Caller::check(&mut parts, &sessions, true).await?
+        }
+        caller => caller?,
+    };
+    match message {
         Ok(message) => caller.accept(message).await,
         Err(why) => {
             let receipt = caller.session.refusal(Some(&caller.party), "NONREF", why).await?;
@@ -140,17 +173,29 @@ async fn ask_for_statements(
     Ok(StatusCode::ACCEPTED.into_response())
 }
 
-async fn list(caller: Caller) -> Result<Response, Refusal> {
-    let oldest = caller.in_outbox(|folder| {
+/// A listing may miss a file that appears meanwhile, and yet show a later one. A second listing finds it.
+fn oldest<N: Iterator<Item = io::Result<OsString>>>(
+    mut listing: impl FnMut() -> io::Result<N>,
+) -> io::Result<Vec<String>> {
+    let mut oldest_through = |last: Option<&String>| {
         let mut names = BinaryHeap::new();
-        for name in folder.names()? {
-            names.extend(name?.into_string().ok().filter(|it| it.ends_with(".xml")));
+        for name in listing()? {
+            let name = name?.into_string().ok().filter(|it| it.ends_with(".xml"));
+            names.extend(name.filter(|it| last.is_none_or(|last| it <= last)));
             if names.len() > NAMES_PER_LISTING {
                 names.pop();
             }
         }
         Ok(names.into_sorted_vec())
-    });
+    };
+    match oldest_through(None)?.last() {
+        Some(last) => oldest_through(Some(last)),
+        None => Ok(Vec::new()),
+    }
+}
+
+async fn list(caller: Caller) -> Result<Response, Refusal> {
+    let oldest = caller.in_outbox(|folder| oldest(|| folder.names()));
     Ok(Json(serde_json::json!({ "messages": oldest.await? })).into_response())
 }
 
@@ -195,5 +240,18 @@ impl Https {
         let routes = server.add_routes(routes.with_state(sessions).into());
         let ended = routes.serve_with_incoming(tls.connections(listener)).await;
         Err(NodeError::transient("API_FAILED", format!("{ended:?}; restart the gateway")).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_has_no_file_without_all_that_came_before_it() {
+        let mut passes =
+            [&["3.xml", "1.xml"][..], &["5.xml", "3.xml", "2.xml", "1.xml"]].into_iter();
+        let listed = oldest(|| Ok(passes.next().unwrap().iter().map(|it| Ok(it.into()))));
+        assert_eq!(listed.unwrap(), ["1.xml", "2.xml", "3.xml"]);
     }
 }

@@ -13,7 +13,7 @@ use std::convert::Infallible;
 use std::ffi::{OsStr, OsString};
 use std::io::{self, ErrorKind, Read};
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use ledger::Party;
 
@@ -164,7 +164,9 @@ impl Inbox {
         // A move could otherwise reach the disk without the name of the folder that it leads to.
         inbox.sync()?;
         let folder = inbox.folder(claim_name(number))?;
+        let mut came_at = HashMap::new();
         for name in &ready {
+            came_at.extend(inbox.touched_at(name).map(|it| (name.clone(), it)));
             match inbox.rename(name, &folder, name) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 moved => moved?,
@@ -172,7 +174,7 @@ impl Inbox {
         }
         folder.sync()?;
         inbox.sync()?;
-        Ok(Some(Claim { number, folder }))
+        Ok(Some(Claim { number, folder, came_at }))
     }
 
     /// The claims that an earlier session has not deleted. The one that the state took last comes first, since
@@ -185,7 +187,7 @@ impl Inbox {
             if let Some(number) = number.filter(|it| name == *claim_name(*it))
                 && inbox.stamp(&name)?.is_none()
             {
-                claims.push(Claim { number, folder: inbox.folder(name)? });
+                claims.push(Claim { number, folder: inbox.folder(name)?, came_at: HashMap::new() });
             }
         }
         claims.sort_by_key(|it| (Some(it.number) != last_taken, it.number));
@@ -209,6 +211,8 @@ impl Inbox {
 struct Claim {
     number: u64,
     folder: Folder,
+    /// When each file came into the inbox. Of an earlier session's claim, only the time of the claim is known.
+    came_at: HashMap<OsString, SystemTime>,
 }
 
 fn claim_name(number: u64) -> String {
@@ -269,18 +273,29 @@ impl Session {
         let number = claim.number;
         let read = move || {
             let files = list(&claim.folder)?;
-            let contents =
-                Vec::from_iter(files.iter().flat_map(|it| inbox.read(&claim.folder, &it.1)));
+            let mut contents = Vec::new();
+            for (_, name) in &files {
+                let came_at = claim.came_at.get(name).copied();
+                let came_at = came_at
+                    .or_else(|| claim.folder.touched_at(name).ok())
+                    .unwrap_or_else(SystemTime::now);
+                contents
+                    .extend(inbox.read(&claim.folder, name).into_iter().map(|it| (it, came_at)));
+            }
             io::Result::Ok((contents, files, claim, inbox))
         };
         let (contents, files, claim, inbox) = blocking(read).await?;
         let (mut messages, mut orders, mut refused) = (Vec::new(), Vec::new(), Vec::new());
-        for (name, asked) in contents {
+        for ((name, asked), came_at) in contents {
             let taken = match name.strip_suffix(STATEMENTS) {
                 Some(stem) => self.statements_named(stem).map(|it| orders.push(it)),
-                None => asked.map(|it| messages.push(it)),
+                None => asked.map(|it| messages.push((it, came_at))),
             };
             refused.extend(taken.err().map(|it| (name, it)));
+        }
+        if messages.iter().any(|it| it.0.may_undo) {
+            let seen_through = self.clock_of_arrivals(&self.client.before_change()).await?;
+            messages.iter_mut().for_each(|(it, came_at)| it.seen_through = seen_through(*came_at));
         }
         let to = match inbox.party.as_ref().filter(|_| !refused.is_empty()) {
             Some(party) => Some(self.persist(|| self.directory_for_holds.holder(party)).await?),
@@ -289,7 +304,7 @@ impl Session {
         let at = self.state.place().offset.max(self.opened_at);
         let take = self.state.change(move |tables| {
             if tables.place.claim.replace(number) != Some(number) {
-                messages.into_iter().try_for_each(|it| tables.accept(it))?;
+                messages.into_iter().try_for_each(|it| tables.accept(it.0))?;
                 orders.iter().try_for_each(|it| tables.order(it))?;
                 for (name, why) in refused {
                     let id = MessageId::new(at, format_args!("unreadable {number} {name}"), 0);

@@ -192,6 +192,7 @@ impl Tables<'_> {
             self.report(&about, (Report::Cancellation, place), document)?;
             note.decided.push((request, offer.offset));
         }
+        note.revisions.show(offer.controls, offer.offset);
         (note.changed_at, note.is_void) = (offer.offset, false);
         self.notes.put(key, &note)
     }

@@ -9,7 +9,9 @@ mod changes;
 mod instruct;
 pub(crate) mod own_accounts;
 mod queue;
+mod revisions;
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -19,6 +21,7 @@ use ledger::{Amendment, Code, OfferStatus, Offset, Party, Problem};
 
 pub(crate) use self::changes::cancellation_verdict;
 use self::queue::{Kind, Queue};
+pub(crate) use self::revisions::Revisions;
 use crate::GatewayError;
 use crate::directory::{Directory, Holder};
 use crate::read::many::Piece;
@@ -49,7 +52,11 @@ impl Incoming {
 
     fn new(party: Option<&Party>, xml: &str, Message { requests, .. }: Message) -> Self {
         let withholds = requests.iter().any(|it| kind_of(it) == Kind::Withholds);
-        Self { party: party.cloned(), xml: xml.into(), requests: requests.len(), withholds }
+        let may_undo = requests
+            .iter()
+            .any(|it| matches!(it.action, Action::Modify(Ok(it)) if !it.is_plain_hold()));
+        let (party, xml, requests) = (party.cloned(), xml.into(), requests.len());
+        Self { party, xml, requests, withholds, may_undo, seen_through: None }
     }
 }
 
@@ -59,6 +66,7 @@ fn kind_of(request: &Request) -> Kind {
             Kind::Withholds
         }
         Action::Modify(Ok(Amendment { hold: Some(false), .. })) => Kind::Releases,
+        Action::Instruct(Ok(it)) if it.particulars.transaction_type == "OWNI" => Kind::Moves,
         Action::Instruct(_) | Action::Modify(_) => Kind::Other,
     }
 }
@@ -167,22 +175,48 @@ impl Session {
                 }
                 number = passing.next() => match number {
                     Some(number) => queue.let_pass(number),
-                    None => passing.set(self.whose_offers_stand(queue.would_pass())),
+                    None => passing.set(self.whose_offers_stand(queue.held_up())),
                 }
             }
         }
     }
 
-    /// Those of these tasks whose offers have been made, after a pause, each noted as passing.
-    /// Any problem is left for the task itself to meet.
-    fn whose_offers_stand(&self, numbers: Vec<u64>) -> impl Stream<Item = u64> {
-        let numbers = stream::once(tokio::time::sleep(PASS_AFTER).map(|()| stream::iter(numbers)));
-        numbers.flatten().filter_map(move |number| async move {
-            let case = Case::of((number, self.state.task(number).ok()?)).ok()?;
-            let owner = match &case.task.party {
-                Some(party) => party.clone(),
-                None => self.owner(None, &case).await.ok()?.party,
+    /// Of the tasks about consent in one line, the holds and cancellations that wait and are the first of their party.
+    async fn first_of_each_party(&self, line: Vec<(u64, bool)>) -> Vec<(Case, Party)> {
+        let (mut parties, mut firsts) = (HashSet::new(), Vec::new());
+        for (number, is_held_up) in line {
+            let Ok(case) = self.state.task(number).and_then(|it| Case::of((number, it))) else {
+                continue;
             };
+            let party = match &case.task.party {
+                Some(party) => Some(party.clone()),
+                None => match self.directory_for_holds.holder_named(&case.request.owner).await {
+                    Ok(Ok(holder)) => Some(holder.party),
+                    Ok(Err(_)) if is_held_up => {
+                        self.owner(None, &case).await.ok().map(|it| it.party)
+                    }
+                    _ => None,
+                },
+            };
+            // A request whose party is not known may be anybody's.
+            let Some(party) = party else { break };
+            if parties.insert(party.clone()) && is_held_up {
+                firsts.push((case, party));
+            }
+            if self.gateway.party.is_some() {
+                break;
+            }
+        }
+        firsts
+    }
+
+    /// Those tasks of these lines that may pass and whose offers have been made, after a pause, each noted as passing.
+    /// Any problem is left for the task itself to meet.
+    fn whose_offers_stand(&self, lines: Vec<Vec<(u64, bool)>>) -> impl Stream<Item = u64> {
+        let lines = stream::once(tokio::time::sleep(PASS_AFTER).map(|()| stream::iter(lines)));
+        let firsts = lines.flatten().then(|it| self.first_of_each_party(it)).flat_map(stream::iter);
+        firsts.filter_map(move |(case, owner)| async move {
+            let number = case.number;
             let Request { reference, action, .. } = case.request;
             let offer = self.client.before_change().offer(&owner, &reference).await.ok()?;
             let sets_priority =

@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::GatewayError;
 use crate::read::{Particulars, PartyId};
+use crate::requests::Revisions;
 use crate::write::Outgoing;
 
 const PLACE: TableDefinition<(), &[u8]> = TableDefinition::new("place");
@@ -71,6 +72,10 @@ pub struct Incoming {
     pub requests: usize,
     /// Whether any of them is a hold or a cancellation.
     pub withholds: bool,
+    /// Whether any is a release or a priority, which may undo another change.
+    pub may_undo: bool,
+    /// Such a message gets this as it is accepted.
+    pub seen_through: Option<Offset>,
 }
 
 /// A request that has been accepted, and has not been answered.
@@ -92,6 +97,8 @@ pub struct Task {
     /// Every try of a modification or a cancellation gives this, so that it takes effect once.
     #[serde(default = "client::new_change_id")]
     pub change_id: String,
+    /// How far the sender can have seen the log when the message came.
+    pub seen_through: Option<Offset>,
 }
 
 /// A date's statements that are owed to a party. They have a queue of their own, so that they hold up no request.
@@ -133,6 +140,8 @@ pub struct Note {
     /// The reference is that of a move between own accounts, and of no offer.
     #[serde(default)]
     pub is_move: bool,
+    #[serde(default, skip_serializing_if = "Revisions::is_empty")]
+    pub revisions: Revisions,
 }
 
 /// A hold or a cancellation that was let pass other requests.
@@ -224,7 +233,10 @@ pub struct Tables<'t> {
 
 impl Tables<'_> {
     /// Makes a task of each request.
-    pub fn accept(&mut self, Incoming { party, mut xml, requests, .. }: Incoming) -> Result<()> {
+    pub fn accept(
+        &mut self,
+        Incoming { party, mut xml, requests, seen_through, .. }: Incoming,
+    ) -> Result<()> {
         if requests > 1 {
             self.tasks.texts.put(self.place.next_task, &std::mem::take(&mut xml))?;
         }
@@ -237,6 +249,7 @@ impl Tables<'_> {
                 index,
                 offer: None,
                 revision: None,
+                seen_through,
                 change_id,
             };
             self.tasks.put(self.place.next_task, &task)?;
@@ -475,6 +488,8 @@ mod tests {
                     xml: "<a/>".into(),
                     requests,
                     withholds: true,
+                    may_undo: false,
+                    seen_through: None,
                 })?;
             }
             let copies = (0..6).filter(|it| tables.tasks.get(*it).unwrap().unwrap().xml == "<a/>");

@@ -527,6 +527,7 @@ impl Ledger for Service {
         &self,
         request: Request<v1::GetAccessRequest>,
     ) -> Reply<v1::GetAccessResponse> {
+        let request = before_change_if(request.get_ref().before_change, request);
         self.answer(request, consortium::get_access).await
     }
 

@@ -1,24 +1,24 @@
 //! The inbox and the outbox over HTTPS.
 
+use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 
 use reqwest::Method;
 
-use crate::bank::{Bank, SELL, market, run, validate};
-use crate::support::eventually;
+use crate::bank::{Bank, HOLD, SELL, market, modification, run, validate};
+use crate::support::{TestCluster, eventually};
 
-#[tokio::test(flavor = "multi_thread")]
-async fn only_a_token_that_the_node_takes_for_the_party_reaches_its_messages() {
-    let test = market().await;
+/// The gateway of `bank-b`, its address, and a client that trusts it.
+fn serve(test: &TestCluster) -> (Bank, SocketAddr, reqwest::Client) {
     let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     std::fs::write(test.dir().join("cert.pem"), identity.cert.pem()).unwrap();
     std::fs::write(test.dir().join("key.pem"), identity.signing_key.serialize_pem()).unwrap();
     std::fs::set_permissions(test.dir().join("key.pem"), PermissionsExt::from_mode(0o600)).unwrap();
     // The gateway takes over the address of a node that this test does not need.
     test.nodes.kill("issuers").unwrap();
-    let address: std::net::SocketAddr = test.profile("registrar").endpoints[0].parse().unwrap();
-    let _bank = Bank::start(
-        &test,
+    let address: SocketAddr = test.profile("registrar").endpoints[0].parse().unwrap();
+    let bank = Bank::start(
+        test,
         "bank-b",
         &format!("--listen {address} --certificate cert.pem --key key.pem"),
     );
@@ -26,7 +26,36 @@ async fn only_a_token_that_the_node_takes_for_the_party_reaches_its_messages() {
     let root = reqwest::Certificate::from_pem(identity.cert.pem().as_bytes()).unwrap();
     let web =
         reqwest::Client::builder().no_proxy().resolve("localhost", address).tls_certs_only([root]);
-    let web = web.pool_max_idle_per_host(0).build().unwrap();
+    (bank, address, web.pool_max_idle_per_host(0).build().unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_is_taken_although_its_callers_other_work_has_used_up_the_quota() {
+    let test = market().await;
+    let settings = test.dir().join("nodes/custodian/node.toml");
+    let text = std::fs::read_to_string(&settings).unwrap();
+    std::fs::write(settings, text.replace("calls_per_s = 5000", "calls_per_s = 1")).unwrap();
+    test.nodes.kill("custodian").unwrap();
+    test.bring_up("custodian").await;
+    let (_bank, address, web) = serve(&test);
+    let token = run(&test, "token nodes/custodian/node.toml --act bank-b");
+    let post = async |body: String| {
+        let request = web.post(format!("https://localhost:{}/v1/bank-b/inbox", address.port()));
+        let response =
+            request.bearer_auth(token["token"].as_str().unwrap()).body(body).send().await;
+        response.ok().map(|it| it.status().as_u16())
+    };
+    for number in 0..5 {
+        let is_refused = async || (post("no message".into()).await == Some(429)).then_some(());
+        eventually("the quota is used up", is_refused).await;
+        assert_eq!(post(modification(&number.to_string(), "S/204", HOLD)).await, Some(202));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_token_that_the_node_takes_for_the_party_reaches_its_messages() {
+    let test = market().await;
+    let (_bank, address, web) = serve(&test);
     let call = async |method: Method, path: &str, token: &str, body: &'static str| {
         let request =
             web.request(method, format!("https://localhost:{}/v1/{path}", address.port()));

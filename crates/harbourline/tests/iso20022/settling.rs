@@ -410,3 +410,48 @@ fn document_on_one_line(message: &str) -> String {
     let (start, end) = (message.find("<Document").unwrap(), message.find("</Document>").unwrap());
     message[start..end].replace('\n', "") + "</Document>"
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_has_waited_undoes_no_later_change_but_its_senders_own() {
+    let test = market().await;
+    let mut seller = Bank::start(&test, "bank-b", "");
+    let low = "<Prty><Nmrc>0009</Nmrc></Prty>";
+    seller.send(SELL);
+    seller.expect("sese.024", &[]).await;
+    run(&test, "offers amend S/204 --hold --as bank-b");
+    for (id, change) in [("a", RELEASE), ("b", HOLD), ("c", low), ("d", RELEASE), ("e", HOLD)] {
+        seller.send(&modification(id, "S/204", change));
+    }
+    for id in [">a<", ">b<", ">c<", ">d<", ">e<"] {
+        seller.expect("sese.031", &[id, "<Cmpltd>"]).await;
+    }
+
+    for (change, later) in [(RELEASE, "--hold"), (low, "--priority high")] {
+        seller.kill();
+        seller.send(&modification(&format!("own{later}"), "S/204", HOLD));
+        seller.send(&modification(&format!("stale{later}"), "S/204", change));
+        // The files must be older than one that is taken at once.
+        tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+        run(&test, &format!("offers amend S/204 {later} --as bank-b"));
+        seller.start_again();
+        seller.expect("sese.031", &[&format!("stale{later}"), "<Dnd>"]).await;
+    }
+    let offer = run(&test, "offers show S/204 --as bank-b");
+    assert_eq!((&offer["hold"], &offer["priority"]), (&true.into(), &"PRIORITY_HIGH".into()));
+    seller.send(&modification("meant", "S/204", RELEASE));
+    seller.expect("sese.031", &[">meant<", "<Cmpltd>"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_passes_another_partys_release_of_the_same_txid() {
+    let (test, mut seller) = sale_of_a_member_at_its_quota().await;
+    seller.kill();
+    fs::rename(&seller.folder, test.dir().join("earlier")).unwrap();
+    let mut custodian =
+        Bank::start(&test, "bank-b", "--profile clients/participants/custodian.toml --all");
+    for (party, change) in [("pension-fund", RELEASE), ("bank-b", HOLD)] {
+        let named = format!("<SfkpgAcct><Id>{party}</Id></SfkpgAcct><ReqDtls>");
+        custodian.send(&modification(party, "S/204", change).replace("<ReqDtls>", &named));
+    }
+    custodian.expect("sese.031", &["<ReqRef>bank-b<", "<Cmpltd>"]).await;
+}

@@ -83,6 +83,7 @@ impl Session {
             Err(Problem { code: Code::TooLate, .. }) => self.latest(request, owner).await?,
             answer => answer?,
         };
+        let own = Some(offer.controls.revision).filter(|it| standing.controls.revision < *it);
         loop {
             let verdict = cancellation_verdict(&offer);
             let document = cancellation_status(name, reference.as_str(), &verdict);
@@ -90,6 +91,9 @@ impl Session {
             let (party, reference, name) = (party.clone(), reference.clone(), name.to_owned());
             let (number, as_of) = (case.number, offer.offset);
             let is_answered = self.state.change(move |tables| {
+                tables.change_note(&party, &reference, |note| {
+                    own.map(|it| note.revisions.add_own(it))
+                })?;
                 if verdict == Verdict::Pending {
                     let offer = (party.as_str(), reference.as_str());
                     let mut note = tables.notes.get(offer)?.unwrap_or_default();
@@ -125,6 +129,12 @@ impl Session {
             return Ok(());
         }
         let (verdict, offer) = self.amend(case, owner, amendment, key).await?;
+        // The answer may show a later change. One that was tied took the next revision, if it took any.
+        let own = match self.state.task(case.number)?.revision {
+            Some(tied) => Some(tied + 1).filter(|it| *it <= offer.controls.revision),
+            None => Some(offer.controls.revision).filter(|_| amendment.is_plain_hold()),
+        };
+        let own = own.filter(|_| verdict == Verdict::Done);
         let document = modification_status(case.name(), reference.as_str(), amendment, &verdict);
         let now = self.now().await?;
         let answer = case.answer(now, Some(owner), document);
@@ -132,6 +142,7 @@ impl Session {
         let number = case.number;
         let finish = self.finish(number, move |tables| {
             tables.change_note(&party, &reference, |note| {
+                own.inspect(|it| note.revisions.add_own(*it));
                 if let Some(passer) = note.passers.get_mut(&number) {
                     passer.has_taken_effect = passer.revision < offer.controls.revision;
                 }
@@ -188,7 +199,14 @@ impl Session {
         let mut if_revision = case.task.revision.or(amendment.if_revision);
         if if_revision.is_none() && !amendment.is_plain_hold() {
             self.present().await?;
-            if_revision = Some(self.latest(&case.request, owner).await?.controls.revision);
+            let offer = self.latest(&case.request, owner).await?;
+            // A hold that has passed it is known for the gateway's own once it has ended.
+            self.passers(case, owner).await?;
+            if self.is_outdated(case, owner, amendment, &offer).await? {
+                let why = "Another change has followed this request, and stands. If you still intend it, send another";
+                return Ok((Verdict::Denied(Reason::new("OTHR", why)), offer));
+            }
+            if_revision = Some(offer.controls.revision);
         }
         let tied = Amendment { if_revision, ..amendment };
         self.note_revision(case, tied.if_revision).await?;

@@ -1,9 +1,10 @@
 //! Decides which task begins next.
 //!
-//! **Invariant: a hold or a cancellation waits only for the making of its offer, and for earlier holds, releases and
-//! cancellations of that.** Other requests may wait for a quota, so it has a lane of its own, and may pass them.
+//! **Invariant: a hold or a cancellation waits only for the making of its offer, and for its party's earlier holds,
+//! releases and cancellations of that.** Other requests may wait for a quota, so it has a lane of its own, and may pass them.
+//! A move between own accounts waits for its issuer's node, so moves have a lane of their own too.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use ledger::Reference;
 
@@ -15,7 +16,9 @@ pub enum Kind {
     /// A hold or a cancellation.
     Withholds,
     Releases,
-    /// An instruction or a priority.
+    /// An instruction that may be a move between own accounts.
+    Moves,
+    /// Any other instruction, or a priority.
     Other,
 }
 
@@ -36,8 +39,8 @@ struct Lane {
 pub struct Queue {
     /// The tasks about one reference go one at a time, unless one passes. One stays in its line until it has ended.
     lines: HashMap<Reference, VecDeque<Waiting>>,
-    /// The second is for holds and cancellations.
-    lanes: [Lane; 2],
+    /// The last goes first.
+    lanes: [Lane; 3],
     /// The holds and cancellations that wait in a line.
     held_up: BTreeMap<u64, Reference>,
     not_begun: u64,
@@ -45,7 +48,15 @@ pub struct Queue {
 
 impl Kind {
     fn lane(self) -> usize {
-        usize::from(self == Self::Withholds)
+        match self {
+            Self::Moves => 0,
+            Self::Releases | Self::Other => 1,
+            Self::Withholds => 2,
+        }
+    }
+
+    fn is_about_consent(self) -> bool {
+        matches!(self, Self::Withholds | Self::Releases)
     }
 }
 
@@ -77,28 +88,27 @@ impl Queue {
         self.lanes[ended.kind.lane()].running -= 1;
         if line.is_empty() {
             self.lines.remove(reference);
-        } else if !line[0].is_in_lane
-            && !first_about_consent(line).is_some_and(|it| line[it].is_in_lane)
-        {
+        } else if !line[0].is_in_lane && !has_passer(line) {
             self.let_go(reference, 0);
         }
     }
 
-    /// The holds and cancellations that may pass all that is before them, if their offers have been made.
-    pub fn would_pass(&self) -> Vec<u64> {
-        self.held_up.keys().copied().filter(|it| self.place_to_pass(*it).is_some()).collect()
+    /// For each line in which a hold or a cancellation waits, its tasks about consent, and which of them are such.
+    /// The line does not know their parties.
+    pub fn held_up(&self) -> Vec<Vec<(u64, bool)>> {
+        let about_consent = |reference| {
+            let tasks = self.lines[reference].iter().filter(|it| it.kind.is_about_consent());
+            tasks.map(|it| (it.number, self.held_up.contains_key(&it.number))).collect()
+        };
+        BTreeSet::from_iter(self.held_up.values()).into_iter().map(about_consent).collect()
     }
 
     pub fn let_pass(&mut self, number: u64) {
-        if let Some((reference, place)) = self.place_to_pass(number) {
-            self.let_go(&reference.clone(), place);
+        if let Some(reference) = self.held_up.get(&number).cloned()
+            && let Ok(place) = self.lines[&reference].binary_search_by_key(&number, |it| it.number)
+        {
+            self.let_go(&reference, place);
         }
-    }
-
-    fn place_to_pass(&self, number: u64) -> Option<(&Reference, usize)> {
-        let reference = self.held_up.get(&number)?;
-        let line = self.lines.get(reference)?;
-        Some((reference, first_about_consent(line).filter(|it| line[*it].number == number)?))
     }
 
     fn let_go(&mut self, reference: &Reference, place: usize) {
@@ -113,6 +123,20 @@ impl Queue {
     }
 }
 
-fn first_about_consent(line: &VecDeque<Waiting>) -> Option<usize> {
-    line.iter().position(|it| it.kind != Kind::Other)
+fn has_passer(line: &VecDeque<Waiting>) -> bool {
+    line.iter().any(|it| it.is_in_lane)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn moves_that_wait_keep_no_other_task_from_beginning() {
+        let (mut queue, count) = (Queue::default(), 2 * WINDOW as u64);
+        (0..count).for_each(|it| queue.add(it, it.to_string().parse().unwrap(), Kind::Moves));
+        assert_eq!(std::iter::from_fn(|| queue.begin()).count(), WINDOW);
+        queue.add(count, "sale".parse().unwrap(), Kind::Releases);
+        assert_eq!(queue.begin(), Some(count));
+    }
 }

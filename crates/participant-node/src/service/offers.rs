@@ -86,7 +86,9 @@ pub async fn get_before_change(
     let (party, reference) = (caller.acting_for(&body.party)?, body.reference.parse()?);
     reach_present(shared, &caller, body.min_offset).await?;
     let status = shared.ask(|it| it.offer(&party, &reference, &|it| shared.is_silent(it)))?;
-    if caller.claims.may_read(&party).is_ok() {
+    // A token that has run out meanwhile must not pass for one that may not read.
+    caller.claims.check_live()?;
+    if caller.claims.read.contains(&party) {
         return Ok(status.into());
     }
     Ok(v1::Offer {
