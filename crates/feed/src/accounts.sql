@@ -11,10 +11,3 @@ CREATE TABLE account_changes (
     PRIMARY KEY (party, ledger_offset)
 );
 CREATE INDEX ON account_changes (party, account);
-
--- Rows that an earlier release wrote have none of these, and are of the main account.
-ALTER TABLE offer_changes
-    ADD IF NOT EXISTS account text,
-    ADD IF NOT EXISTS counterparty_account text,
-    ADD IF NOT EXISTS common_id text,
-    ADD IF NOT EXISTS trade_date date;

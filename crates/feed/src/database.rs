@@ -3,6 +3,9 @@
 //! A pooler may give each transaction to another session. So no setting, lock or prepared statement
 //! outlasts its transaction.
 
+mod holes;
+mod tables;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -10,15 +13,14 @@ use ledger::{AccountChange, Balance, Offset, Party};
 use serde_json::{Value, json};
 use tokio_postgres::IsolationLevel::ReadCommitted;
 use tokio_postgres::Transaction;
-use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{ToSql, Type};
 
+use self::tables::{BATCHES_NEED, has_column, prepare_for_batches, prepare_tables};
 use crate::FeedError;
 use crate::connection::Connection;
+use crate::events::EventChanges;
 use crate::rows::{Rows, account_row};
 
-/// The number in `schema.sql`.
-const SCHEMA_VERSION: i32 = 1;
 /// It keeps two feeds from creating the tables, or from taking a party on, at once.
 const LOCK: &str = "SELECT pg_advisory_xact_lock(hashtext('harbourline feed'))";
 /// The tables that grow with the party's history.
@@ -33,14 +35,6 @@ const HISTORY: [&str; 9] = [
     "movements",
     "gaps",
 ];
-/// The tables to which `schema.sql` gives a primary key.
-const KEYED: [&str; 7] =
-    ["progress", "trades", "legs", "receipts", "instruction_changes", "movements", "balances"];
-/// These have one too, and are missing from what an earlier release has made.
-const KEYED_LATER: [&str; 5] =
-    ["offer_changes", "offer_progress", "shared_feeds", "account_changes", "event_changes"];
-const BATCHES_NEED: &str = "a netting batch needs harbourline.trades.trade_number in the primary keys (drop any \
-    foreign key or view of yours that depends on those, and run the feed once as the owner of the tables)";
 const MEND_GAPS_EVERY: Duration = Duration::from_secs(3);
 
 /// What a node still knows of a party's time that it has pruned.
@@ -60,6 +54,10 @@ pub struct Database {
     offset: Offset,
     /// Its row of `offer_progress`, which only one party's feed has.
     offers_offset: Offset,
+    /// An earlier release may have left holes after this offset. It is `None` once they have been filled.
+    unchecked_after: Option<Offset>,
+    /// Whether `progress` has the column `checked_offset`, which keeps that for the next start.
+    keeps_checks: bool,
     holds_batches: bool,
     mended_at: Option<Instant>,
 }
@@ -88,7 +86,7 @@ impl Database {
         }
         let offset = Offset(progress.try_get::<_, i64>(1)?.cast_unsigned());
         let mut offers_offset = offset;
-        let parties = match feed.parse::<Party>() {
+        let parties: BTreeSet<Party> = match feed.parse::<Party>() {
             Ok(only) => {
                 let offers = "INSERT INTO offer_progress AS old VALUES ($1, 0) ON CONFLICT (party)
                     DO UPDATE SET ledger_offset = least(old.ledger_offset, $2) RETURNING ledger_offset";
@@ -108,6 +106,15 @@ impl Database {
                 names.iter().filter_map(|it| it.parse().ok()).collect()
             }
         };
+        let keeps_checks = has_column(&transaction, "progress", "checked_offset").await?;
+        let checked =
+            if keeps_checks { holes::checked_offset(&transaction, &party).await? } else { None };
+        let unchecked_after = (checked != Some(offset))
+            .then(|| checked.filter(|it| *it < offset).unwrap_or_default());
+        if unchecked_after.is_some() {
+            let names = Vec::from_iter(parties.iter().map(Party::as_str));
+            holes::clear(&transaction, &holes::LEFT_BY_RESTORES, &names, offset).await?;
+        }
         transaction.commit().await?;
         Ok(Self {
             connection,
@@ -115,6 +122,8 @@ impl Database {
             parties,
             offset,
             offers_offset,
+            unchecked_after,
+            keeps_checks,
             holds_batches,
             mended_at: None,
         })
@@ -124,47 +133,26 @@ impl Database {
         self.offset
     }
 
-    /// Offers are whole up to here, which is before [`Self::offset`] if a feed of format 4 has written the tables.
-    pub fn offers_offset(&self) -> Offset {
-        self.offers_offset
-    }
-
-    /// Adds those of the `changes` that are missing, up to `through`. If `is_gap`, some before that are lost.
-    pub async fn fill_in_offers(
-        &mut self,
-        changes: Vec<Value>,
-        through: Offset,
-        is_gap: bool,
-    ) -> Result<(), FeedError> {
-        let (party, end) = (self.feed.clone(), column(through));
-        let changes = Value::from_iter(changes.into_iter().map(|mut row| {
-            row["party"] = party.as_str().into();
-            row
-        }));
-        let write = async |transaction: &Transaction, _: &[&str]| {
-            let insert = "INSERT INTO offer_changes
-                SELECT * FROM json_populate_recordset(NULL::offer_changes, $1) ON CONFLICT DO NOTHING";
-            transaction.execute_typed(insert, &[(&changes, Type::JSON)]).await?;
-            let values = [text(&party), bigint(&end)];
-            let set = "UPDATE offer_progress SET ledger_offset = $2 WHERE party = $1 AND ledger_offset < $2";
-            if transaction.execute_typed(set, &values).await? > 0 && is_gap {
-                transaction.execute_typed("INSERT INTO gaps VALUES ($1, $2, $2)", &values).await?;
-            }
-            Ok(())
-        };
-        self.move_to(self.offset, &[], write).await?;
-        self.offers_offset = through;
-        Ok(())
-    }
-
     pub fn parties(&self) -> &BTreeSet<Party> {
         &self.parties
+    }
+
+    /// How many rows these `events` come to in a write for these `parties`.
+    pub fn rows_of<'a>(
+        &self,
+        events: &EventChanges,
+        parties: impl IntoIterator<Item = &'a Party>,
+    ) -> usize {
+        let new = parties.into_iter().filter(|it| !self.parties.contains(it)).count();
+        new * events.count_after(Offset::ZERO)
+            + self.parties.len() * events.count_after(self.offset)
     }
 
     /// `rows` are all that happened after [`Self::offset`], up to `through`. A party that is new to the feed must have had nothing before.
     pub async fn append(
         &mut self,
         rows: BTreeMap<Party, Rows>,
+        events: &EventChanges,
         through: Offset,
     ) -> Result<(), FeedError> {
         let (after, parties) = (self.offset, Vec::from_iter(rows.keys().cloned()));
@@ -180,10 +168,11 @@ impl Database {
         {
             return Err(FeedError::Refused(BATCHES_NEED.into()));
         }
-        self.move_to(through, &parties, async |transaction, parties| {
+        self.move_to(through, &parties, events, async |transaction, parties| {
             for (table, rows) in tables {
-                let repeats = if table == "event_changes" { " ON CONFLICT DO NOTHING" } else { "" };
-let insert = format!( "INSERT INTO {table} SELECT * FROM json_populate_recordset(NULL::{table}, $1){repeats}" );
+                let insert = format!(
+                    "INSERT INTO {table} SELECT * FROM json_populate_recordset(NULL::{table}, $1)"
+                );
                 transaction.execute_typed(&insert, &[(&Value::from(rows), Type::JSON)]).await?;
             }
             add_to_balances(transaction, parties, after, 1).await
@@ -196,6 +185,7 @@ let insert = format!( "INSERT INTO {table} SELECT * FROM json_populate_recordset
         &mut self,
         (after, offset): (Offset, Offset),
         remains: Vec<Remains>,
+        events: &EventChanges,
     ) -> Result<(), FeedError> {
         let parties = Vec::from_iter(remains.iter().map(|it| it.party.clone()));
         let rows = |of: fn(&Remains) -> Vec<Value>| {
@@ -208,13 +198,11 @@ let insert = format!( "INSERT INTO {table} SELECT * FROM json_populate_recordset
         };
         let balances = rows(|it| it.balances.iter().map(|it| json!(it)).collect());
         let changes = rows(|it| it.account_changes.iter().map(account_row).collect());
-        self.move_to(offset, &parties, async |transaction, parties| {
+        self.move_to(offset, &parties, events, async |transaction, parties| {
             let gap = "INSERT INTO gaps SELECT unnest($1), $2, $3";
             let (start, end) = (column(after), column(offset));
             transaction.execute_typed(gap, &[texts(&parties), bigint(&start), bigint(&end)]).await?;
-            let insert = "INSERT INTO account_changes
-                SELECT * FROM json_populate_recordset(NULL::account_changes, $1) ON CONFLICT DO NOTHING";
-            transaction.execute_typed(insert, &[(&changes, Type::JSON)]).await?;
+            add_missing(transaction, "account_changes", &changes).await?;
             let differences = "
                 INSERT INTO movements
                 SELECT party, $2, owner, instrument,
@@ -252,7 +240,7 @@ let insert = format!( "INSERT INTO {table} SELECT * FROM json_populate_recordset
         if !emptied.is_empty() && emptied.len() == parties.len() {
             (offset, emptied) = (Offset::ZERO, Vec::new());
         }
-        self.move_to(offset, &parties, async |transaction, parties| {
+        self.move_to(offset, &parties, &EventChanges::default(), async |transaction, parties| {
             add_to_balances(transaction, parties, offset, -1).await?;
             if !emptied.is_empty() {
                 let release = "DELETE FROM shared_feeds WHERE party = ANY($1)";
@@ -271,14 +259,22 @@ let insert = format!( "INSERT INTO {table} SELECT * FROM json_populate_recordset
     }
 
     /// `write` changes rows of these `parties`, which from then on are this feed's.
+    /// Those that are new to it get all of the `events`, and its earlier parties those after [`Self::offset`].
     async fn move_to(
         &mut self,
         offset: Offset,
         parties: &[Party],
+        events: &EventChanges,
         write: impl AsyncFnOnce(&Transaction, &[&str]) -> Result<(), FeedError>,
     ) -> Result<(), FeedError> {
         let transaction = begin(&mut self.connection).await?;
-        let set = "UPDATE progress SET ledger_offset = $3 WHERE party = $1 AND ledger_offset = $2";
+        let set = if self.keeps_checks {
+            "UPDATE progress SET ledger_offset = $3,
+                checked_offset = CASE WHEN checked_offset >= least($2, $3) THEN $3 ELSE checked_offset END
+             WHERE party = $1 AND ledger_offset = $2"
+        } else {
+            "UPDATE progress SET ledger_offset = $3 WHERE party = $1 AND ledger_offset = $2"
+        };
         let (from, to) = (column(self.offset), column(offset));
         let values = [text(&self.feed), bigint(&from), bigint(&to)];
         if transaction.execute_typed(set, &values).await? == 0 {
@@ -311,6 +307,12 @@ let insert = format!( "INSERT INTO {table} SELECT * FROM json_populate_recordset
                 .await?;
             let adopt = "INSERT INTO shared_feeds SELECT unnest($1), $2 ON CONFLICT DO NOTHING";
             transaction.execute_typed(adopt, &[texts(&&new[..]), text(&self.feed)]).await?;
+            holes::clear(&transaction, &holes::KEPT_BY_NODES, &new, Offset::ZERO).await?;
+            add_events(&transaction, new, events, Offset::ZERO).await?;
+        }
+        if offset > self.offset {
+            add_events(&transaction, self.parties.iter().map(Party::as_str), events, self.offset)
+                .await?;
         }
         write(&transaction, &Vec::from_iter(parties.iter().map(Party::as_str))).await?;
         transaction.commit().await?;
@@ -361,103 +363,39 @@ fn bigint(value: &i64) -> Parameter<'_> {
     (value, Type::INT8)
 }
 
-async fn prepare_tables(
+async fn add_missing(
     transaction: &Transaction<'_>,
-    has_seen_tables: bool,
+    table: &str,
+    rows: &Value,
 ) -> Result<(), FeedError> {
-    transaction.batch_execute(LOCK).await?;
-    let facts = "SELECT current_setting('server_encoding'), ARRAY (
-        SELECT tablename::text FROM pg_tables WHERE schemaname = 'harbourline')";
-    let facts = transaction.query_typed_one(facts, &[]).await?;
-    // In any other encoding, a counterparty could stop the feed with one letter of a memo.
-    if facts.try_get::<_, &str>(0)? != "UTF8" {
-        return Err(FeedError::Refused("its encoding is not UTF8".into()));
-    }
-    let tables: Vec<&str> = facts.try_get(1)?;
-    let later = KEYED_LATER.into_iter().filter(|it| tables.contains(it));
-    let keyed = Vec::from_iter(KEYED.into_iter().chain(later));
-    if has_seen_tables || tables.iter().any(|it| keyed.contains(it)) {
-        check_restored(transaction, &keyed).await?;
-    }
-    for (table, script) in [
-        ("version", include_str!("schema.sql")),
-        ("offer_changes", include_str!("offers.sql")),
-        ("shared_feeds", include_str!("shared_feeds.sql")),
-        (
-            "offer_progress",
-            concat!(include_str!("offer_progress.sql"), include_str!("latest_offers.sql")),
-        ),
-        (
-            "account_changes",
-            concat!(include_str!("accounts.sql"), include_str!("latest_offers.sql")),
-        ),
-        ("event_changes", include_str!("events.sql")),
-    ] {
-        if !tables.contains(&table) {
-            transaction.batch_execute(script).await.map_err(|it| cannot_create(table, it))?;
-        }
-    }
-    // Only its owner can add a column. Until then, the rows go in without it.
-    let lacks_events = "SELECT FROM pg_class WHERE oid = 'trades'::regclass AND pg_has_role(relowner, 'USAGE')
-        AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND attname = 'event_id')";
-    if !transaction.query_typed(lacks_events, &[]).await?.is_empty() {
-        transaction.batch_execute("ALTER TABLE trades ADD event_id text").await?;
-    }
-    // A published table without a key allows no DELETE, unless its whole row is its identity.
-    let lacks_identity = "SELECT FROM pg_class
-        WHERE oid = 'gaps'::regclass AND relreplident = 'd' AND pg_has_role(relowner, 'USAGE')";
-    if !transaction.query_typed(lacks_identity, &[]).await?.is_empty() {
-        transaction.batch_execute("ALTER TABLE gaps REPLICA IDENTITY FULL").await?;
-    }
-    // The table has no key, so a restore may have added a second row.
-    match transaction.query_typed_one("SELECT max(version) FROM version", &[]).await?.try_get(0)? {
-        SCHEMA_VERSION => Ok(()),
-        other => Err(FeedError::Refused(format!(
-            "its tables are of version {other}, and this build writes version {SCHEMA_VERSION}"
-        ))),
-    }
+    let insert = format!(
+        "INSERT INTO {table} SELECT * FROM json_populate_recordset(NULL::{table}, $1) ON CONFLICT DO NOTHING"
+    );
+    transaction.execute_typed(&insert, &[(rows, Type::JSON)]).await?;
+    Ok(())
 }
 
-/// A restore adds its rows to any that it finds, and makes the keys last. So nothing is written until those are there.
-async fn check_restored(transaction: &Transaction<'_>, keyed: &[&str]) -> Result<(), FeedError> {
-    let lacking = "SELECT name FROM unnest($1) AS name WHERE NOT EXISTS (
-        SELECT FROM pg_index JOIN pg_class ON pg_class.oid = indrelid
-        WHERE relnamespace = to_regnamespace('harbourline') AND relname = name AND indisprimary)";
-    let lacking = transaction.query_typed(lacking, &[texts(&keyed)]).await?;
-    let Some(row) = lacking.first() else { return Ok(()) };
-    let table: &str = row.try_get(0)?;
-    Err(FeedError::Interrupted(format!(
-        "harbourline.{table} or its primary key is missing, so the feed waits for a restore (to \
-         begin afresh, drop the schema and start the feed again)"
-    )))
-}
-
-/// Returns whether the tables' keys have `trade_number` now. Only their owner can add it, and only a batch needs it.
-async fn prepare_for_batches(transaction: &mut Transaction<'_>) -> Result<bool, FeedError> {
-    // A restore makes the function first and its triggers last, and would stop at any that the feed had made.
-    let facts = "SELECT bool_and(pg_has_role(relowner, 'USAGE')) AND has_schema_privilege('harbourline', 'CREATE'),
-            to_regproc('harbourline.first_trade') IS NOT NULL,
-            bool_and(pg_get_indexdef(indexrelid) LIKE '%trade_number%')
-        FROM pg_class JOIN pg_index ON indrelid = pg_class.oid AND indisprimary
-        WHERE indrelid IN ('trades'::regclass, 'legs'::regclass, 'receipts'::regclass)";
-    let facts = transaction.query_typed_one(facts, &[]).await?;
-    let [is_owner, has_column, has_keys]: [bool; 3] =
-        [facts.try_get(0)?, facts.try_get(1)?, facts.try_get(2)?];
-    if is_owner && !has_column {
-        transaction.batch_execute(include_str!("batches.sql")).await?;
+/// Each party gets a row for each change after that offset. Only the database ever holds that product.
+async fn add_events(
+    transaction: &Transaction<'_>,
+    parties: impl IntoIterator<Item = &str>,
+    events: &EventChanges,
+    after: Offset,
+) -> Result<(), FeedError> {
+    if events.count_after(after) == 0 {
+        return Ok(());
     }
-    if has_keys || !is_owner {
-        return Ok(has_keys);
-    }
-    let attempt = transaction.savepoint("keys").await?;
-    match attempt.batch_execute(include_str!("batch_keys.sql")).await {
-        Ok(()) => Ok(attempt.commit().await.map(|()| true)?),
-        Err(error) if error.code() == Some(&SqlState::DEPENDENT_OBJECTS_STILL_EXIST) => {
-            tracing::warn!("{BATCHES_NEED}");
-            Ok(attempt.rollback().await.map(|()| false)?)
-        }
-        Err(error) => Err(error.into()),
-    }
+    let insert = "
+        INSERT INTO event_changes
+        SELECT fed, ledger_offset, issuer, event_id, state, kind, instrument, currency,
+            rate_numerator, rate_denominator, record_at, pay_from
+        FROM unnest($1) AS fed, json_populate_recordset(NULL::event_changes, $2::json)
+        ON CONFLICT DO NOTHING";
+    let parties = Vec::from_iter(parties);
+    transaction
+        .execute_typed(insert, &[texts(&&parties[..]), text(&events.json_after(after))])
+        .await?;
+    Ok(())
 }
 
 /// Sees that no gap counts what other rows have too.
@@ -480,16 +418,6 @@ async fn mend_gaps(transaction: &Transaction<'_>, parties: &[&str]) -> Result<()
         transaction.execute_typed(step, &[texts(&&suspects[..])]).await?;
     }
     add_to_balances(transaction, &suspects, Offset::ZERO, 1).await
-}
-
-fn cannot_create(table: &str, error: tokio_postgres::Error) -> FeedError {
-    if error.code() != Some(&SqlState::INSUFFICIENT_PRIVILEGE) {
-        return error.into();
-    }
-    FeedError::Unfit(format!(
-        "it lacks the table harbourline.{table}, which this role may not create (run the feed once \
-         as the schema's owner, and grant this role the new tables)"
-    ))
 }
 
 /// Adds the movements after an offset to the balances, or with a `sign` of -1 takes them off.

@@ -11,8 +11,8 @@ mod conninfo;
 mod database;
 mod events;
 mod failures;
-mod missed_offers;
 mod offers;
+mod passed_over;
 mod passfile;
 mod patience;
 mod rows;
@@ -124,14 +124,17 @@ impl Feed {
         let mut database = self.open(&feed, founded, last_host, patience).await?;
         loop {
             tracing::info!(party = feed, after = %database.offset(), "feeding");
-            let prepared = match &self.party {
-                Some(party) => source.fill_in_offers(party, &mut database, patience).await,
-                None => source.take_on_parties(&mut database, patience, self.accepts_gaps).await,
+            let feeding = async {
+                match &self.party {
+                    Some(party) => source.fill_in_offers(party, &mut database, patience).await?,
+                    None => {
+                        source.take_on_parties(&mut database, patience, self.accepts_gaps).await?
+                    }
+                }
+                source.fill_in_holes(&mut database, patience).await?;
+                source.follow(&mut database, patience).await
             };
-            let Err(error) = match prepared {
-                Ok(()) => source.follow(&mut database, patience).await,
-                Err(error) => Err(error),
-            };
+            let Err(error) = feeding.await;
             let FeedError::Node(Problem { code, earliest_offset: Some(earliest), .. }) = error
             else {
                 return Err(error);
@@ -237,6 +240,8 @@ impl Source<'_> {
             new.map(async |party| self.has_history(&party, offset).await.map(|it| (party, it)));
         let new: Vec<_> = new.buffered(CONCURRENT_BATCHES).try_collect().await?;
         let older = BTreeSet::from_iter(new.iter().filter(|it| it.1).map(|it| it.0.clone()));
+        let events =
+            self.event_changes(new.first().map(|it| &it.0), (Offset::ZERO, offset)).await?;
         match older.first() {
             Some(party) if !accepts_gaps => {
                 let why = format!(
@@ -246,12 +251,16 @@ impl Source<'_> {
             }
             Some(_) => {
                 let remains = self.remains(&older, (Offset::ZERO, offset)).await?;
-                patience.wait_for(database.skip((Offset::ZERO, offset), remains)).await?;
+                let size = database.rows_of(&events, &older);
+                patience
+                    .wait_for_rows(size, database.skip((Offset::ZERO, offset), remains, &events))
+                    .await?;
             }
             None => {}
         }
-        let rows = new.into_iter().map(|(party, _)| (party, Rows::default())).collect();
-        patience.wait_for(database.append(rows, offset)).await
+        let rows = BTreeMap::from_iter(new.into_iter().map(|(party, _)| (party, Rows::default())));
+        let size = database.rows_of(&events, rows.keys());
+        patience.wait_for_rows(size, database.append(rows, &events, offset)).await
     }
 
     /// Whether the party's stream has, or may have had, anything up to that offset.
@@ -298,7 +307,7 @@ impl Source<'_> {
             .try_buffered(CONCURRENT_BATCHES)
             .for_each(async |batch| _ = queue.send(batch).await);
         let write = async {
-            let (mut waiting, mut events_after) = (Vec::new(), Offset::ZERO);
+            let mut waiting = Vec::new();
             loop {
                 queued.recv_many(&mut waiting, QUEUED_BATCHES).await;
                 let (mut rows, mut through) = (BTreeMap::<_, Rows>::new(), database.offset());
@@ -313,11 +322,13 @@ impl Source<'_> {
                     Ok::<_, Problem>(())
                 });
                 let gets_further = through > database.offset();
-                if gets_further {
-                    self.add_events(&mut rows, database, (events_after, through)).await?;
-                    events_after = through;
-                }
-                patience.wait_for(database.append(rows, through)).await?;
+                let known = database.parties();
+                let has_new = rows.keys().any(|it| !known.contains(it));
+                let after = if has_new { Offset::ZERO } else { database.offset() };
+                let events =
+                    self.event_changes(rows.keys().chain(known).next(), (after, through)).await?;
+                let size = database.rows_of(&events, rows.keys());
+                patience.wait_for_rows(size, database.append(rows, &events, through)).await?;
                 if gets_further {
                     *patience = Patience::default();
                 }
@@ -401,12 +412,7 @@ impl Source<'_> {
             let balances = |holdings| self.persist(move || self.client.balances(holdings));
             let (own, issued) = tokio::try_join!(balances(&own), balances(&issued))?;
             let others = issued.value.into_iter().filter(|it| it.owner.party != *party);
-            let (mut account_changes, mut reached) = (Vec::new(), after);
-            while reached < at {
-                let page = self.persist(|| self.client.account_changes(party, reached)).await?;
-                account_changes.extend(page.value.into_iter().filter(|it| it.offset <= at));
-                reached = page.offset;
-            }
+            let account_changes = self.account_changes(party, (after, at)).try_concat().await?;
             let balances = own.value.into_iter().chain(others).collect();
             Ok(Remains { party: party.clone(), balances, account_changes })
         };
@@ -425,7 +431,11 @@ impl Source<'_> {
             match self.remains(parties, (after, to)).await {
                 Ok(remains) => {
                     tracing::warn!(%after, %to, "skipping pruned history");
-                    return patience.wait_for(database.skip((after, to), remains)).await;
+                    let events = self.event_changes(parties.first(), (after, to)).await?;
+                    let size = database.rows_of(&events, parties);
+                    return patience
+                        .wait_for_rows(size, database.skip((after, to), remains, &events))
+                        .await;
                 }
                 Err(Problem {
                     code: Code::HistoryPruned, earliest_offset: Some(later), ..

@@ -9,6 +9,8 @@ use crate::{FeedError, RETRY_AFTER};
 
 const SHORTEST: Duration = Duration::from_secs(10);
 const LONGEST: Duration = Duration::from_secs(3600);
+/// Some ten times what an insert takes.
+const FOR_EACH_ROW: Duration = Duration::from_micros(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Patience {
@@ -33,8 +35,18 @@ impl Patience {
         &mut self,
         work: impl Future<Output = Result<T, FeedError>>,
     ) -> Result<T, FeedError> {
-        tokio::time::timeout(self.timeout, work).await.unwrap_or_else(|_| {
-            let why = format!("the database has not answered for {:?}", self.timeout);
+        self.wait_for_rows(0, work).await
+    }
+
+    /// For work in which the database makes that many rows by itself.
+    pub async fn wait_for_rows<T>(
+        &mut self,
+        rows: usize,
+        work: impl Future<Output = Result<T, FeedError>>,
+    ) -> Result<T, FeedError> {
+        let timeout = self.timeout + FOR_EACH_ROW * rows.try_into().unwrap_or(u32::MAX);
+        tokio::time::timeout(timeout, work).await.unwrap_or_else(|_| {
+            let why = format!("the database has not answered for {timeout:?}");
             self.timeout = (2 * self.timeout).min(LONGEST);
             Err(FeedError::Interrupted(why))
         })

@@ -18,7 +18,6 @@ pub struct Rows {
     instruction_changes: Vec<Value>,
     offer_changes: Vec<Value>,
     account_changes: Vec<Value>,
-    pub event_changes: Vec<Value>,
     movements: BTreeMap<(Offset, AccountName, Instrument), Movement>,
 }
 
@@ -109,7 +108,6 @@ impl Rows {
             ("instruction_changes", self.instruction_changes),
             ("offer_changes", self.offer_changes),
             ("account_changes", self.account_changes),
-            ("event_changes", self.event_changes),
             ("movements", movements.collect()),
         ];
         tables.into_iter().filter(|(_, rows)| !rows.is_empty())
