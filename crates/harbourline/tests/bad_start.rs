@@ -101,6 +101,23 @@ fn down_spares_a_stranger_whose_pid_is_in_a_stale_file() {
     assert!(stranger.wait().unwrap().success());
 }
 
+/// A limit on the size of files stands for the full disk.
+#[tokio::test]
+async fn a_mediator_that_cannot_write_its_pid_file_runs_and_is_seen_to() {
+    let test = TestCluster::init(&consortium(3));
+    let cluster = test.cluster();
+    let mediator = &cluster.nodes_with(cluster::Role::Mediator).next().unwrap().name;
+    for node in cluster.nodes.iter().filter(|it| it.name != *mediator) {
+        test.nodes.start_node(&node.name).unwrap();
+    }
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", "ulimit -f 0 && exec \"$0\" node \"$1\""]).arg(support::binary());
+    command.arg(cluster.node_file(mediator)).stdout(Stdio::null()).stderr(Stdio::null());
+    let _running = command.kill_on_drop(true).spawn().unwrap();
+    test.nodes.wait_ready(mediator, support::PATIENCE).await.unwrap();
+    assert_eq!(fs::read(cluster.node_dir(mediator).join("node.pid")).unwrap(), b"");
+}
+
 /// Bug 921. The kernel names no holder of this kind of lock, as it names none in another PID namespace.
 #[test]
 fn a_node_whose_process_cannot_be_seen_is_not_taken_for_stopped() {

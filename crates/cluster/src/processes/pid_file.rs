@@ -2,10 +2,12 @@
 //!
 //! A number in a file outlives its process, and after a reboot it names a stranger. So a node holds
 //! a POSIX lock on its pid file for as long as it lives, and we ask the kernel who holds the lock.
-//! The number written in the file only says that this process has got its health port.
+//! Once it has got its health port, it lets go of the first byte. So nothing depends on a write, which a
+//! full disk may refuse. The number in the file is for people, and for the programs of earlier releases.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use nix::errno::Errno;
@@ -26,7 +28,11 @@ impl PidFile {
         let mut options = OpenOptions::new();
         let file = options.write(true).create(true).truncate(false).open(path).map_err(failed)?;
         match fcntl(&file, FcntlArg::F_SETLK(&whole_file())) {
-            Ok(_) => file.set_len(0).map_err(failed)?,
+            // It is blanked in place. Cut to nothing, it would lose its block to a neighbour's log.
+            Ok(_) => {
+                let blank = vec![b' '; file.metadata().map_err(failed)?.len().min(64) as usize];
+                _ = file.write_all_at(&blank, 0);
+            }
             Err(Errno::EAGAIN | Errno::EACCES) => {
                 let owner = holder(path)?.map_or(String::new(), |pid| format!(" (pid {pid})"));
                 let message = format!(
@@ -43,7 +49,14 @@ impl PidFile {
     /// From now on, whatever answers at the node's health address is this process.
     pub(crate) fn announce(&mut self) -> Result<(), ClusterError> {
         let line = format!("{}\n", std::process::id());
-        self.file.write_all(line.as_bytes()).map_err(ClusterError::io("write", &self.path))
+        let written = self.file.write_all_at(line.as_bytes(), 0);
+        if let Err(error) = written.and_then(|()| self.file.set_len(line.len() as u64)) {
+            tracing::warn!(%error, path = %self.path.display(), "going on without its number in the pid file");
+        }
+        let first_byte =
+            libc::flock { l_type: libc::F_UNLCK as libc::c_short, l_len: 1, ..whole_file() };
+        let unlocked = fcntl(&self.file, FcntlArg::F_SETLK(&first_byte));
+        unlocked.map(drop).map_err(|errno| ClusterError::io("unlock", &self.path)(errno.into()))
     }
 }
 
@@ -88,7 +101,12 @@ pub(crate) fn is_held(path: &Path) -> Result<bool, ClusterError> {
 }
 
 pub(crate) fn has_announced(path: &Path, pid: u32) -> bool {
-    fs::read_to_string(path).is_ok_and(|content| content == format!("{pid}\n"))
+    let mut lock = whole_file();
+    let is_asked =
+        File::open(path).is_ok_and(|it| fcntl(&it, FcntlArg::F_GETLK(&mut lock)).is_ok());
+    // `run --previous` starts nodes of an earlier release, which only write their number.
+    (is_asked && lock.l_start == 1 && u32::try_from(lock.l_pid) == Ok(pid))
+        || fs::read_to_string(path).is_ok_and(|content| content == format!("{pid}\n"))
 }
 
 fn whole_file() -> libc::flock {
