@@ -66,6 +66,16 @@ pub(crate) fn refresh(cluster: &Cluster, machine: &str) -> Result<(), ClusterErr
     write_cluster_file(cluster, machine, dir)
 }
 
+/// The machines whose bundles, as they stand, run that node.
+pub(crate) fn machines_running(cluster: &Cluster, node: &str) -> Result<Vec<String>, ClusterError> {
+    let machines = cluster.bundle_dir("");
+    let folders = if machines.exists() { list(&machines)? } else { Vec::new() };
+    let bundles = folders.iter().filter_map(|it| Cluster::load(it).ok());
+    let running =
+        bundles.filter(|it| it.node(node).is_ok_and(|node| node.machine == it.this_machine));
+    Ok(running.filter_map(|it| it.this_machine).collect())
+}
+
 /// Makes a fresh folder to lay over the bundle that has `node`. It has the cluster's file, and those of
 /// the node's files that are named, as the change at `offset` has left them.
 ///

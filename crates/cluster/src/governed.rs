@@ -64,9 +64,12 @@ impl Governed {
                 file.health.clone_from(health);
                 config.listen.clone_from(listen);
                 config.moved_to = Some(moved_to.clone());
-                // Replicas may have been added since the move.
-                let added = config.replicas.iter().skip(replicas.len());
-                config.replicas = replicas.iter().chain(added).cloned().collect();
+                // A list that has this very move is no older than it, and may have later ones too.
+                if config.replicas.get(usize::from(config.replica)) != Some(moved_to) {
+                    // Replicas may have been added since the move.
+                    let added = config.replicas.iter().skip(replicas.len());
+                    config.replicas = replicas.iter().chain(added).cloned().collect();
+                }
             }
             (Self::NoPlace {}, RoleConfig::Sequencer(_)) => {}
             (Self::Admission { tenant: tenants, .. }, RoleConfig::Objects(config)) => {

@@ -588,6 +588,42 @@ async fn the_folder_to_copy_after_a_move_has_only_what_changed() {
     estate.carry_out(&made).await;
 }
 
+#[tokio::test]
+async fn a_move_that_is_run_again_takes_the_replica_out_of_its_old_bundle() {
+    let estate = Estate::start_from_copies().await;
+    let node = estate.cluster.node("sequencer-0").unwrap();
+    let (old, address) = (node.machine.clone().unwrap(), node.address.as_ref().unwrap());
+    let address = format!("{}.77:9099", address.rsplit_once('.').unwrap().0);
+    let file = estate.cluster.bundle_dir(&old).join("cluster.toml");
+    let before = fs::read(&file).unwrap();
+    estate.govern(&["move-sequencer", "sequencer-0", &address]);
+    // It is as a kill just after the cluster's own file leaves it.
+    fs::write(&file, before).unwrap();
+
+    let made = estate.govern(&["move-sequencer", "sequencer-0", &address]);
+    assert!(made["warning"].to_string().contains(&format!("has left the machine {old}")), "{made}");
+    assert_ne!(Cluster::load(&file).unwrap().node("sequencer-0").unwrap().machine, Some(old));
+}
+
+#[test]
+fn a_moved_sequencer_heeds_its_own_file_once_that_has_the_move() {
+    let estate = Estate::init();
+    let path = estate.node_file("sequencer-0").0.join("node.toml");
+    let replicas = || match NodeFile::load(&path).unwrap().role {
+        RoleConfig::Sequencer(config) => config.replicas,
+        _ => unreachable!(),
+    };
+    let (founded, text) = (replicas(), fs::read_to_string(&path).unwrap());
+    let place = "[place]\nhealth = 'a:2'\nlisten = 'a:1'\nmoved_to = 'a:1'\nreplicas = ['a:1', 'b:1', 'c:1']";
+    fs::create_dir(path.with_file_name("governed")).unwrap();
+    fs::write(path.with_file_name("governed/place.toml"), place).unwrap();
+    assert_eq!(replicas(), ["a:1", "b:1", "c:1"]);
+
+    let edits = founded.iter().zip(["a:1", "b:1", "later:1"]);
+    fs::write(&path, edits.fold(text, |text, (old, new)| text.replace(old, new))).unwrap();
+    assert_eq!(replicas(), ["a:1", "b:1", "later:1"]);
+}
+
 /// Bug 403, and an admission that is run again because what it printed was lost (bug 331).
 #[tokio::test]
 async fn an_applicant_that_names_anothers_machine_is_shown_to_and_gets_only_its_own_files() {

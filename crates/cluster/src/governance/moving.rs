@@ -207,21 +207,28 @@ fn copy_to_its_bundle(before: &Node, next: &Cluster) -> Result<(), ClusterError>
     Ok(())
 }
 
-/// After it is recorded. If the replica has changed its machine, this says what the old one needs.
+/// After it is recorded. If the replica has changed its machine, this returns the old one.
+///
+/// The repeat of a command that was cut short finds the new machine in the cluster's file. So it asks the bundles too.
 fn leave_bundle(before: &Node, cluster: &Cluster) -> Result<Option<String>, ClusterError> {
     let machines = before.machine.as_ref().zip(cluster.node(&before.name)?.machine.as_ref());
     let Some((old, new)) = machines else { return Ok(None) };
     bundle::refresh(cluster, new)?;
-    if old == new {
-        return Ok(None);
-    }
-    bundle::refresh(cluster, old)?;
-    let (name, file) = (&before.name, cluster.bundle_dir(old).join(CLUSTER_FILE));
-    Ok(Some(format!(
+    let mut left = bundle::machines_running(cluster, &before.name)?;
+    left.push(old.clone());
+    left.retain(|it| it != new);
+    left.dedup();
+    left.iter().try_for_each(|it| bundle::refresh(cluster, it))?;
+    Ok(left.pop())
+}
+
+fn what_is_left_to_do(node: &Node, old: &str, cluster: &Cluster) -> String {
+    let (name, new) = (&node.name, node.machine.as_deref().unwrap_or_default());
+    format!(
         "{name} has left the machine {old}. Move nodes/{name} from the bundle there to that on {new}, \
          and copy {} over the first. If it has only a new address, give the command again with --machine {old}.",
-        file.display()
-    )))
+        cluster.bundle_dir(old).join(CLUSTER_FILE).display()
+    )
 }
 
 impl Cluster {
@@ -307,12 +314,14 @@ impl Governance {
         }
         copy_to_its_bundle(&node, &self.cluster.as_in(&next))?;
         self.record(&next)?;
-        let warnings = made.warning.clone().into_iter().chain(leave_bundle(&node, &self.cluster)?);
-        let warning = warnings.reduce(|first, second| format!("{first} Also, {second}"));
-        let (before, node) = (node.machine, self.cluster.node(&node.name)?.clone());
-        let moved_from = before.filter(|it| Some(it) != node.machine.as_ref());
-        let update = bundle::write_update_with(&self.cluster, &node, &place, &[], made.offset)?;
+        let (before, node) = (&node, self.cluster.node(&node.name)?);
+        let update = bundle::write_update_with(&self.cluster, node, &place, &[], made.offset)?;
         let updates = update.map(|it| (node.name.clone(), it)).into_iter().collect();
+        // Last, since no repeat can name the old machine after this.
+        let moved_from = leave_bundle(before, &self.cluster)?;
+        let to_do = moved_from.iter().map(|old| what_is_left_to_do(node, old, &self.cluster));
+        let warnings = made.warning.clone().into_iter().chain(to_do);
+        let warning = warnings.reduce(|first, second| format!("{first} Also, {second}"));
         Ok(Made { to_start, updates, moved_from, warning, ..made })
     }
 
