@@ -10,11 +10,14 @@ use shell::secret::{DataKey, HARDWARE_FILE, Secret, token_of};
 use crate::ClusterError;
 use crate::files::{self, Readers};
 
-/// Wraps each secret in `folder` that is still plain, and returns their paths. Without a `token` it takes
-/// the one that the folder names. Each file is replaced whole, so it can be run again if it was cut short.
+/// Wraps each secret in `folder` that is plain, or under another folder's data key, and returns their paths.
+/// Without a `token` it takes the one that the folder names. Each file is replaced whole, so it can be run again if it was cut short.
 pub fn wrap_keys(folder: &Path, token: Option<&Pkcs11Token>) -> Result<Vec<PathBuf>, ClusterError> {
     let (Locked { secrets, _locks }, settings) = (secrets_in(folder)?, folder.join(HARDWARE_FILE));
-    let in_use = secrets.iter().find_map(|(_, secret)| secret.key.clone());
+    // The seed file is the one that twins copy, so the others have the key that a running node has opened.
+    let wrapped = secrets.iter().filter(|(_, secret)| secret.key.is_some());
+    let in_use =
+        wrapped.min_by_key(|(path, _)| path.ends_with("seed")).and_then(|it| it.1.key.clone());
     let key = match (in_use, token) {
         (Some(_), Some(token)) if token_of(folder)? != *token => {
             return Err(ClusterError::config(format!(
@@ -36,8 +39,8 @@ pub fn wrap_keys(folder: &Path, token: Option<&Pkcs11Token>) -> Result<Vec<PathB
             )));
         }
     };
-    let plain = secrets.into_iter().filter(|(_, secret)| secret.key.is_none());
-    let wrapped = plain.map(|(path, secret)| {
+    let others = secrets.into_iter().filter(|(_, secret)| secret.key.as_ref() != Some(&key));
+    let wrapped = others.map(|(path, secret)| {
         files::replace(
             &path,
             &Secret { key: Some(key.clone()), ..secret }.to_file(),

@@ -21,7 +21,7 @@ const HEADING: &str = "harbourline wrapped secret 1";
 /// By their wrapped form. The refusal of a PIN is kept too, so that no process tries a wrong one twice.
 static OPENED: Mutex<BTreeMap<Vec<u8>, Result<DataKey, NodeError>>> = Mutex::new(BTreeMap::new());
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct DataKey {
     plain: Vec<u8>,
     wrapped: Vec<u8>,

@@ -297,9 +297,17 @@ async fn check_nodes(
     has_seen_all: bool,
 ) -> Result<(), ClusterError> {
     let asking = replicas.iter().map(|node| shell::health::seeds(&node.health));
-    let answers = Vec::from_iter(futures::future::join_all(asking).await.into_iter().flatten());
+    let answers = futures::future::join_all(asking).await;
+    let shut_out = replicas.iter().zip(&answers).find(|it| it.1.as_ref().is_ok_and(Vec::is_empty));
+    let shut_out = shut_out.map(|(node, _)| &node.name);
+    let answers = Vec::from_iter(answers.into_iter().flatten());
     let has_others = answers.iter().flatten().any(|seed| !files.seeds.contains(seed));
-    let why = if !answers.is_empty() && !answers.iter().any(|it| it.contains(&files.new_seed)) {
+    let why = if let Some(node) = shut_out {
+        format!(
+            "{node} cannot read its seed file, and would stop at the rotation. If that is a wrapped copy, \
+             have {name} run `wrap-keys` on its folder"
+        )
+    } else if !answers.is_empty() && !answers.iter().any(|it| it.contains(&files.new_seed)) {
         format!(
             "no running node of {name} has the new seed. Have it copy the seed file to its nodes"
         )

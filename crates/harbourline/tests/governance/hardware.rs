@@ -132,6 +132,37 @@ async fn nodes_need_the_token_to_start_and_never_again() {
     pay("after-a-restart").await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_twin_that_takes_the_wrapped_seed_outlasts_the_rotation() {
+    let mut participants = support::participants();
+    participants[2].replicas = 2;
+    let consortium = cluster::Consortium::local(3, participants, support::instruments()).unwrap();
+    let mut test = TestCluster::init(&consortium);
+    let (hsm, dir) = (SoftHsm::in_folder(test.dir()), test.dir().to_owned());
+    let run = |words: &str| success(&mut hsm.harbourline(words));
+    run(
+        "wrap-keys nodes/bank-a/keys nodes/bank-a-1/keys --module module.so --token safe --pin-file pin",
+    );
+    test.nodes.set_environment([("SOFTHSM2_CONF", hsm.settings.as_str())]);
+    test.nodes.start_all().await.unwrap();
+    let new_keys = run("new-keys nodes/bank-a/node.toml");
+    fs::write(dir.join("bank-a.keys"), new_keys["file"].as_str().unwrap()).unwrap();
+
+    // From here on only the command has the PIN.
+    fs::remove_file(dir.join("pin")).unwrap();
+    fs::copy(dir.join("nodes/bank-a/keys/seed"), dir.join("nodes/bank-a-1/keys/seed")).unwrap();
+    let rotate = "govern rotate-keys bank-a --to bank-a.keys --dir .";
+    let (_, why) = failure(&mut hsm.harbourline(rotate));
+    assert!(why.contains("bank-a-1 cannot read its seed file"), "{why}");
+    fs::write(dir.join("pin"), PIN).unwrap();
+    run("wrap-keys nodes/bank-a-1/keys");
+    fs::remove_file(dir.join("pin")).unwrap();
+    run(rotate);
+    test.nodes.stop("bank-a").await.unwrap();
+    let issued = fund(test.cluster(), "bank-a", "EUR", 7).await;
+    assert_eq!(support::trading::balance(test.cluster(), "bank-a", "EUR", issued.offset).await, 7);
+}
+
 #[tokio::test]
 async fn a_service_does_not_try_a_wrong_pin_again() {
     let test = TestCluster::init(&support::consortium(3));
