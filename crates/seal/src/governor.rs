@@ -50,6 +50,8 @@ pub struct Governor {
     founded_at: Option<Timestamp>,
     /// The digests of all the changes that it has read.
     chain: Vec<Fingerprint>,
+    /// The names of all who have ever had a seat.
+    seated: Vec<String>,
     replayed: usize,
     changed_at: Timestamp,
     offset: Timestamp,
@@ -82,6 +84,7 @@ impl Governor {
             offered: None,
             founded_at: None,
             chain: Vec::new(),
+            seated: Vec::new(),
             replayed: 0,
             changed_at,
             offset,
@@ -163,6 +166,10 @@ impl Governor {
         Ok(())
     }
 
+    pub fn has_ever_seated(&self, name: &str) -> bool {
+        self.seated.iter().any(|it| it == name)
+    }
+
     fn follow(&mut self, change: &Amendment, part: &[u8], at: Timestamp) -> Result<(), Mismatch> {
         let Amended { roster, directory } = self.roster.after(change, at)?;
         let mut retired = roster.retired.iter().skip(self.roster.retired.len());
@@ -172,6 +179,7 @@ impl Governor {
             self.directory.set_subject(roster.charter.last_subject());
         }
         self.key_in_use.is_spent |= has_retired;
+        self.seated.extend(change.council.iter().flat_map(|it| it.governors.keys().cloned()));
         self.roster = roster;
         self.founded_at.get_or_insert(at);
         (self.changed_at, self.sent_until) = (at, Timestamp::ZERO);

@@ -200,7 +200,11 @@ impl Governance {
         threshold: Option<usize>,
     ) -> Result<Motion, ClusterError> {
         let council = self.governor.council();
-        if let Some(name) = remove.iter().find(|name| !council.governors.contains_key(*name)) {
+        // One who has left is no mistake, since a command that was cut short is run again.
+        let is_known = |name: &String| {
+            council.governors.contains_key(name) || self.governor.has_ever_seated(name)
+        };
+        if let Some(name) = remove.iter().find(|name| !is_known(name)) {
             let message = format!("there is no governor `{name}`. `govern governors` lists them.");
             return Err(ClusterError::config(message));
         }

@@ -123,6 +123,7 @@ impl Proposal {
         self.check_ledger(cluster)?;
         let (words, subjects, signed_by, threshold) = match &self.business {
             Business::Order(order) => {
+                check_has_not_lapsed(wall_clock(), self.valid_until)?;
                 let subject = order.digest(Charter::ledger_named(&self.ledger));
                 let approval = self.approval(subject);
                 let keys =
@@ -207,7 +208,12 @@ impl Proposal {
         match self.business.clone() {
             Business::Order(order) => {
                 let approval = self.approval(order.digest(Charter::ledger_named(&self.ledger)));
-                orders::give(&cluster, folder, order, &approval).await.map(Enacted::Order)
+                let given = orders::give(&cluster, folder, order, &approval).await;
+                // A replica answers a lapse as it does a missing signature.
+                if given.as_ref().is_err_and(|it| it.code == "NOT_APPROVED") {
+                    check_has_not_lapsed(wall_clock(), self.valid_until)?;
+                }
+                given.map(Enacted::Order)
             }
             Business::Change { after, motion, offer } => {
                 let mut governance = open_for(&motion, cluster, folder).await?;
@@ -315,14 +321,17 @@ fn check_is_current(
     after: Fingerprint,
     valid_until: Timestamp,
 ) -> Result<(), ClusterError> {
-    let why = if governor.roster().charter.changes_since(after).is_none() {
-        CONFLICT.to_owned()
-    } else if governor.offset() > valid_until {
-        format!("this proposal lapsed at {}", in_utc(valid_until))
-    } else {
-        return Ok(());
-    };
-    Err(stale(&why))
+    if governor.roster().charter.changes_since(after).is_none() {
+        return Err(stale(CONFLICT));
+    }
+    check_has_not_lapsed(governor.offset(), valid_until)
+}
+
+fn check_has_not_lapsed(now: Timestamp, valid_until: Timestamp) -> Result<(), ClusterError> {
+    if now > valid_until {
+        return Err(stale(&format!("this proposal lapsed at {}", in_utc(valid_until))));
+    }
+    Ok(())
 }
 
 /// A conflict shows in the draft's topic, or in its no longer being among those that were `signed`.

@@ -79,3 +79,31 @@ async fn an_order_that_was_signed_before_all_proposals_were_voided_is_not_obeyed
         success(&mut office.at_home("bob", "submit wanted"));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_that_has_lapsed_is_said_to_have() {
+    let test = TestCluster::start_with(&support::consortium(4)).await;
+    let office = Office { dir: test.dir(), cluster: test.dir() };
+    let govern = |words: &str| office.command(&format!("govern {words} --dir ."));
+    success(&mut govern("retire-sequencer sequencer-3 --propose order"));
+    let proposal = fs::read_to_string(test.dir().join("order")).unwrap();
+    let term = proposal.lines().find(|it| it.starts_with("valid_until")).unwrap();
+    fs::write(test.dir().join("order"), proposal.replace(term, "valid_until = 1")).unwrap();
+    for step in ["sign order", "submit order"] {
+        assert_eq!(failure(&mut govern(step)).0, "STALE_PROPOSAL", "{step}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_governors_removal_can_be_run_again_and_a_misspelt_one_is_refused() {
+    let test = TestCluster::start_with(&support::consortium(3)).await;
+    let office = Office { dir: test.dir(), cluster: test.dir() };
+    let set = |words: &str| office.command(&format!("govern set-governors {words} --dir ."));
+    ["alice", "bob"].iter().for_each(|name| office.make_keys(name));
+    success(&mut set("--add alice.governor"));
+    for _ in 0..2 {
+        let made = success(&mut set("--remove alice --add bob.governor"));
+        assert!(made.to_string().contains("governors/bob"), "{made}");
+    }
+    assert_eq!(failure(&mut set("--remove alise")).0, "BAD_CONFIG");
+}
