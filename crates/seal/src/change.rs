@@ -340,12 +340,15 @@ pub(crate) fn seat(
 
 /// The participants to which putting `protocol` in force gives other quotas, and those quotas.
 pub fn upgraded_quotas(roster: &Roster, protocol: Protocol) -> Vec<(String, Quota)> {
-    if roster.protocol().allows(Feature::LiveRules) || !protocol.allows(Feature::LiveRules) {
+    if !protocol.allows(Feature::LiveRules) {
         return Vec::new();
     }
+    // A resumed log puts a format in force and changes no quota, so a burst may still be too small after that.
+    let is_in_force = roster.protocol().allows(Feature::LiveRules);
     let changed = roster.members.range(MemberId::FIRST_PARTICIPANT..).filter_map(|(id, member)| {
         let quota = roster.terms_of(*id).quota;
-        (quota.upgraded() != quota).then(|| (member.name.clone(), quota.upgraded()))
+        (quota.upgraded() != quota && !(is_in_force && quota.holds_overdraft()))
+            .then(|| (member.name.clone(), quota.upgraded()))
     });
     changed.collect()
 }

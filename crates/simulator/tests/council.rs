@@ -419,3 +419,15 @@ fn the_upgrade_lowers_the_quotas_that_nobody_chose_and_makes_a_small_burst_hold_
         [busy, Quota::new(1_000, 10_000 + (4 << 20)), Quota::new(2 << 20, 16 << 30)]
     );
 }
+
+#[test]
+fn an_upgrade_that_a_resumed_log_has_forestalled_still_makes_a_small_burst_hold_its_overdraft() {
+    use stream::Quota;
+    let (mut registry, small) = (two_of_three().registry, Quota::new(1_000, 10_000));
+    for (name, quota) in [("a", Quota::UNNAMED), ("b", small)] {
+        registry = Change::SetQuota { name: name.into(), quota }.applied_to(&registry).unwrap();
+    }
+    let roster = Change::Upgrade(registry.roster.protocol()).applied_to(&registry).unwrap().roster;
+    let quotas = ["a", "b"].map(|it| roster.terms_of(roster.named(it).unwrap()).quota);
+    assert_eq!(quotas, [Quota::UNNAMED, small.plus_overdraft()]);
+}

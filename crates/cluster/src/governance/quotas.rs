@@ -22,10 +22,13 @@ impl Governance {
         burst_bytes: Option<NonZero<u64>>,
     ) -> Result<Motion, ClusterError> {
         let default = || self.consortium().map(|it| it.quota);
-        let quota = Quota {
+        let mut quota = Quota {
             bytes_per_s: bytes_per_s.map_or_else(|| default().map(|it| it.bytes_per_s), Ok)?,
             burst_bytes: burst_bytes.map_or_else(|| default().map(|it| it.burst_bytes), Ok)?,
         };
+        if !self.governor.roster().protocol().allows(Feature::LiveRules) {
+            quota = as_chosen(quota);
+        }
         let name = self.name_of(member)?;
         check_quota(&name, quota)?;
         Ok(Change::SetQuota { name, quota }.into())
@@ -46,16 +49,25 @@ impl Governance {
     ) -> Result<T, ClusterError> {
         let was_old = !self.governor.roster().protocol().allows(Feature::LiveRules);
         let made = upgrade(self).await?;
-        if let Some(mut next) = self.consortium().ok().filter(|_| was_old) {
+        if let Ok(mut next) = self.consortium() {
+            let mut has_changed = was_old;
             for quota in next.quotas.values_mut().chain([&mut next.quota]) {
-                *quota = quota.upgraded();
+                if was_old || !quota.holds_overdraft() {
+                    (*quota, has_changed) = (quota.upgraded(), true);
+                }
             }
-            if self.check_is_latest(&next).is_ok() {
+            if has_changed && self.check_is_latest(&next).is_ok() {
                 self.record(&next)?;
             }
         }
         Ok(made)
     }
+}
+
+/// The upgrade takes the earlier default for a quota that nobody chose. One byte more of burst tells this one from it.
+fn as_chosen(quota: Quota) -> Quota {
+    let burst_bytes = quota.burst_bytes.saturating_add((quota == Quota::UNNAMED).into());
+    Quota { burst_bytes, ..quota }
 }
 
 /// `log_bytes` is `None` if no node has said.
@@ -76,6 +88,12 @@ fn check_chosen(changed: &[(String, Quota)], log_bytes: Option<u64>) -> Result<(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_upgrade_lowers_no_quota_that_was_just_given() {
+        assert_eq!(as_chosen(Quota::UNNAMED).upgraded().bytes_per_s, Quota::UNNAMED.bytes_per_s);
+        assert_eq!(as_chosen(Quota::default()), Quota::default());
+    }
 
     #[test]
     fn a_ledger_that_may_have_a_busy_member_must_choose_its_quotas_at_the_upgrade() {
