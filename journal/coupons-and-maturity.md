@@ -20,6 +20,8 @@ the issuer and of each holder file one ordinary dated instruction for each row. 
 
 ## The edges
 
+These are as of format 7. Format 8 changes the last round and large cash ([10390](bugs/10390-a-coupon-that-no-leg-holds-stayed-due.md)), and holdings that are redeemed apart ([10391](bugs/10391-returning-one-unit-stranded-the-rest-of-a-holding.md)).
+
 - A cancellation that comes first closes its id, as an instruction's does. Otherwise a late copy of the announcement would pay.
 - After a resumption an event is frozen at its issuer alone, by comparing two offsets. No payment commits without that node. An event that has
   filed nothing can be cancelled even after `pay_from`, since the lost history may have had just that cancellation.

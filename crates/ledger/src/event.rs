@@ -60,6 +60,11 @@ pub struct Maturity {
     pub price: Rate,
 }
 
+impl Maturity {
+    /// The least time from its listing to `at`, unless the ledger was founded for tests. It outlasts a weekend.
+    pub const NOTICE: Duration = Duration::from_secs(3 * 24 * 3600);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EventKind {
     /// A cash dividend is one too.
@@ -139,7 +144,7 @@ impl NewEvent {
     }
 }
 
-/// One line of the register, which one trade pays: an account's position, or for a redemption one of its lots.
+/// One line of the register: an account's position, or for a redemption one of its lots.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entitlement {
     pub holder: Party,
@@ -156,8 +161,25 @@ impl Entitlement {
 }
 
 impl Event {
+    /// Whether the line's cash is more than a leg can move, or an account hold.
+    pub fn exceeds_a_leg(&self, line: &Entitlement) -> bool {
+        self.payout.rate.of(line.quantity) > Amount::MAX.into()
+    }
+
+    /// What the line's next trade pays for. That is all of it, unless it [exceeds a leg](Self::exceeds_a_leg) and is no lot.
+    /// An instalment's cash needs no rounding, so they add up to that of the whole.
+    pub fn instalment(&self, line: &Entitlement) -> Entitlement {
+        if line.lot.is_some() || !self.exceeds_a_leg(line) {
+            return line.clone();
+        }
+        let Rate { numerator, denominator } = self.payout.rate;
+        // Half of what an account holds, so that the holder's need not be empty.
+        let times = (Amount::MAX.get() / 2 / numerator.get()).max(1);
+        Entitlement { quantity: times * denominator.get(), ..line.clone() }
+    }
+
     /// Both sides' nodes make a payment's legs here, so a coupon has no debit of its holder, and a redemption none without
-    /// its price. It returns `None` if there is nothing to move, or more than a leg can. Each leg's memo is the event's id.
+    /// its price, rounded down. It returns `None` if there is nothing to move, or more than a leg can. Each leg's memo is the event's id.
     pub fn legs(&self, payer: &Option<SubAccount>, line: &Entitlement) -> Option<Vec<Leg>> {
         let (EventKey { issuer, id }, Payout { currency, rate, .. }) = (&self.key, &self.payout);
         let memo: crate::Memo = id.to_string().try_into().ok()?;
@@ -177,7 +199,7 @@ impl Event {
     }
 }
 
-/// The ids of events' payments: `event-` and 24 hexadecimal digits, and `.2` and so on after one has used up its attempts.
+/// The ids of events' payments: `event-` and 24 hexadecimal digits, and `.2` and so on for a line's later instructions.
 pub struct PaymentId;
 
 impl PaymentId {
@@ -240,14 +262,19 @@ pub struct EventStatus {
 mod tests {
     use super::*;
 
-    fn legs(kind: EventKind, rate: &str, quantity: u64) -> Option<Vec<(LegKind, String, u64)>> {
+    fn event(kind: EventKind, rate: &str) -> Event {
         let key = EventKey { issuer: "i".parse().unwrap(), id: "c1".parse().unwrap() };
         let (currency, rate) = ("EUR".parse().unwrap(), rate.parse().unwrap());
         let payout = Payout { currency, rate, record_at: Offset(1), pay_from: Offset(1) };
-        let event = Event { key, kind, instrument: "B".parse().unwrap(), payout };
-        let line =
-            Entitlement { holder: "h".parse().unwrap(), sub_account: None, quantity, lot: None };
-        let legs = event.legs(&None, &line)?.into_iter();
+        Event { key, kind, instrument: "B".parse().unwrap(), payout }
+    }
+
+    fn line(quantity: u64) -> Entitlement {
+        Entitlement { holder: "h".parse().unwrap(), sub_account: None, quantity, lot: None }
+    }
+
+    fn legs(kind: EventKind, rate: &str, quantity: u64) -> Option<Vec<(LegKind, String, u64)>> {
+        let legs = event(kind, rate).legs(&None, &line(quantity))?.into_iter();
         Some(legs.map(|it| (it.kind, it.sender.into(), it.amount.get())).collect())
     }
 
@@ -261,6 +288,23 @@ mod tests {
         assert_eq!(legs(EventKind::Redemption, "1/10", 9), Some(vec![returns(9)]));
         assert_eq!(legs(EventKind::Redemption, "2", Amount::MAX.get()), None);
         assert_eq!(legs(EventKind::Redemption, "4", Amount::MAX.get()), None);
+    }
+
+    #[test]
+    fn instalments_fit_a_leg_and_add_up_to_the_whole() {
+        let most = Amount::MAX.get();
+        for (rate, quantity) in
+            [("7/3", most), ("1000000000", 10u64.pow(10)), (&format!("{most}/5"), 13)]
+        {
+            let (event, mut rest) = (event(EventKind::Coupon, rate), line(quantity));
+            let mut paid = 0;
+            while rest.quantity > 0 {
+                let part = event.instalment(&rest);
+                paid += u128::from(event.legs(&None, &part).unwrap()[0].amount);
+                rest.quantity -= part.quantity;
+            }
+            assert_eq!(paid, event.payout.rate.of(quantity), "{rate}");
+        }
     }
 
     #[test]

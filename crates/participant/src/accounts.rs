@@ -25,13 +25,13 @@ use crate::{CallError, Context};
 
 /// Why this node must reject a trade, if its accounts rule it out. Ask only once its parties are known to have agreed.
 ///
-/// An account that is not open looks like missing consent, and a freeze like a shortage.
+/// An account that is not open looks like missing consent, and a freeze like a lack of what the leg names.
 pub fn objection(
     db: &dyn Read,
     context: &Context,
     trade: &LocalTrade,
 ) -> Result<Option<Reason>, StoreError> {
-    let (is_under_mandates, mut is_frozen) = (trade.authority == Authority::Mandates, false);
+    let (is_under_mandates, mut shortage) = (trade.authority == Authority::Mandates, None);
     for leg in trade.legs().filter(|leg| may_be_barred(context, leg)) {
         // No mandate debits a sub-account.
         if is_under_mandates
@@ -44,14 +44,17 @@ pub fn objection(
         for posting in Posting::BOTH {
             match bar(db, context, leg, posting)? {
                 None => {}
-                Some(AccountState::Frozen) => is_frozen = true,
+                Some(AccountState::Frozen) if leg.lot.is_some() && context.is_revised() => {
+                    shortage = shortage.or(Some(Reason::UnknownLot));
+                }
+                Some(AccountState::Frozen) => shortage = Some(Reason::InsufficientFunds),
                 Some(_) if is_under_mandates => return Ok(Some(Reason::NoMandate)),
                 Some(_) if trade.waits() => return Ok(Some(Reason::Postponed)),
                 Some(_) => return Ok(Some(Reason::InstructionMismatch)),
             }
         }
     }
-    Ok(is_frozen.then_some(Reason::InsufficientFunds))
+    Ok(shortage)
 }
 
 /// The party's own accounts for which its node would now reject these legs.

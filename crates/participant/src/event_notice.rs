@@ -27,6 +27,8 @@ pub enum EventNotice {
         payer: Option<SubAccount>,
         line: Entitlement,
     },
+    /// From an issuer's host to itself, from format 8. Each of these payments ends if it waits and is void.
+    Void(Vec<TradeKey>),
 }
 
 impl EventNotice {

@@ -2,27 +2,28 @@
 //!
 //! An event moves nothing by itself. It files one ordinary instruction for each line of the register, at both sides' nodes.
 //!
-//! **Invariant: a cancellation meets no instruction.** It is taken only before `pay_from`, and a page of the register
-//! only from then on. After a resumption it is also taken if no page has been.
+//! **Invariant: no payment that is sequenced after a cancellation commits.** That is taken only before `pay_from`, and a
+//! page of the register only from then on. After a resumption it is also taken if no page has been. An event that a
+//! thief may have announced can be cancelled while anything is unpaid, and its issuer's node then approves no more.
 //!
 //! **Invariant: after a resumption, an event pays nothing until its issuer announces it again.** The lost history may have
 //! had its cancellation. No payment commits without the issuer's node, which compares two offsets.
 //!
-//! **Invariant: no transfer or issue that is sequenced from an instrument's maturity on commits.** So the register
-//! of a redemption stands still once the trades from before that are decided.
+//! **Invariant: no transfer or issue that is sequenced from an instrument's maturity on commits.** So no holding grows
+//! once the trades from before that are decided. One that is redeemed apart makes its payment [void](is_void).
 
 use std::time::Duration;
 
 use ledger::{
-    AccountName, Code, Event, EventKey, Instrument, Leg, LegKind, NewEvent, Offset, PaymentId,
-    Payout, Problem,
+    Account, AccountName, Amount, Code, Entitlement, Event, EventKey, EventKind, Instrument, Leg,
+    LegKind, NewEvent, Offset, PaymentId, Payout, Problem,
 };
 use store::{Read, StoreError};
 
 use crate::event_notice::EventChange;
 use crate::state::schema::{
-    CLOSED_EVENT_IDS, EVENT_PAYMENTS, EVENTS, EventPayment, EventRecord, InstructionKey,
-    MATURITIES, OWN_EVENTS, OwnEvent, REDEMPTIONS,
+    CLOSED_EVENT_IDS, EVENT_PAYMENTS, EVENT_SUMS, EVENTS, EventPayment, EventRecord,
+    InstructionKey, LocalTrade, MATURITIES, OWN_EVENTS, OwnEvent, REDEMPTIONS, Resource,
 };
 use crate::{CallError, Context, accounts};
 
@@ -55,7 +56,7 @@ pub fn payment(db: &dyn Read, case: &InstructionKey) -> Result<Option<EventPayme
     if PaymentId::is(&case.1.id) { EVENT_PAYMENTS.get(db, case) } else { Ok(None) }
 }
 
-/// Whether a resumption has frozen a payment. Only its issuer's side is, since no holder has given anything.
+/// Whether a resumption or a cancellation has stopped a payment. Only its issuer's side is, since no holder has given anything.
 pub fn is_frozen(
     db: &dyn Read,
     context: &Context,
@@ -64,7 +65,62 @@ pub fn is_frozen(
 ) -> Result<bool, StoreError> {
     let event = EventKey { issuer: party.clone(), id: payment.event };
     Ok(*party == key.submitter
-        && OWN_EVENTS.get(db, &event)?.is_some_and(|it| context.was_resumed_after(it.given_at)))
+        && (OWN_EVENTS.get(db, &event)?.is_some_and(|it| context.was_resumed_after(it.given_at))
+            || EVENTS.get(db, &event)?.is_some_and(|it| it.cancelled_at.is_some())))
+}
+
+/// Whether it is a payment that takes a holding and has no cash. Format 7 filed those, and some may still be open.
+#[inline]
+pub fn takes_for_nothing(context: &Context, trade: &LocalTrade) -> bool {
+    PaymentId::is(&trade.key.id)
+        && context.is_revised()
+        && trade.legs().any(|it| it.kind == LegKind::Redeem && context.hosts(&it.sender))
+        && trade.legs().all(|it| it.kind == LegKind::Redeem)
+}
+
+/// What the issuer here still has to pay for, of a line of its register. It is `None` if that comes to no cash.
+pub fn still_owed(
+    db: &dyn Read,
+    EventRecord { event, cancelled_at, .. }: &EventRecord,
+    line: &Entitlement,
+) -> Result<Option<Entitlement>, StoreError> {
+    let account = || Account::named(line.account(), event.instrument.clone());
+    let held = match (event.kind, &line.lot, Amount::new(line.quantity)) {
+        _ if cancelled_at.is_some() => 0,
+        (EventKind::Coupon, ..) => line.quantity.into(),
+        (_, Some(lot), Ok(size)) => {
+            Resource::Lot(account(), lot.clone(), size).stored_supply(db)? * u128::from(size)
+        }
+        _ => Resource::Funds(account()).stored_supply(db)?,
+    };
+    let quantity = held.try_into().unwrap_or(u64::MAX).min(line.quantity);
+    Ok((event.payout.rate.of(quantity) > 0).then(|| Entitlement { quantity, ..line.clone() }))
+}
+
+/// Whether an open instruction is an issuer's payment of anything else than is [still owed](still_owed).
+pub fn is_void(
+    db: &dyn Read,
+    (party, key): &InstructionKey,
+    EventPayment { event, line, .. }: EventPayment,
+) -> Result<bool, StoreError> {
+    let event = EventKey { issuer: party.clone(), id: event };
+    Ok(match EVENTS.get(db, &event)?.filter(|_| *party == key.submitter) {
+        Some(record) => still_owed(db, &record, &line)? != Some(line),
+        None => false,
+    })
+}
+
+/// Whether the event has something left to pay, and was announced while keys counted that governance has since replaced.
+fn may_be_a_thiefs(
+    db: &dyn Read,
+    context: &Context,
+    (EventRecord { event, announced_at, .. }, own): (&EventRecord, &OwnEvent),
+) -> Result<bool, StoreError> {
+    let sums = EVENT_SUMS.get(db, &(event.key.issuer.clone(), event.key.clone()))?;
+    let mut retired = context.keyring.roster().retired.iter();
+    Ok(context.is_revised()
+        && retired.any(|it| it.member == context.me() && *announced_at <= it.until)
+        && (own.filed_at.is_none() || sums.is_some_and(|it| it.unpaid > 0)))
 }
 
 /// What the core does about an issuer's call.
@@ -113,7 +169,10 @@ pub fn judge(
         (EventChange::Cancel(_), Some((record, _))) if record.cancelled_at.is_some() => Ruling::Met,
         (EventChange::Cancel(_), Some((record, own))) => {
             let pay_from = record.event.payout.pay_from;
-            if pay_from <= now && !(is_frozen(&own) && own.pages == 0) {
+            if pay_from <= now
+                && !(is_frozen(&own) && own.pages == 0)
+                && !may_be_a_thiefs(db, context, (&record, &own))?
+            {
                 let message = format!(
                     "The event {} pays from offset {pay_from}, which has come, so it can no longer be cancelled.",
                     key.id

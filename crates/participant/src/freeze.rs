@@ -70,11 +70,11 @@ pub fn has_instruction(
     case @ (party, key): &InstructionKey,
     life: &InstructionRecord,
 ) -> Result<bool, StoreError> {
-    if !is_in_force(db, context)? {
-        return Ok(false);
-    }
     if let Some(payment) = crate::events::payment(db, case)? {
         return crate::events::is_frozen(db, context, case, payment);
+    }
+    if !is_in_force(db, context)? {
+        return Ok(false);
     }
     let offer = offer_link(db, case)?.map(|link| OFFERS.get(db, &(party.clone(), link.serial)));
     match offer.transpose()?.flatten() {

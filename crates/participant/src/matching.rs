@@ -578,7 +578,9 @@ impl MatchState {
         if self.life.control.as_ref().is_some_and(|it| it.owes_allegement)
             || (self.offer.is_some() || self.pays_directly()) && is_owed
         {
-            return self.side.as_ref().map(|_| filed_at);
+            // A payment that pauses is told to nobody meanwhile, or its holder could end it again at once.
+            let pause = self.life.controls().settle_from.filter(|_| self.is_payment);
+            return self.side.as_ref().map(|_| filed_at.max(pause.unwrap_or_default()));
         }
         // It takes its place among the contenders once it is matched, which must be before its date.
         let is_soon = |date| filed_at < date && date < filed_at.plus(2 * ALLEGE_AFTER.0);

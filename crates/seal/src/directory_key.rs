@@ -58,6 +58,9 @@ pub(crate) struct OpenChange {
     pub(crate) holders: Option<Vec<Nominee>>,
 }
 
+/// In the place of the maturities, of which a founding has none. It is an empty list and one more byte.
+const FOR_TESTS: &[u8] = &[0, 1];
+
 impl OpenChange {
     pub(crate) fn from_plaintext(plaintext: &[u8]) -> Result<Self, Malformed> {
         let (version, bytes) = Version::split(plaintext);
@@ -69,7 +72,12 @@ impl OpenChange {
             let is_live = version.is_some_and(|it| Protocol::of(it).allows(Feature::LiveRules));
             change.delta.corrects_whole = is_live;
             if is_live && !rest.is_empty() {
-                change.delta.details.maturities = decode(rest)?;
+                let is_revised =
+                    version.is_some_and(|it| Protocol::of(it).allows(Feature::RevisedRules));
+                change.delta.is_for_tests = is_revised && rest == FOR_TESTS;
+                if !change.delta.is_for_tests {
+                    change.delta.details.maturities = decode(rest)?;
+                }
             }
             return Ok(change);
         }
@@ -163,6 +171,9 @@ impl DirectoryKey {
         // A change of reference data always says what it has replaced, so these cannot be taken for that.
         let maturities = &change.delta.details.maturities;
         plaintext.extend(Some(maturities).filter(|it| !it.is_empty()).iter().flat_map(encode));
+        if change.delta.is_for_tests {
+            plaintext.extend(FOR_TESTS);
+        }
         if protocol.allows(Feature::DirectoryRows) {
             plaintext = protocol.version().marked(&plaintext);
         }

@@ -48,6 +48,7 @@ pub struct Governor {
     /// The next secret, if the proposer of the next change has made it.
     offered: Option<DirectorySecret>,
     founded_at: Option<Timestamp>,
+    is_for_tests: bool,
     /// The digests of all the changes that it has read.
     chain: Vec<Fingerprint>,
     /// The names of all who have ever had a seat.
@@ -83,6 +84,7 @@ impl Governor {
             calendar: Calendar::default(),
             offered: None,
             founded_at: None,
+            is_for_tests: false,
             chain: Vec::new(),
             seated: Vec::new(),
             replayed: 0,
@@ -114,6 +116,11 @@ impl Governor {
     /// The calendar as the nodes have it, and the offset of the founding, from which they have statements.
     pub fn calendar(&self) -> (&Calendar, Timestamp) {
         (&self.calendar, self.founded_at.unwrap_or_default())
+    }
+
+    /// How far ahead a maturity must lie. The nodes would put an earlier one off.
+    pub fn notice_of_maturity(&self) -> Duration {
+        if self.is_for_tests { Duration::ZERO } else { ledger::Maturity::NOTICE }
     }
 
     /// Call it once it has caught up.
@@ -206,6 +213,7 @@ impl Governor {
         }
         for (at, opened) in times.into_iter().zip(key.open_chain(&changes)) {
             let Some(OpenChange { delta, holders, .. }) = opened else { continue };
+            self.is_for_tests |= delta.is_for_tests && self.founded_at.is_none_or(|it| it == at);
             if let Some(listed) = &delta.calendar {
                 self.calendar = self.calendar.joined_with(listed, at);
             }
@@ -265,9 +273,16 @@ impl Governor {
             return Ok(None);
         }
         if let Change::SetMaturity { maturity, .. } = change
-            && maturity.at <= self.offset
+            && maturity.at <= self.offset.plus(self.notice_of_maturity())
         {
-            let what = format!("A maturity must lie ahead, and offset {} has passed", maturity.at);
+            let what = match self.is_for_tests {
+                true => format!("A maturity must lie ahead, and offset {} has passed", maturity.at),
+                false => format!(
+                    "A maturity must lie three days ahead, to give holders notice, so after offset {}. Only a \
+                     ledger founded with `for_tests = true` takes an earlier one",
+                    self.offset.plus(self.notice_of_maturity())
+                ),
+            };
             return Err(crate::change::refused(what));
         }
         let mut draft = Publication::between(
@@ -275,6 +290,7 @@ impl Governor {
             Some((change, self.after())),
             change.nominees(),
             (secret, &self.key_in_use, self.next_secret().as_ref()),
+            false,
         )?;
         if self.has_changed_since_proposal() {
             let latest_first = self.roster.charter.recent.iter().rev().map(|(subject, _)| *subject);
@@ -312,7 +328,9 @@ impl Governor {
         }
         let Some(draft) = self.draft(change)? else { return Ok(Standing::Done(self.changed_at)) };
         let send_by = match change {
-            Change::SetMaturity { maturity, .. } => self.offset.plus(SEND_WITHIN).min(maturity.at),
+            Change::SetMaturity { maturity, .. } => {
+                self.offset.plus(SEND_WITHIN).min(maturity.at.minus(self.notice_of_maturity()))
+            }
             _ => self.offset.plus(SEND_WITHIN),
         };
         let approval = approve(self, &draft, send_by)?;

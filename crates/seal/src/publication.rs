@@ -45,13 +45,16 @@ impl Publication {
         proposal: Option<(&Change, Fingerprint)>,
         nominees: &[Nominee],
         (secret, in_use, next): (&DirectorySecret, &KeyInUse, Option<&DirectorySecret>),
+        founds_for_tests: bool,
     ) -> Result<Self, Problem> {
         let (before, after, mut parts) = (&earlier.roster, &later.roster, Vec::new());
         let overlap = proposal.map_or(Duration::ZERO, |(change, _)| change.overlap());
         let mut delta = later.directory.changes_since(&earlier.directory);
-        if proposal.is_some()
-            && delta.details != Details::default()
-            && before.protocol().allows(Feature::StaleSignatures)
+        delta.is_for_tests = founds_for_tests && after.protocol().allows(Feature::RevisedRules);
+        if delta.is_for_tests
+            || proposal.is_some()
+                && delta.details != Details::default()
+                && before.protocol().allows(Feature::StaleSignatures)
         {
             delta.replaced = Some(earlier.directory.details.for_names_in(&delta.details));
         }
@@ -150,6 +153,7 @@ impl Registry {
         founder: &SecretKeys,
         governors: &[Nominee],
         threshold: usize,
+        is_for_tests: bool,
     ) -> Result<Vec<Submission>, Problem> {
         let (secret, council) =
             (DirectorySecret::of(founder), seat(None, governors, &[], threshold)?);
@@ -160,10 +164,11 @@ impl Registry {
             ..Self::default()
         };
         let (nothing, members) = (with(Roster::default()), with(self.roster.clone()));
-        let mut steps = vec![Publication::between((&nothing, &members), None, governors, key)?];
+        let mut steps =
+            vec![Publication::between((&nothing, &members), None, governors, key, is_for_tests)?];
         for directory in self.directory.pieces() {
             let names = Self { directory, ..nothing.clone() };
-            steps.push(Publication::between((&nothing, &names), None, &[], key)?);
+            steps.push(Publication::between((&nothing, &names), None, &[], key, false)?);
         }
         // The replicas derive their key for positions from these entries. A participant could work out
         // every other byte of them, and with that key it could make them halt for a loss that never was.
@@ -191,6 +196,12 @@ impl Registry {
     pub fn publish(&self, founder: &SecretKeys) -> Result<Vec<Submission>, Problem> {
         let (name, certificate, keys) =
             ("founder".to_owned(), Default::default(), founder.public());
-        self.found(self.roster.charter.last, founder, &[Nominee { name, certificate, keys }], 1)
+        self.found(
+            self.roster.charter.last,
+            founder,
+            &[Nominee { name, certificate, keys }],
+            1,
+            true,
+        )
     }
 }

@@ -108,6 +108,9 @@ pub struct Delta {
     /// From format 7: its corrections take effect together or not at all.
     #[serde(skip)]
     pub corrects_whole: bool,
+    /// From format 8: the ledger is for tests, so its maturities need no notice. It counts only in the log's first entry.
+    #[serde(skip)]
+    pub is_for_tests: bool,
 }
 
 impl Delta {
@@ -237,6 +240,7 @@ impl Directory {
             is_unnumbered: false,
             replaced: None,
             corrects_whole: false,
+            is_for_tests: false,
         }
     }
 

@@ -113,7 +113,8 @@ impl Consortium {
             );
         }
         founders.roster.charter.protocol = scenario.founded_under;
-        let founding = founders.found(LEDGER, &governance, &governors, governors.len() / 2 + 1);
+        let founding =
+            founders.found(LEDGER, &governance, &governors, governors.len() / 2 + 1, true);
         let founding = founding.expect("the keys are sound");
         Self { world, names, registry, governance, signers, founding, additions, founders, keys }
     }

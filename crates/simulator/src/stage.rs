@@ -155,6 +155,27 @@ impl Stage {
     }
 
     pub fn founded_under(protocol: Protocol) -> Self {
+        let mut stage = Self::unfounded(protocol);
+        stage.publish_registry();
+        stage
+    }
+
+    /// Any other stage is founded for tests.
+    pub fn founded_for_value() -> Self {
+        let (mut stage, founder) =
+            (Self::unfounded(Protocol::default()), keys(MemberId::GOVERNANCE));
+        let (name, certificate) = ("founder".to_owned(), Default::default());
+        let governors = [seal::Nominee { name, certificate, keys: founder.public() }];
+        let ledger = stage.registry.roster.charter.last;
+        let founding = stage.registry.found(ledger, &founder, &governors, 1, false);
+        for submission in founding.expect("the keys are sound") {
+            stage.send(MemberId::GOVERNANCE, submission);
+        }
+        stage.registry.roster = stage.governor().registry().roster.clone();
+        stage
+    }
+
+    fn unfounded(protocol: Protocol) -> Self {
         let members = NODES.into_iter().chain(["mediator"]).map(|name| {
             (member(name), Member { name: name.into(), keys: keys(member(name)).public() })
         });
@@ -174,7 +195,6 @@ impl Stage {
         stage.registry.roster.charter.protocol = protocol;
         NODES.into_iter().for_each(|name| stage.start(member(name), MemoryStore::default()));
         stage.restart_mediator();
-        stage.publish_registry();
         stage
     }
 

@@ -110,7 +110,7 @@ fn an_event_pays_each_account_once_and_takes_a_holding_only_for_its_price() {
         "coupons paid",
         "holdings redeemed",
         "lots redeemed",
-        "holdings redeemed for less than a unit",
+        "holdings left, as they are worth less than a unit",
         "paid although a holder is silent",
         "paid after a resumption",
         "left frozen",

@@ -84,7 +84,13 @@ pub(super) fn all_nodes(
     let nominees = Vec::from_iter(governors.iter().chain(&sole).map(Candidate::nominee));
     let threshold = threshold.unwrap_or(nominees.len() / 2 + 1);
     let ledger = Charter::ledger_named(&cluster.id);
-    let entries = Registry { roster, directory }.found(ledger, &founder, &nominees, threshold)?;
+    let entries = Registry { roster, directory }.found(
+        ledger,
+        &founder,
+        &nominees,
+        threshold,
+        consortium.for_tests,
+    )?;
     provisioner.write_records(&folder)?;
     sole.map(|it| it.certify_in(&folder.path(), cluster, &provisioner.authority)).transpose()?;
     for governor in &governors {

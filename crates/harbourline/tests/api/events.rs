@@ -204,3 +204,32 @@ async fn a_coupon_reaches_each_account_once_though_a_holder_is_down_and_the_issu
     }
     assert_eq!(paid, count);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_may_only_act_learns_nothing_of_the_register_or_the_paying_account() {
+    use api::token::{Claims, Parties};
+
+    let test = TestCluster::start().await;
+    fund(test.cluster(), "bank-b", "XS0001", 70).await;
+    let claims = Claims::new(Parties::Only([].into()), Parties::All, Duration::from_secs(3600));
+    let token = cluster::issue_token(&test.cluster().node_file("registrar"), &claims).unwrap();
+    let actor = Curl::of(&test, "registrar").with_token(token);
+    let now = test.client("registrar").await.now().await.unwrap();
+    let coupon = |id: &str, pay_from: Offset| {
+        json!({
+            "party": "registrar", "event_id": id, "kind": "KIND_COUPON", "instrument": "XS0001", "currency": "EUR",
+            "rate": { "numerator": 1, "denominator": 1 }, "record_at": now, "pay_from": pay_from,
+        })
+    };
+    let later = now.plus(Duration::from_secs(600));
+    for body in [coupon("C1", now), coupon("C2", later)] {
+        actor.post("/v1/announce-event", &body).await.ok();
+    }
+    once(&test, ("registrar", "C1"), |it| it.sums.due >= 70).await;
+    let cancellation = json!({ "party": "registrar", "event_id": "C2" });
+    for (call, body) in [("announce-event", coupon("C1", now)), ("cancel-event", cancellation)] {
+        let seen = actor.post(&format!("/v1/{call}"), &body).await.ok();
+        let shown = ["due", "payments", "unpaid", "account"].map(|it| seen[it].as_str().unwrap());
+        assert_eq!(shown, ["0", "0", "0", ""], "{seen}");
+    }
+}

@@ -25,7 +25,7 @@ pub async fn announce_event(
     }
     // A replica that lags would miss a maturity, an account or a cancellation.
     shared.catch_up().await?;
-    shared.run(&caller, ChangeEvent::new(EventChange::Announce(new), shared.history)).await
+    change(shared, &caller, EventChange::Announce(new)).await
 }
 
 pub async fn cancel_event(
@@ -34,7 +34,15 @@ pub async fn cancel_event(
     body: v1::CancelEventRequest,
 ) -> Result<EventStatus, Problem> {
     let key = EventKey { issuer: caller.acting_for(&body.party)?, id: body.event_id.parse()? };
-    shared.run(&caller, ChangeEvent::new(EventChange::Cancel(key), shared.history)).await
+    change(shared, &caller, EventChange::Cancel(key)).await
+}
+
+async fn change(
+    shared: &Arc<Shared>,
+    caller: &Caller,
+    change: EventChange,
+) -> Result<EventStatus, Problem> {
+    Ok(caller.shown_event(shared.run(caller, ChangeEvent::new(change, shared.history)).await?))
 }
 
 pub async fn list_events(

@@ -1,6 +1,9 @@
 //! What the answer to a change shows to a token that may act for a party, and may not read it.
 
-use ledger::{InstructionStatus, OfferStatus, OfferTerms, Party, Problem, TradeState, TradeStatus};
+use ledger::{
+    EventStatus, InstructionStatus, OfferStatus, OfferTerms, Party, Problem, TradeState,
+    TradeStatus,
+};
 
 use crate::service::Caller;
 
@@ -25,6 +28,14 @@ impl Caller {
         if self.claims.may_read(&status.party).is_err() {
             (status.legs, status.sides, status.waiting_for) = Default::default();
             (status.allegements, status.attempts, status.obligation) = Default::default();
+        }
+        status
+    }
+
+    /// Every participant is told the terms.
+    pub(super) fn shown_event(&self, mut status: EventStatus) -> EventStatus {
+        if self.claims.may_read(&status.event.key.issuer).is_err() {
+            (status.sums, status.account, status.is_filed) = Default::default();
         }
         status
     }

@@ -83,7 +83,7 @@ impl Step<'_> {
     }
 
     /// A change that is played again counts as of the loss. No day has closed on this log during the halt.
-    fn listed_at(&self, delivered_at: Offset) -> Result<Offset, StoreError> {
+    pub(crate) fn listed_at(&self, delivered_at: Offset) -> Result<Offset, StoreError> {
         let mut losses = self.context.abandoned.iter().rev().filter(|it| it.before <= delivered_at);
         let last = REPLAYS.get(&self.db, &delivered_at)?.and_then(|()| losses.next());
         let Some(last) = last else { return Ok(delivered_at) };

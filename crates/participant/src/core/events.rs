@@ -1,25 +1,25 @@
-//! Announcing and cancelling events by [their rules](crate::events), and the maturities that governance lists.
+//! Announcing and cancelling events by [their rules](crate::events).
 //!
 //! **Invariant: every participant comes to know each event and its cancellation,** even one that is admitted later.
 //! The issuer's node lists its changes by their offsets, and keeps how far the log shows that it has told each member.
 
+mod maturities;
 mod payments;
 pub(crate) mod registers;
+mod review;
 
 use std::time::Duration;
 
-use ledger::{Event, EventKey, EventKind, Instrument, Maturity, Offset};
+use ledger::{Event, EventKey, EventKind, Offset};
 use store::StoreError;
 use stream::{DedupKey, Delivery};
 
 use crate::core::Step;
-use crate::core::offer::life_cycle::timer;
 use crate::event_notice::{EventChange, EventNotice};
 use crate::events::{self, Ruling};
 use crate::state::schema::{
-    Bar, CLOSED_EVENT_IDS, EVENT_CHANGES, EVENTS, EXPIRIES, EventRecord, FIRST_MATURITY,
-    LAST_EVENT_CHANGE, MATURITIES, OWN_EVENT_CHANGES, OWN_EVENTS, OwnEvent, REDEMPTIONS,
-    TOLD_EVENTS, Timer, UNFILED_EVENTS,
+    Bar, CLOSED_EVENT_IDS, EVENT_CHANGES, EVENTS, EventRecord, LAST_EVENT_CHANGE,
+    OWN_EVENT_CHANGES, OWN_EVENTS, OwnEvent, REDEMPTIONS, TOLD_EVENTS, UNFILED_EVENTS,
 };
 use crate::{CallError, Topic};
 
@@ -69,6 +69,9 @@ impl Step<'_> {
             EventNotice::Payment { event, key, payer, line } if is_from_issuer(event) => {
                 self.accept_payment(event, key, (payer, line), now)
             }
+            EventNotice::Void(keys) if is_own && self.context.is_revised() => {
+                keys.iter().try_for_each(|key| self.end_void_payment(key, now))
+            }
             _ => Ok(()),
         }
     }
@@ -109,6 +112,9 @@ impl Step<'_> {
                 if *kind == EventKind::Redemption {
                     REDEMPTIONS.delete(&mut self.db, instrument);
                 }
+                if payout.pay_from <= now {
+                    self.instructions.registers.review_payments();
+                }
                 self.write_event(&EventRecord { cancelled_at: Some(now), ..record }, now);
                 self.owe_event(key, now);
             }
@@ -137,27 +143,5 @@ impl Step<'_> {
         OWN_EVENT_CHANGES.put(&mut self.db, &now, key);
         LAST_EVENT_CHANGE.put(&mut self.db, &(), &now);
         self.instructions.reminders.wake();
-    }
-
-    /// The first that an instrument is given stands. Votes go by its row. Its timer has the open instructions looked
-    /// at, or one of high priority would go on collecting cash for what can no longer be bought.
-    pub(super) fn list_maturities(
-        &mut self,
-        listed: Vec<(Instrument, Maturity)>,
-        now: Offset,
-    ) -> Result<(), StoreError> {
-        for (instrument, maturity) in listed {
-            let Ok(issuer) = self.context.directory.issuer(&instrument) else { continue };
-            if MATURITIES.get(&self.db, &instrument)?.is_none() {
-                MATURITIES.insert(&mut self.db, &instrument, &maturity);
-                self.context.first_maturity = self.context.first_maturity.min(maturity.at);
-                FIRST_MATURITY.put(&mut self.db, &(), &self.context.first_maturity);
-                let timer = timer(maturity.at.max(now), &issuer, Timer::Maturity);
-                if EXPIRIES.get(&self.db, &timer)?.is_none() {
-                    self.set_expiry(timer);
-                }
-            }
-        }
-        Ok(())
     }
 }

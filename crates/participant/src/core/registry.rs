@@ -63,6 +63,7 @@ impl Step<'_> {
             // one that a suspension held back may now be due.
             self.tell_scheduler(News::ForAll);
         }
+        self.begin_to_want_notice(protocol, delivery.timestamp)?;
         let given = DirectoryKey::open(&delivery.part, &self.context.keyring).ok();
         if let Some(change) = directory {
             if delivery.is_replayed() && protocol.allows(Feature::BusinessDates) {
@@ -121,8 +122,7 @@ impl Step<'_> {
             }
         }
         let moves = self.adopt_calendars(&mut deltas, protocol, now)?;
-        let take = |(_, delta): &mut (_, Delta)| std::mem::take(&mut delta.details.maturities);
-        let maturities = Vec::from_iter(deltas.iter_mut().flat_map(take));
+        let maturities = self.take_maturities(&mut deltas)?;
         deltas.into_iter().try_for_each(|(_, delta)| stored.amend(delta, &mut self.db, me))?;
         self.context.set_directory(stored);
         self.list_maturities(maturities, now)?;

@@ -192,10 +192,12 @@ pub const ACCOUNT_REVIEW: Table<(), AccountReview> = Table::new(0x8e);
 /// When each party here last opened all of its accounts and instruments.
 pub const PARTIES_REOPENED: Table<Party, Offset> = Table::new(0x8f);
 
-/// As governance has listed them. No row ever changes.
+/// As governance has listed them, but put off if that gave too little notice. No row ever changes.
 pub const MATURITIES: Table<Instrument, Maturity> = Table::new(0x90);
 /// The earliest of those.
 pub const FIRST_MATURITY: Table<(), Offset> = Table::new(0x91);
+/// The maturities that are listed from this offset on need notice. That is from format 8, and never on a ledger for tests.
+pub const NOTICE_FROM: Table<(), Offset> = Table::new(0xb5);
 /// Every issuer's events. None is ever pruned.
 pub const EVENTS: Table<EventKey, EventRecord> = Table::new(0x92);
 /// Those, by when this node learnt of each, and of its cancellation.

@@ -183,7 +183,8 @@ impl GovernanceNode {
                 Item::Maturity(_) if !core.is_caught_up() => break,
                 Item::Maturity(span) => {
                     if core.registry().directory.details.maturities.is_empty() {
-                        let change = maturity(env, core.offset().plus(*span));
+                        let change =
+                            maturity(env, core.offset().plus(core.notice_of_maturity() + *span));
                         let sent = core.advance_with(&change, &env.consortium.signers);
                         if let Standing::Send(submission) = sent.map_err(|it| halt(&it))? {
                             let _ = link.send(env, submission);

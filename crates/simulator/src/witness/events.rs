@@ -7,6 +7,7 @@ use ledger::{
     LotName, Maturity, NewEvent, Obstacle, Offset, Party, Payout, Posting, TradeId, Update,
 };
 use participant::{EventChange, InstructionQuery};
+use seal::Registry;
 
 use super::accounts::{answer, commits_of, replicas};
 use crate::clients::Keeper;
@@ -73,6 +74,12 @@ impl Record {
                 return Ok(Some(format!("{keeper:?} to be told of {events:?}")));
             }
         }
+        for keeper in Keeper::all(env.scenario) {
+            let is_left = |it: &EventStatus| it.cancelled_at.is_some() && it.sums.unpaid > 0;
+            if let Some(event) = listed(env, nodes, keeper)?.into_iter().find(is_left) {
+                return Ok(Some(format!("the end of {keeper:?}'s payments of {event:?}")));
+            }
+        }
         let is_unread =
             |it: &&EventStatus| !(it.is_filed || it.is_frozen || it.cancelled_at.is_some());
         if let Some(event) = events.iter().find(is_unread).filter(|it| is_within_reach(env, it)) {
@@ -125,6 +132,14 @@ impl Record {
             self.check_terms(event, maturity.as_ref().map(|it| &it.1))?;
             let paid = self.check_payments(env, status, &commits)?;
             let register = register(event, &commits);
+            let is_left = event.kind == EventKind::Redemption
+                && status.is_filed
+                && positions(event, &commits).values().any(|it| cash(&event.payout, *it) == 0);
+            env.tally.add(
+                Group::Events,
+                "holdings left, as they are worth less than a unit",
+                is_left.into(),
+            );
             for keeper in Keeper::all(env.scenario) {
                 let party = keeper.party();
                 let is_own = |(account, _): &&Line| keeper == issuer || account.party == party;
@@ -143,7 +158,10 @@ impl Record {
                         "{party} is shown {shown:?} of {event:?}, and has been paid {paid:?}"
                     );
                     require!(
-                        !status.is_filed || status.is_frozen || (shown.payments, shown.due) == due,
+                        !status.is_filed
+                            || status.is_frozen
+                            || status.cancelled_at.is_some()
+                            || (shown.payments, shown.due) == due,
                         "{party} is shown {shown:?} of {event:?}, and is due {due:?}"
                     );
                 }
@@ -185,11 +203,14 @@ impl Record {
         let (register, (asked, calls)) = (register(event, commits), &self.asked[&event.key]);
         let (payer, mut paid) =
             (AccountName::new(&event.key.issuer, &asked.account), BTreeSet::new());
+        let Registry { roster, directory } = env.registry();
+        let has_rotated =
+            roster.retired.iter().any(|it| directory.is_hosted_by(&event.key.issuer, it.member));
         for update in commits.iter().filter(|it| pays(it, event)) {
             let (id, at, resumed_at) =
                 (&update.trade_id, update.requested_at, last_resumption(env, update.requested_at));
             require!(
-                event.payout.pay_from <= at && cancelled_at.is_none(),
+                event.payout.pay_from <= at && cancelled_at.is_none_or(|it| has_rotated && at < it),
                 "{id} paid {event:?} at {at}"
             );
             require!(
@@ -197,7 +218,9 @@ impl Record {
                 "{id} paid {event:?}, which had not been announced since {resumed_at}"
             );
             require!(
-                self.cancelled.get(&event.key).is_none_or(|it| *it < resumed_at),
+                self.cancelled
+                    .get(&event.key)
+                    .is_none_or(|it| *it < resumed_at || has_rotated && at < *it),
                 "{id} paid {event:?}, which had been cancelled"
             );
             let taken = update.legs.iter().find(|it| it.kind == LegKind::Redeem);
@@ -222,7 +245,6 @@ impl Record {
                     quantity,
                 ));
             }
-            due.retain(|it| it.3 > 0);
             let shape =
                 |it: &'_ Leg| (it.account_name(Posting::Debit), it.account_name(Posting::Credit));
             let moved = Vec::from_iter(
@@ -235,11 +257,10 @@ impl Record {
                 moved.len() == due.len() && due.iter().all(|it| moved.contains(it)),
                 "{id} moved {moved:?}, and not {due:?}"
             );
-            let what = match (event.kind, &line.1, due.len()) {
+            let what = match (event.kind, &line.1) {
                 (EventKind::Coupon, ..) => "coupons paid",
-                (_, _, 1) => "holdings redeemed for less than a unit",
-                (_, Some(_), _) => "lots redeemed",
-                (_, None, _) => "holdings redeemed",
+                (_, Some(_)) => "lots redeemed",
+                (_, None) => "holdings redeemed",
             };
             env.tally.count(Group::Events, what);
             env.tally.add(
@@ -280,8 +301,13 @@ fn cash(payout: &Payout, quantity: u128) -> u128 {
     quantity * u128::from(payout.rate.numerator.get()) / u128::from(payout.rate.denominator.get())
 }
 
-/// What the event owes anything for. A redemption goes by all commits but its own.
+/// What the event owes anything for.
 fn register(event: &Event, commits: &[Update]) -> BTreeMap<Line, u128> {
+    positions(event, commits).into_iter().filter(|it| cash(&event.payout, it.1) > 0).collect()
+}
+
+/// A redemption goes by all commits but its own.
+fn positions(event: &Event, commits: &[Update]) -> BTreeMap<Line, u128> {
     let (is_coupon, mut held) = (event.kind == EventKind::Coupon, BTreeMap::<Line, i128>::new());
     let counts = |it: &&Update| {
         if is_coupon { it.offset <= event.payout.record_at } else { !pays(it, event) }
@@ -304,7 +330,5 @@ fn register(event: &Event, commits: &[Update]) -> BTreeMap<Line, u128> {
         }
     }
     let lines = held.into_iter().map(|(line, units)| (line, units.unsigned_abs()));
-    lines
-        .filter(|(_, units)| 0 < if is_coupon { cash(&event.payout, *units) } else { *units })
-        .collect()
+    lines.filter(|(_, units)| *units > 0).collect()
 }

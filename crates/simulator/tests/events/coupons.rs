@@ -266,3 +266,25 @@ fn the_issuer_keeps_the_history_of_a_register_until_it_has_been_read() {
     let late = coupon("registrar/c2", "GILT", "1/10", [record_at, stage.now()]);
     assert_eq!(stage.announce(&late).unwrap_err().code, Code::HistoryPruned);
 }
+
+#[test]
+fn cash_that_no_leg_holds_is_shown_as_owed_and_paid_in_instalments() {
+    let (mut stage, rate) = (Stage::default(), 1u64 << 60);
+    stage.list_bond("GILT", "registrar");
+    stage.fund("a", "9 GILT");
+    stage.announce(&coupon("registrar/c1", "GILT", &rate.to_string(), [stage.now(); 2])).unwrap();
+    let cash = |units: u64| u128::from(units) * u128::from(rate);
+    for (paid_for, next) in [(0, 3), (3, 6)] {
+        pass(&mut stage);
+        let shown = ["registrar", "a"].map(|it| sums(&stage, it, "registrar/c1"));
+        assert_eq!(shown, [(cash(9), cash(paid_for), 1); 2]);
+        stage.fund("registrar", &format!("{} EUR", cash(next)));
+    }
+    // The account has no room for both.
+    stage.trust("mint", "a", Amount::MAX);
+    let spent = submit(&mut stage, "a", &format!("a surrenders mint {} EUR", cash(3)));
+    assert_eq!(spent, Outcome::Committed);
+    pass(&mut stage);
+    let shown = ["registrar", "a"].map(|it| sums(&stage, it, "registrar/c1"));
+    assert_eq!(shown, [(cash(9), cash(9), 0); 2]);
+}

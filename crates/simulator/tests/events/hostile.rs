@@ -1,7 +1,7 @@
 //! An issuer's node can send a holder's any payment. `mallory` issues `TRASH`, of which `a` holds 100.
 
 use ledger::{Entitlement, Event, EventKind, PaymentId, Payout, TradeKey};
-use participant::{EventNotice, Notice};
+use participant::{EventNotice, Notice, SideRecord, SideState};
 
 use super::*;
 
@@ -21,9 +21,13 @@ fn event(name: &str, kind: EventKind, instrument: &str, payout: (&str, &str, Off
 }
 
 fn tell(stage: &mut Stage, to: &str, notice: EventNotice) {
+    send(stage, to, notice.into());
+}
+
+fn send(stage: &mut Stage, to: &str, notice: Notice) {
     let once = stream::DedupKey((stage.log.len() as u128).to_be_bytes());
     let keyring = stage.keyring(member("mallory"));
-    let sent = Notice::submission([(member(to), notice.into())], once, Offset::MAX, &keyring);
+    let sent = Notice::submission([(member(to), notice)], once, Offset::MAX, &keyring);
     stage.send(member("mallory"), sent.unwrap()).unwrap();
 }
 
@@ -47,6 +51,45 @@ fn a_holder_gives_up_nothing_before_the_maturity_or_for_other_terms_than_are_lis
     assert!(!is_accepted(&mut stage, redeem("mallory/r3", ("EUR", "1/1000", at)), "a"));
     assert!(!is_accepted(&mut stage, redeem("mallory/r4", ("JUNK", "2", at)), "a"));
     assert!(is_accepted(&mut stage, redeem("mallory/r5", ("EUR", "2", at)), "a"));
+}
+
+#[test]
+fn a_holder_gives_up_nothing_for_a_price_that_comes_to_no_cash() {
+    let mut stage = holders();
+    stage.list_bond("TRASH", "mallory");
+    stage.fund("a", "100 TRASH");
+    let at = stage.now().plus(SECOND);
+    stage.set_maturity("TRASH", at, "1/101").unwrap();
+    pass(&mut stage);
+    let event = event("mallory/r1", EventKind::Redemption, "TRASH", ("EUR", "1/101", at));
+    assert!(!is_accepted(&mut stage, event, "a"));
+}
+
+/// Here the holder's node is the hostile one, and ends each payment as soon as it hears of it.
+#[test]
+fn a_payment_goes_on_after_its_last_round_but_only_after_a_pause() {
+    let mut stage = Stage::default();
+    stage.list_bond("GILT", "registrar");
+    stage.fund("mallory", "100 GILT");
+    stage.announce(&tenth(&stage)).unwrap();
+    pass(&mut stage);
+    for _ in 0..255 {
+        let key = open(&stage, "registrar")[0].key.clone();
+        let (term, state) = (Term::SettleBy(Offset::MAX), SideState::Expired { deadline: None });
+        let record = SideRecord::ended((party("mallory"), key), term, state, [party("registrar")]);
+        send(&mut stage, "registrar", record.into());
+        stage.pass_to(stage.now().plus(SECOND / 10));
+    }
+    stage.fund("registrar", "10 EUR");
+    pass(&mut stage);
+    let [next] = &open(&stage, "registrar")[..] else { panic!("one payment is open") };
+    assert!(stage.instruction("mallory", &name_of(next)).is_err());
+    stage.pass_to(stage.now().plus(600 * SECOND));
+    pass(&mut stage);
+    assert_eq!(
+        ["registrar", "mallory"].map(|it| sums(&stage, it, "registrar/c1")),
+        [(10, 10, 0); 2]
+    );
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod coupons;
 mod hostile;
 mod maturities;
 mod resumptions;
+mod thefts;
 
 use std::time::Duration;
 

@@ -1,4 +1,5 @@
-use ledger::Priority;
+use ledger::{Maturity, Priority};
+use stream::{Approval, MemberId};
 
 use super::*;
 
@@ -82,8 +83,10 @@ fn a_purchase_that_waits_is_shown_the_maturity_and_collects_no_more_cash() {
 }
 
 #[test]
-fn a_redemption_takes_each_holding_and_each_lot_for_its_price() {
-    for (price, cash) in [("3/2", [150, 37 + 21, 75]), ("1/20", [5, 1, 2])] {
+fn a_redemption_takes_each_holding_and_each_lot_for_its_price_and_none_for_no_cash() {
+    for (price, cash, left, payments) in
+        [("3/2", [150, 37 + 21, 75], [0; 3], 4), ("1/20", [5, 1, 2], [0, 14, 0], 3)]
+    {
         for windows in [None, Some(1)] {
             base::Scale { windows, ..base::Scale::USUAL }.during(|| {
                 let (mut stage, _) = maturing(price);
@@ -94,8 +97,11 @@ fn a_redemption_takes_each_holding_and_each_lot_for_its_price() {
                     (Code::IdConflict, [100, 39, 50])
                 );
                 pass(&mut stage);
-                assert_eq!([held(&stage, "GILT"), held(&stage, "EUR")], [[0; 3], cash]);
-                assert_eq!(stage.event("registrar", "registrar/r1").unwrap().sums.payments, 4);
+                assert_eq!([held(&stage, "GILT"), held(&stage, "EUR")], [left, cash]);
+                assert_eq!(
+                    stage.event("registrar", "registrar/r1").unwrap().sums.payments,
+                    payments
+                );
                 assert_eq!(stage.balance("registrar", "GILT", "registrar"), 70);
             });
         }
@@ -140,4 +146,89 @@ fn a_frozen_holding_is_redeemed_once_it_is_opened() {
     set(&mut stage, "registrar opens b in GILT");
     pass(&mut stage);
     assert_eq!([held(&stage, "GILT"), held(&stage, "EUR")], [[0; 3], [100, 39, 50]]);
+}
+
+#[test]
+fn every_node_puts_off_a_maturity_that_gives_too_little_notice() {
+    let mut stage = Stage::founded_for_value();
+    stage.list_bond("GILT", "registrar");
+    stage.fund("a", "100 GILT");
+    stage.fund("registrar", "100 EUR");
+    let at = stage.now().plus(Maturity::NOTICE);
+    assert_eq!(stage.set_maturity("GILT", at, "1").unwrap_err().code, Code::InvalidRequest);
+
+    // A governor drafts it in time, and keeps it back until the last moment.
+    let (at, currency, price) = (at.plus(SECOND), "EUR".parse().unwrap(), "1".parse().unwrap());
+    let (instrument, maturity) = ("GILT".parse().unwrap(), Maturity { at, currency, price });
+    let change = seal::Change::SetMaturity { instrument, maturity };
+    let draft = stage.governor().draft(&change).unwrap().unwrap();
+    let mut approval = Approval::until(Offset::MAX);
+    let governor = harbourline_simulator::stage::keys(MemberId::GOVERNANCE);
+    seal::sign(&mut approval, draft.digest(), &governor);
+    stage.pass_to(at.minus(SECOND));
+    let listed_at = stage.send(MemberId::GOVERNANCE, draft.submission(approval, Offset::MAX));
+    let at = listed_at.unwrap().plus(Maturity::NOTICE);
+    stage.announce(&redemption("registrar/r1", "GILT")).unwrap();
+    pass(&mut stage);
+    assert_eq!(held(&stage, "GILT"), [100, 0, 0]);
+    assert_eq!(submit(&mut stage, "a", "a pays a 1 GILT"), Outcome::Committed);
+    stage.pass_to(at);
+    pass(&mut stage);
+    assert_eq!(stage.event("a", "registrar/r1").unwrap().event.payout.pay_from, at);
+    assert_eq!([held(&stage, "GILT"), held(&stage, "EUR")], [[0; 3], [100, 0, 0]]);
+}
+
+#[test]
+fn what_is_left_of_a_holding_that_is_redeemed_apart_is_paid_for() {
+    for (windows, restarts) in [(None, false), (Some(1), false), (Some(1), true)] {
+        base::Scale { windows, ..base::Scale::USUAL }.during(|| {
+            let mut stage = holders();
+            stage.set_maturity("GILT", stage.now().plus(SECOND), "2").unwrap();
+            stage.announce(&redemption("registrar/r1", "GILT")).unwrap();
+            pass(&mut stage);
+            for (owner, what) in [("a", "1 GILT"), ("a/c1", "14 GILT as L1"), ("b", "50 GILT")] {
+                let (text, owner) = (format!("{owner} surrenders registrar {what}"), &owner[..1]);
+                stage.trust("registrar", owner, Amount::MAX);
+                assert_eq!(submit(&mut stage, owner, &text), Outcome::Committed);
+            }
+            if restarts {
+                stage = stage.fork();
+            }
+            pass(&mut stage);
+            let askers = ["registrar", "a", "b"];
+            let shown = askers.map(|it| sums(&stage, it, "registrar/r1"));
+            assert_eq!(shown, [(248, 0, 2), (248, 0, 2), (0, 0, 0)]);
+            stage.fund("registrar", "1000 EUR");
+            pass(&mut stage);
+            assert_eq!([held(&stage, "GILT"), held(&stage, "EUR")], [[0; 3], [198, 50, 0]]);
+            assert!(askers.iter().all(|it| open(&stage, it).is_empty()));
+        });
+    }
+}
+
+#[test]
+fn a_lot_whose_price_no_account_holds_is_kept_and_shown_as_owed() {
+    let mut stage = Stage::default();
+    stage.list_bond("GILT", "registrar");
+    stage.fund("a", "3 GILT as L1");
+    stage.fund("registrar", &format!("{} EUR", Amount::MAX));
+    stage.set_maturity("GILT", stage.now().plus(SECOND), &(1u64 << 62).to_string()).unwrap();
+    stage.announce(&redemption("registrar/r1", "GILT")).unwrap();
+    pass(&mut stage);
+    for asker in ["registrar", "a"] {
+        assert_eq!(
+            (sums(&stage, asker, "registrar/r1"), open(&stage, asker).len()),
+            ((3 << 62, 0, 1), 1)
+        );
+    }
+    assert_eq!(held(&stage, "GILT"), [3, 0, 0]);
+}
+
+#[test]
+fn a_frozen_lot_looks_like_one_that_its_seller_lacks() {
+    let mut stage = holders();
+    let lacking = submit(&mut stage, "a", "a/c1 pays b 14 GILT as L2");
+    set(&mut stage, "a freezes a/c1");
+    assert_eq!(submit(&mut stage, "a", "a/c1 pays b 14 GILT as L1"), lacking);
+    assert_eq!(lacking, Outcome::Aborted(Code::UnknownLot));
 }

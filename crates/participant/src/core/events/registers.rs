@@ -1,4 +1,4 @@
-//! When an issuer's node logs the next page of a register.
+//! When an issuer's node logs the next page of a register, or of its [review](super::review).
 //!
 //! **Invariant:** this decides only *when*. The page is worked out afresh from the store, and the core takes the first
 //! with each number. So nothing here is stored, and twins each keep their own.
@@ -9,6 +9,7 @@ use ledger::{EventKey, Offset};
 use store::{Read, StoreError};
 use stream::{AdmissionError, Submission, Work};
 
+use super::review::Review;
 use crate::state::schema::UNFILED_EVENTS;
 use crate::{CallError, Context, LedgerSnapshot};
 
@@ -23,9 +24,15 @@ pub struct Registers {
     next_at: Offset,
     /// Events that are due together take turns, so that a large one holds up no other.
     last: Option<(Offset, EventKey)>,
+    review: Review,
 }
 
 impl Registers {
+    pub fn review_payments(&mut self) {
+        self.review.ask_for();
+        self.wake();
+    }
+
     pub fn wake(&mut self) {
         self.next_at = self.next_at.min(self.looked_at.plus(PAUSE.0));
     }
@@ -39,7 +46,7 @@ impl Registers {
         &mut self,
         db: &dyn Read,
         context: &Context,
-        send: impl FnOnce(Submission, Work) -> Result<(), AdmissionError>,
+        mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<(), StoreError> {
         let snapshot = match LedgerSnapshot::new(db, context) {
             Ok(snapshot) => snapshot,
@@ -47,11 +54,15 @@ impl Registers {
             Err(CallError::Store(error)) => return Err(error),
         };
         let (now, mut due) = (snapshot.offset(), Vec::new());
-        (self.looked_at, self.next_at) = (now, Offset::MAX);
+        self.looked_at = now;
+        if let Some(notice) = self.review.read_page(&snapshot)? {
+            let _ = send(notice, Work::Unpaced);
+        }
+        self.next_at = self.review.due_at().max(now.plus(PAUSE.0));
         for row in UNFILED_EVENTS.with_prefix(db, &()) {
             match row?.0 {
                 (pay_from, _) if now < pay_from => {
-                    self.next_at = pay_from;
+                    self.next_at = self.next_at.min(pay_from);
                     break;
                 }
                 unfiled => due.push(unfiled),

@@ -197,6 +197,7 @@ impl Step<'_> {
                 .iter()
                 .for_each(|it| LOT_LABELS.put(&mut self.db, it, &()));
         }
+        self.note_redemptions(trades, at)?;
         let (place, signature) = (UpdatePlace::first(at, verdict.requested_at), verdict.signature);
         let commit = Commit { trades: committed.clone(), signature, place, lots, balances };
         self.book(Entry::Committed(commit))?;

@@ -31,7 +31,7 @@ impl Step<'_> {
         if !crate::events::matured(&self.db, self.context, trade.legs(), at)?.is_empty() {
             return Err(Reason::Matured.into());
         }
-        if claims.is_barred {
+        if claims.is_barred || crate::events::takes_for_nothing(self.context, trade) {
             return Err(Reason::InstructionMismatch.into());
         }
         match trade.authority {

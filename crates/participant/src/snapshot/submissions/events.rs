@@ -15,8 +15,9 @@ use crate::events::{self, Ruling};
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::pool;
 use crate::state::schema::{
-    EVENTS, EventRecord, HOLDERS, HOLDINGS, LAST_EVENT_CHANGE, LOTS, OWN_EVENT_CHANGES, OWN_EVENTS,
-    OwnEvent, PENDING_REQUESTS, RegisterPlace, TOLD_EVENTS, oldest_possible,
+    EVENT_PAYMENTS, EVENTS, EventRecord, HOLDERS, HOLDINGS, InstructionKey, LAST_EVENT_CHANGE,
+    LOTS, OWN_EVENT_CHANGES, OWN_EVENTS, OwnEvent, PENDING_REQUESTS, RegisterPlace, TOLD_EVENTS,
+    oldest_possible,
 };
 
 /// Accounts and lots that one page reads, whether or not they are owed anything. The core files a page in one step.
@@ -125,6 +126,28 @@ impl LedgerSnapshot<'_> {
         let page = EventNotice::Page { key: key.clone(), number: own.pages, lines, next };
         let subject = ("register", key, own.pages, own.given_at);
         Ok(Some(self.note_to_self(page.into(), &subject, Offset::MAX)?))
+    }
+
+    /// Reads a page of the open payments, if an issuer here has ever had an event. Returns the notice that ends those of
+    /// them which are void, and where the next page begins.
+    pub(crate) fn void_payments(
+        &self,
+        first: Option<&InstructionKey>,
+    ) -> Answer<(Option<Submission>, Option<InstructionKey>)> {
+        if LAST_EVENT_CHANGE.get(self.db, &())?.is_none() {
+            return Ok((None, None));
+        }
+        let (mut rows, mut void) = (EVENT_PAYMENTS.resume(self.db, &(), first), Vec::new());
+        for row in rows.by_ref().take(PAGE.get()) {
+            let (case, payment) = row?;
+            void.extend(events::is_void(self.db, &case, payment)?.then_some(case.1));
+        }
+        let next = rows.next().transpose()?.map(|it| it.0);
+        if void.is_empty() {
+            return Ok((None, next));
+        }
+        let (notice, subject) = (EventNotice::Void(void).into(), ("void", first, self.offset));
+        Ok((Some(self.note_to_self(notice, &subject, self.default_expiry())?), next))
     }
 
     fn awaits_earlier_trades(
