@@ -19,7 +19,7 @@ use store::{Read, StoreError};
 use crate::state::change_rule::{self, Asked, Past, Verdict};
 use crate::state::schema::{
     ACCOUNT_CHANGES, ACCOUNT_STATES, HOLDING_STATES, HOLDINGS, INSTRUMENTS_REOPENED, LocalTrade,
-    PARTIES_REOPENED,
+    PARTIES_REOPENED, REVISED_AT,
 };
 use crate::{CallError, Context};
 
@@ -57,7 +57,7 @@ pub fn objection(
     Ok(shortage)
 }
 
-/// The party's own accounts for which its node would now reject these legs.
+/// The party's own accounts for which its node would now reject these legs, or an issuer's as far as this one knows.
 pub fn obstacles<'a>(
     db: &dyn Read,
     context: &Context,
@@ -67,7 +67,10 @@ pub fn obstacles<'a>(
     let mut found = Vec::new();
     for leg in legs.filter(|leg| may_be_barred(context, leg)) {
         for posting in Posting::BOTH.into_iter().filter(|it| leg.side(*it) == party) {
-            if bar(db, context, leg, posting)?.is_some() {
+            let debited = leg.account(posting).filter(|_| posting == Posting::Debit);
+            if bar(db, context, leg, posting)?.is_some()
+                || debited.map_or(Ok(false), |it| awaits_word_of_issuer(db, context, &it))?
+            {
                 let obstacle = leg.account(posting).map(Obstacle::Account);
                 found.extend(obstacle.filter(|it| !found.contains(it)));
             }
@@ -121,7 +124,7 @@ pub fn account_state(
     }))
 }
 
-/// As its issuer has set it. Only the issuer's node knows which instruments a resumption has frozen.
+/// As its issuer has set it. Only at the issuer's node does a resumption freeze it.
 pub fn holding_state(
     db: &dyn Read,
     context: &Context,
@@ -151,7 +154,23 @@ pub fn awaits_issuer(
         && context.was_resumed_after(INSTRUMENTS_REOPENED.get(db, instrument)?.unwrap_or_default()))
 }
 
-/// Whether the log has been resumed since a party here last opened `*`.
+/// Whether a resumption has frozen a holding whose issuer is elsewhere, and has yet to say that it has opened that.
+/// Issuers say so only from format 8, so an earlier resumption does not count.
+pub fn awaits_word_of_issuer(
+    db: &dyn Read,
+    context: &Context,
+    holding: &Account,
+) -> Result<bool, StoreError> {
+    let issuer = context.ticket().and_then(|_| context.directory.issuer(&holding.instrument).ok());
+    let Some(issuer) = issuer.filter(|it| !context.hosts(it)) else { return Ok(false) };
+    let is_stale = |at: Option<Offset>| context.was_resumed_after(at.unwrap_or_default());
+    Ok(awaits_party(db, context, &issuer)?
+        && REVISED_AT.get(db, &())?.is_some_and(|it| context.was_resumed_after(it))
+        && is_stale(INSTRUMENTS_REOPENED.get(db, &holding.instrument)?)
+        && is_stale(HOLDING_STATES.get(db, holding)?.map(|it| it.set_at)))
+}
+
+/// Whether the log has been resumed since a party here, or an issuer, last opened `*`.
 pub fn awaits_party(db: &dyn Read, context: &Context, party: &Party) -> Result<bool, StoreError> {
     Ok(context.ticket().is_some()
         && context.was_resumed_after(PARTIES_REOPENED.get(db, party)?.unwrap_or_default()))

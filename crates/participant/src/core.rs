@@ -30,6 +30,7 @@ mod notices;
 pub(crate) mod offer;
 pub(crate) mod recovery;
 mod registry;
+mod reopenings;
 mod speculation;
 mod step;
 pub(crate) mod trade;

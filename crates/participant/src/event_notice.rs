@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stream::{DedupKey, MemberId};
 
 use crate::Notice;
-use crate::state::schema::RegisterPlace;
+use crate::state::schema::{RegisterPlace, Reopening};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum EventNotice {
@@ -29,6 +29,8 @@ pub enum EventNotice {
     },
     /// From an issuer's host to itself, from format 8. Each of these payments ends if it waits and is void.
     Void(Vec<TradeKey>),
+    /// From an issuer's host to another participant, from format 8, in the same part as `Announced`.
+    Reopened(Vec<Reopening>),
 }
 
 impl EventNotice {

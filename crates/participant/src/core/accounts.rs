@@ -15,8 +15,8 @@ use stream::{Delivery, MemberId};
 use crate::account_notice::{AccountNotice, SettingIds};
 use crate::core::Step;
 use crate::state::schema::{
-    ACCOUNT_CHANGES, ACCOUNT_STATES, Bar, HOLDING_STATES, INSTRUMENTS_REOPENED, PARTIES_REOPENED,
-    SETTINGS, SettingRecord, StateRecord, UNTOLD_STATES,
+    ACCOUNT_CHANGES, ACCOUNT_STATES, Bar, HOLDING_STATES, Reopening, SETTINGS, SettingRecord,
+    StateRecord, UNTOLD_STATES,
 };
 use crate::{CallError, Topic, accounts};
 
@@ -119,13 +119,9 @@ impl Step<'_> {
                 }
                 self.set_holding_state(holding, party, record, now)
             }
-            AccountScope::Instrument(instrument) => {
-                INSTRUMENTS_REOPENED.put(&mut self.db, instrument, &now);
-                self.lift_bar(Bar::ResumedInstrument(instrument.clone()), now)
-            }
-            AccountScope::Everything => {
-                PARTIES_REOPENED.put(&mut self.db, party, &now);
-                self.lift_bar(Bar::ResumedParty(party.clone()), now)
+            AccountScope::Instrument(_) | AccountScope::Everything => {
+                let instrument = scope.instrument().cloned();
+                self.reopen(Reopening { issuer: party.clone(), instrument, at: now })
             }
         }
     }
@@ -164,12 +160,17 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let before = accounts::holding_state(&self.db, self.context, holding)?;
+        let was_awaited = accounts::awaits_word_of_issuer(&self.db, self.context, holding)?;
         let stored =
             HOLDING_STATES.get(&self.db, holding)?.map_or(AccountState::Open, |it| it.state);
         HOLDING_STATES.put(&mut self.db, holding, &record);
         self.context.has_account_states = true;
         if [before, stored] == [record.state; 2] {
-            return Ok(());
+            return if was_awaited {
+                self.lift_bar(Bar::Holding(holding.clone()), now)
+            } else {
+                Ok(())
+            };
         }
         let (account, instrument) = (holding.name(), Some(holding.instrument.clone()));
         let change = AccountChange { offset: now, account, instrument, state: record.state };

@@ -69,6 +69,9 @@ impl Step<'_> {
             EventNotice::Payment { event, key, payer, line } if is_from_issuer(event) => {
                 self.accept_payment(event, key, (payer, line), now)
             }
+            EventNotice::Reopened(told) if !is_own && self.context.is_revised() => {
+                self.on_reopenings(told, sender, now)
+            }
             EventNotice::Void(keys) if is_own && self.context.is_revised() => {
                 keys.iter().try_for_each(|key| self.end_void_payment(key, now))
             }

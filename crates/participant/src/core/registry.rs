@@ -4,6 +4,8 @@
 //! member in its own eyes, and sets the directory's changes aside, since it cannot yet read them.
 //! It does the same with those whose key went to keys that it lacks, until those are given up.
 
+use std::collections::BTreeSet;
+
 use base::version::{Feature, Protocol};
 use commit::Amended;
 use envelope::PublicKeys;
@@ -18,7 +20,7 @@ use crate::state::change_log;
 use crate::state::directory::StoredDirectory;
 use crate::state::legacy::v4;
 use crate::state::schema::{
-    DIRECTORY_KEY, ERAS, REPLAYS, SEALED_DIRECTORY, SUMMARY, read_roster, write_roster,
+    DIRECTORY_KEY, ERAS, REPLAYS, REVISED_AT, SEALED_DIRECTORY, SUMMARY, read_roster, write_roster,
 };
 
 impl Step<'_> {
@@ -63,7 +65,9 @@ impl Step<'_> {
             // one that a suspension held back may now be due.
             self.tell_scheduler(News::ForAll);
         }
-        self.begin_to_want_notice(protocol, delivery.timestamp)?;
+        if protocol.allows(Feature::RevisedRules) && REVISED_AT.get(&self.db, &())?.is_none() {
+            REVISED_AT.put(&mut self.db, &(), &delivery.timestamp);
+        }
         let given = DirectoryKey::open(&delivery.part, &self.context.keyring).ok();
         if let Some(change) = directory {
             if delivery.is_replayed() && protocol.allows(Feature::BusinessDates) {
@@ -123,8 +127,11 @@ impl Step<'_> {
         }
         let moves = self.adopt_calendars(&mut deltas, protocol, now)?;
         let maturities = self.take_maturities(&mut deltas)?;
+        let listings = deltas.iter().flat_map(|(_, it)| &it.instruments);
+        let issuers = BTreeSet::from_iter(listings.map(|(_, it)| it.issuer.clone()));
         deltas.into_iter().try_for_each(|(_, delta)| stored.amend(delta, &mut self.db, me))?;
         self.context.set_directory(stored);
+        self.tell_of_new_issuers(issuers, now)?;
         self.list_maturities(maturities, now)?;
         moves.map_or(Ok(()), |moves| self.follow_calendar(&moves, now))
     }

@@ -32,8 +32,7 @@ pub fn behind<'a>(
                 add(Bar::Holding(it.clone()));
                 if context.ticket().is_some() {
                     add(Bar::ResumedParty(it.owner.clone()));
-                    let issuer = directory.issuer(&it.instrument).ok();
-                    if let Some(issuer) = issuer.filter(|it| context.hosts(it)) {
+                    if let Ok(issuer) = directory.issuer(&it.instrument) {
                         add(Bar::ResumedParty(issuer));
                         add(Bar::ResumedInstrument(it.instrument.clone()));
                     }

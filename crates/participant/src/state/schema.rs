@@ -39,7 +39,7 @@ use store::progress::{OWN_ROWS, Periods};
 use store::{Read, StoreError, Transaction};
 use stream::{DedupKey, EpochHistory, MemberId, Position};
 
-pub use self::account_states::{AccountReview, SettingRecord, StateRecord};
+pub use self::account_states::{AccountReview, Reopening, SettingRecord, StateRecord};
 pub use self::accounts::{Holding, Lot, Pooled, Span, Total, Undo};
 pub use self::bars::{Bar, Claim, Numbers, Stop};
 pub use self::controls::{
@@ -179,7 +179,7 @@ pub const LOT_LABELS: Table<(Instrument, LotLabel), ()> = Table::new(b'l');
 pub const ACCOUNT_STATES: Table<AccountName, StateRecord> = Table::new(0x88);
 /// What issuers have set holdings to, at the issuer's node and the owner's.
 pub const HOLDING_STATES: Table<Account, StateRecord> = Table::new(0x89);
-/// When its issuer last opened all holdings of an instrument. Only the issuer's node has it.
+/// When its issuer last opened all holdings of an instrument. Before format 8, only the issuer's node had it.
 pub const INSTRUMENTS_REOPENED: Table<Instrument, Offset> = Table::new(0x8a);
 /// The holdings whose states their owners' nodes have yet to be told.
 pub const UNTOLD_STATES: Table<(MemberId, Account), ()> = Table::new(0x8b);
@@ -189,15 +189,19 @@ pub const SETTINGS: Table<DedupKey, SettingRecord> = Table::new(0x8c);
 pub const ACCOUNT_CHANGES: Table<(Party, Offset), AccountChange> = Table::new(0x8d);
 /// Only format 7 has it.
 pub const ACCOUNT_REVIEW: Table<(), AccountReview> = Table::new(0x8e);
-/// When each party here last opened all of its accounts and instruments.
+/// When each party here, and from format 8 each issuer, last opened all of its accounts and instruments.
 pub const PARTIES_REOPENED: Table<Party, Offset> = Table::new(0x8f);
 
 /// As governance has listed them, but put off if that gave too little notice. No row ever changes.
 pub const MATURITIES: Table<Instrument, Maturity> = Table::new(0x90);
 /// The earliest of those.
 pub const FIRST_MATURITY: Table<(), Offset> = Table::new(0x91);
-/// The maturities that are listed from this offset on need notice. That is from format 8, and never on a ledger for tests.
-pub const NOTICE_FROM: Table<(), Offset> = Table::new(0xb5);
+/// Where format 8 began on the log, even if this node was admitted later.
+pub const REVISED_AT: Table<(), Offset> = Table::new(0xb5);
+/// It has a row if the ledger was founded for tests, so that its maturities need no notice.
+pub const FOR_TESTS: Table<(), ()> = Table::new(0xb6);
+/// What the issuers here have reopened after a resumption. Each member is told along with their events.
+pub const OWN_REOPENINGS: Table<Offset, Vec<Reopening>> = Table::new(0xb7);
 /// Every issuer's events. None is ever pruned.
 pub const EVENTS: Table<EventKey, EventRecord> = Table::new(0x92);
 /// Those, by when this node learnt of each, and of its cancellation.
@@ -212,6 +216,7 @@ pub const OWN_EVENTS: Table<EventKey, OwnEvent> = Table::new(0x96);
 pub const UNFILED_EVENTS: Table<(Offset, EventKey), ()> = Table::new(0x97);
 /// Their announcements and cancellations.
 pub const OWN_EVENT_CHANGES: Table<Offset, EventKey> = Table::new(0x98);
+/// The last of those, or of [`OWN_REOPENINGS`].
 pub const LAST_EVENT_CHANGE: Table<(), Offset> = Table::new(0x99);
 /// Up to which of those each participant has been told.
 pub const TOLD_EVENTS: Table<MemberId, Offset> = Table::new(0x9c);

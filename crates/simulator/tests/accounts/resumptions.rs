@@ -132,3 +132,37 @@ fn a_stream_with_accounts_reads_on_from_a_place_within_abandoned_time() {
     let listed = stage.ask(&a, |it| it.account_changes(&a, Offset(before.0 - 1), 9));
     assert_eq!(listed.unwrap_err().code, Code::OffsetAbandoned);
 }
+
+#[test]
+fn an_instruction_waits_for_its_issuers_reopening_and_uses_up_no_attempt() {
+    for opening in
+        ["registrar opens *", "registrar opens * in BOND", "registrar opens a/c1 in BOND"]
+    {
+        let mut stage = custodians();
+        // The first resumption's opening is told only after the second.
+        resume(&mut stage);
+        stage.have_no_room_for(&["a"]);
+        set(&mut stage, opening);
+        resume(&mut stage);
+        stage.have_no_room_for(&[]);
+        ["a opens *", "b opens *", "mint opens *"].into_iter().for_each(|it| set(&mut stage, it));
+        agree(&mut stage, "a/t", "a/c1 pays b 1 BOND", Controls::default());
+        let status = stage.instruction("a", "a/t").unwrap();
+        assert!(status.waiting_for.contains(&barred("a/c1", "BOND")), "{status:?}");
+        assert!(status.attempts.is_empty());
+        set(&mut stage, opening);
+        pass(&mut stage);
+        assert_eq!(state(&stage, "a/t"), InstructionState::Settled, "{opening}");
+    }
+}
+
+#[test]
+fn nothing_waits_for_a_party_that_reopened_before_it_became_an_issuer() {
+    let mut stage = custodians();
+    resume(&mut stage);
+    stage.reopen_accounts();
+    stage.list_bond("NOTE", "c");
+    stage.fund("a", "1 NOTE");
+    agree(&mut stage, "a/t", "a pays b 1 NOTE", Controls::default());
+    assert_eq!(state(&stage, "a/t"), InstructionState::Settled);
+}

@@ -4,28 +4,17 @@
 //! signed. Every node puts an earlier maturity off to the same offset, even one that is admitted later. Only whoever
 //! founds a ledger can waive that, for tests.
 
-use base::version::{Feature, Protocol};
 use ledger::{Instrument, Maturity, Offset};
 use seal::Delta;
 use store::StoreError;
 
 use crate::core::Step;
 use crate::core::offer::life_cycle::timer;
-use crate::state::schema::{ERAS, EXPIRIES, FIRST_MATURITY, MATURITIES, NOTICE_FROM, Timer};
+use crate::state::schema::{
+    ERAS, EXPIRIES, FIRST_MATURITY, FOR_TESTS, MATURITIES, REVISED_AT, Timer,
+};
 
 impl Step<'_> {
-    /// It follows every change of the registry, also those from before this node's admission.
-    pub(crate) fn begin_to_want_notice(
-        &mut self,
-        protocol: Protocol,
-        now: Offset,
-    ) -> Result<(), StoreError> {
-        if protocol.allows(Feature::RevisedRules) && NOTICE_FROM.get(&self.db, &())?.is_none() {
-            NOTICE_FROM.put(&mut self.db, &(), &now);
-        }
-        Ok(())
-    }
-
     /// Takes them out of these changes, each with the time that it will have.
     pub(crate) fn take_maturities(
         &mut self,
@@ -36,10 +25,12 @@ impl Step<'_> {
             if delta.is_for_tests
                 && ERAS.with_prefix(&self.db, &()).next().transpose()?.is_some_and(|it| it.0 == *at)
             {
-                NOTICE_FROM.put(&mut self.db, &(), &Offset::MAX);
+                FOR_TESTS.put(&mut self.db, &(), &());
             }
             for (instrument, mut maturity) in std::mem::take(&mut delta.details.maturities) {
-                if NOTICE_FROM.get(&self.db, &())?.is_some_and(|it| it <= *at) {
+                if REVISED_AT.get(&self.db, &())?.is_some_and(|it| it <= *at)
+                    && FOR_TESTS.get(&self.db, &())?.is_none()
+                {
                     maturity.at = maturity.at.max(self.listed_at(*at)?.plus(Maturity::NOTICE));
                 }
                 listed.push((instrument, maturity));

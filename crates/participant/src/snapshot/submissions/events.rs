@@ -16,8 +16,8 @@ use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::pool;
 use crate::state::schema::{
     EVENT_PAYMENTS, EVENTS, EventRecord, HOLDERS, HOLDINGS, InstructionKey, LAST_EVENT_CHANGE,
-    LOTS, OWN_EVENT_CHANGES, OWN_EVENTS, OwnEvent, PENDING_REQUESTS, RegisterPlace, TOLD_EVENTS,
-    oldest_possible,
+    LOTS, OWN_EVENT_CHANGES, OWN_EVENTS, OWN_REOPENINGS, OwnEvent, PENDING_REQUESTS, RegisterPlace,
+    TOLD_EVENTS, oldest_possible,
 };
 
 /// Accounts and lots that one page reads, whether or not they are owed anything. The core files a page in one step.
@@ -79,18 +79,22 @@ impl LedgerSnapshot<'_> {
         };
         let mut submissions = Vec::new();
         for (member, told) in self.untold_of_events(last)? {
-            let (mut events, mut through) = (Vec::new(), told);
-            let rows = OWN_EVENT_CHANGES.between(self.db, &Offset(told.0 + 1), &last);
-            for row in rows.take(EventNotice::MAX_ANNOUNCED) {
-                let key;
-                (through, key) = row?;
+            let (first, mut events) = (Offset(told.0 + 1), Vec::new());
+            // A notice ends with the first row of reopenings, which may be long.
+            let mut reopened = OWN_REOPENINGS.between(self.db, &first, &last).next().transpose()?;
+            let mut through = reopened.as_ref().map_or(last, |(at, _)| *at);
+            for row in OWN_EVENT_CHANGES.between(self.db, &first, &through) {
+                let (at, key) = row?;
                 let record = self.own_event(&key)?.0;
                 events.push((record.event, record.cancelled_at.is_some()));
+                if events.len() == EventNotice::MAX_ANNOUNCED {
+                    (through, reopened) = (at, None);
+                    break;
+                }
             }
-            let notices = [
-                (member, EventNotice::Announced(events).into()),
-                (self.context.me(), EventNotice::Told { member, through }.into()),
-            ];
+            let mut notices = vec![(member, EventNotice::Announced(events).into())];
+            notices.extend(reopened.map(|(_, it)| (member, EventNotice::Reopened(it).into())));
+            notices.push((self.context.me(), EventNotice::Told { member, through }.into()));
             submissions.push(self.notices(notices, &("events", member, through), Offset::MAX)?);
         }
         Ok(submissions)
@@ -128,7 +132,7 @@ impl LedgerSnapshot<'_> {
         Ok(Some(self.note_to_self(page.into(), &subject, Offset::MAX)?))
     }
 
-    /// Reads a page of the open payments, if an issuer here has ever had an event. Returns the notice that ends those of
+    /// Reads a page of the open payments, if an issuer here has ever had something to tell. Returns the notice that ends those of
     /// them which are void, and where the next page begins.
     pub(crate) fn void_payments(
         &self,

@@ -29,3 +29,11 @@ pub struct AccountReview {
     /// Another account has changed since this round began.
     pub needs_another_round: bool,
 }
+
+/// An issuer has opened all holdings of that instrument, or of all that it issues.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reopening {
+    pub issuer: ledger::Party,
+    pub instrument: Option<ledger::Instrument>,
+    pub at: Offset,
+}
