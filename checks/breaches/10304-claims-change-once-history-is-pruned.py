@@ -2,10 +2,9 @@
 """A21 (docs/integrate/events.md): `events claims` lists each matched trade that was due and unsettled at `record_at`, and both sides get the same line.
 
 A matched sale has been failing for longer than the nodes' history (a week by default, 12 s here). It is still failing at a coupon's record time, and both
-sides list the claim. Then the seller cancels. The buyer's claim now vanishes from its list, with exit 0, while the seller's list keeps it. The record time is well within the history.
+sides list the claim. Then the seller cancels. Neither can list it any more. The record time is well within the history.
 
-Cause: `unmatched` (harbourline/src/commands/trading/events/claims.rs) begins with each instruction's present state, and replaces that only by changes up to
-`record_at` which the history still has. So one whose last earlier change was pruned is judged by a change that came after the record time.
+Cause: `unsettled` (harbourline/src/commands/trading/events/claims.rs) needs the last change up to `record_at`, which is pruned. No node stores when an instruction matched.
 
 With CONTROL=1 the history is a week."""
 from depot import *
@@ -28,6 +27,9 @@ def scenario():
     assert before["buyer"] == before["seller"] == [("seller", "buyer", 40, 100)], before
     ok(c.call("seller", "cancel-instruction", party="seller", coordinator="buyer", trade_id="sale"))
     assert until(lambda: instruction(c, "buyer", "buyer", "sale")["state"] != "STATE_PENDING", 5)
+    for side in before:
+        if "HISTORY_PRUNED" in c.cli("events", "claims", "C1", "--as", side, "--json", check=False):
+            raise Broken(f"the claims were {before}. After a cancellation that followed the record time {side} gets HISTORY_PRUNED")
     if (after := both()) != before:
         raise Broken(f"the claims were {before}. After a cancellation that followed the record time they are {after}")
     return "the claims stayed as they were at the record time"

@@ -8,7 +8,7 @@ Cause: `objection` (participant/src/accounts.rs) answers `InsufficientFunds` for
 
 With CONTROL=1 the legs are by amount."""
 from depot import *
-from harness import Broken, run
+from harness import Broken, outcome, run
 
 
 def scenario():

@@ -8,7 +8,7 @@ Cause: `register_page` (participant/src/snapshot/submissions/events.rs) fixes th
 
 With CONTROL=1 no unit is redeemed apart."""
 from depot import *
-from harness import Broken, run
+from harness import Broken, outcome, run
 
 
 def scenario():

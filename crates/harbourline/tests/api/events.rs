@@ -233,3 +233,39 @@ async fn a_token_that_may_only_act_learns_nothing_of_the_register_or_the_paying_
         assert_eq!(shown, ["0", "0", "0", ""], "{seen}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn both_ends_claim_for_an_undated_sale_whose_third_side_has_yet_to_instruct() {
+    let test = TestCluster::start().await;
+    let sale =
+        json!({ "sender": "bank-b", "receiver": "bank-a", "instrument": "XS0001", "amount": 40 });
+    let fee =
+        json!({ "sender": "bank-b", "receiver": "registrar", "instrument": "EUR", "amount": 5 });
+    let registrar = test.client("registrar").await;
+    let settle_by = registrar.now().await.unwrap().plus(Duration::from_secs(3600));
+    for (side, legs) in [("bank-a", json!([sale])), ("bank-b", json!([sale, fee]))] {
+        let body = json!({
+            "party": side, "coordinator": "bank-b", "trade_id": "t1", "legs": legs, "settle_by": settle_by,
+        });
+        Curl::of(&test, side).post("/v1/instruct", &body).await.ok();
+    }
+    let key = ledger::TradeKey { submitter: party("bank-b"), id: "t1".parse().unwrap() };
+    let mut heard_at = Offset::ZERO;
+    for (side, other) in [("bank-a", "bank-b"), ("bank-b", "bank-a")] {
+        let (client, unheard) =
+            (test.client(side).await, ledger::Obstacle::NotInstructed(party(other)));
+        let heard = async || {
+            let status = client.instruction(&party(side), &key).await.ok()?;
+            (!status.waiting_for.contains(&unheard)).then_some(status.offset)
+        };
+        heard_at = heard_at.max(eventually("it has heard of the other end", heard).await);
+    }
+    let terms = format!("--currency EUR --rate 2/1 --record-at {heard_at} --pay-from {heard_at}");
+    run(&test, &format!("events coupon C1 XS0001 {terms} --as registrar"));
+    for side in ["bank-a", "bank-b"] {
+        once(&test, (side, "C1"), |it| heard_at <= it.offset).await;
+        let claims = &run(&test, &format!("events claims C1 --as {side}"))["claims"];
+        let line = columns(claims, &["seller", "buyer", "quantity", "cash"]);
+        assert_eq!(line, json!([["bank-b", "bank-a", 40, 80]]), "{side}");
+    }
+}

@@ -86,10 +86,8 @@ fn a_payment_goes_on_after_its_last_round_but_only_after_a_pause() {
     assert!(stage.instruction("mallory", &name_of(next)).is_err());
     stage.pass_to(stage.now().plus(600 * SECOND));
     pass(&mut stage);
-    assert_eq!(
-        ["registrar", "mallory"].map(|it| sums(&stage, it, "registrar/c1")),
-        [(10, 10, 0); 2]
-    );
+    assert_eq!(sums(&stage, "registrar", "registrar/c1"), (10, 10, 0));
+    assert_eq!(stage.balance("mallory", "EUR", "mint"), 10);
 }
 
 #[test]

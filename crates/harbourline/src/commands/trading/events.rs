@@ -53,7 +53,7 @@ enum Action {
     },
     /// As its issuer, take back every holding of an instrument at its maturity, for its price
     Redemption(Subject),
-    /// Cancel an event that has not begun to pay
+    /// Cancel an event that has not begun to pay, or what is unpaid of one from before a rotation of keys
     Cancel {
         event: EventId,
         #[command(flatten)]

@@ -1,7 +1,7 @@
 //! Market claims: a seller that had not delivered by an event's `record_at` is paid for what it had sold, and owes that on.
 //!
-//! **Invariant:** the list goes by the rule for a statement's `UNSETTLED`, and so only by what had happened by `record_at`.
-//! So both sides of a trade get the same line, whenever they ask.
+//! **Invariant:** the list goes only by what the party's node had heard by `record_at`, and fails if that is pruned.
+//! A leg is matched once its two ends agree, since neither hears of all the other's counterparties.
 
 use std::collections::{BTreeMap, HashSet};
 use std::pin::pin;
@@ -10,8 +10,8 @@ use std::time::Duration;
 use client::{Client, Show};
 use futures::TryStreamExt;
 use ledger::{
-    Code, Event, EventId, EventKey, EventStatus, InstructionState, InstructionStatus, Leg, LegKind,
-    Offset, Party, Posting, Problem, TradeKey,
+    Code, Event, EventId, EventKey, EventStatus, InstructionStatus, Leg, LegKind, Obstacle, Offset,
+    Party, Posting, Problem, TradeKey,
 };
 use serde_json::json;
 
@@ -55,9 +55,9 @@ pub async fn report(
     let mut rows =
         table(["coordinator", "trade", "reference", "seller", "buyer", "quantity", "cash"]);
     let mut claims = Vec::new();
-    for status in unsettled(connection, &event).await? {
-        let mut legs =
-            Vec::from_iter(status.instructed_legs().iter().filter(|it| is_sale(it, &event)));
+    for (status, obstacles) in unsettled(connection, &event).await? {
+        let is_claim = |it: &&Leg| is_sale(it, &event) && is_matched(it, &obstacles);
+        let mut legs = Vec::from_iter(status.instructed_legs().iter().filter(is_claim));
         legs.sort();
         for leg in legs {
             let ([seller, buyer], quantity) =
@@ -95,6 +95,23 @@ fn is_sale(leg: &Leg, event: &Event) -> bool {
     leg.instrument == event.instrument && leg.kind != LegKind::Redeem && leg.sender != leg.receiver
 }
 
+/// Any side's cancellation ends the whole trade.
+fn is_matched(leg: &Leg, obstacles: &[Obstacle]) -> bool {
+    obstacles.iter().all(|it| match it {
+        Obstacle::NotInstructed(side) | Obstacle::InstructedOtherwise(side) => !leg.has_side(side),
+        Obstacle::CancelledBy(_) | Obstacle::SideCancelled => false,
+        _ => true,
+    })
+}
+
+/// Unlike on a statement, one that waits and has no date is due at once.
+fn was_due(status: &InstructionStatus, at: Offset) -> bool {
+    status.was_due(at)
+        || status.term.is_some_and(|it| it.retries())
+            && status.controls.settle_from.is_none()
+            && status.obligation.dates.iter().all(|(since, _)| at < *since)
+}
+
 async fn find(
     client: &Client,
     party: &Party,
@@ -118,18 +135,18 @@ async fn find(
     }
 }
 
-/// The party's sales and purchases that were matched, due and open at `record_at`. Each is open still, or has ended since.
+/// The party's sales and purchases that were due and open at `record_at`, each with what it then waited for.
 async fn unsettled(
     connection: &Connection,
     event: &Event,
-) -> Result<Vec<InstructionStatus>, Problem> {
+) -> Result<Vec<(InstructionStatus, Vec<Obstacle>)>, Problem> {
     let (client, party, at) = (&connection.client, connection.party()?, event.payout.record_at);
     let has_sale = |legs: &[Leg]| legs.iter().any(|it| is_sale(it, event));
     let is_late = |it: &InstructionStatus| {
-        has_sale(it.instructed_legs()) && it.was_owed(at) && it.was_due(at) && at < it.deadline()
+        has_sale(it.instructed_legs()) && it.was_owed(at) && was_due(it, at) && at < it.deadline()
     };
     let (mut pages, mut listed_at) = (client.instruction_pages(party, Show::OpenOrEnding), at);
-    let mut late = BTreeMap::new();
+    let (mut late, mut changed) = (BTreeMap::new(), HashSet::new());
     while let Some(page) = pages.try_next().await? {
         listed_at = page.offset;
         late.extend(page.value.into_iter().filter(is_late).map(|it| (it.key.clone(), it)));
@@ -138,36 +155,54 @@ async fn unsettled(
     while let Some(batch) = batches.try_next().await? {
         let others = batch.updates.iter().filter(|it| !it.legs.is_empty() && !has_sale(&it.legs));
         let others = HashSet::<_>::from_iter(others.map(|it| (&it.submitter, &it.trade_id)));
-        for it in batch.instructions.iter().filter(|it| it.state.is_final() && at < it.offset) {
-            if !others.contains(&(&it.key.submitter, &it.key.id)) {
+        for it in batch.instructions.iter().filter(|it| at < it.offset) {
+            if it.state.is_final() && !others.contains(&(&it.key.submitter, &it.key.id)) {
                 let status = client.instruction(party, &it.key).await?;
                 late.extend(Some(status).filter(is_late).map(|it| (it.key.clone(), it)));
             }
+            changed.extend(late.contains_key(&it.key).then(|| it.key.clone()));
         }
     }
-    let unmatched = unmatched(connection, &late, at).await?;
-    Ok(late.into_values().filter(|it| !unmatched.contains(&it.key)).collect())
+    let mut known = last_obstacles(connection, &late, at).await?;
+    let with_obstacles = |status: InstructionStatus| {
+        let obstacles = match known.remove(&status.key) {
+            Some(obstacles) => obstacles,
+            // An offer's instruction says when it matched.
+            None if status.obligation.unmatched_until.is_some() => Vec::new(),
+            None if !changed.contains(&status.key) => status.waiting_for.clone(),
+            None => {
+                let TradeKey { submitter, id } = &status.key;
+                let message = format!(
+                    "Whether the trade {id} of {submitter} was matched at the record time is older than this node's history."
+                );
+                return Err(Problem { message, ..Code::HistoryPruned.into() });
+            }
+        };
+        Ok((status, obstacles))
+    };
+    late.into_values().map(with_obstacles).collect()
 }
 
-/// An offer's instruction says when it matched. For any other, its last change up to that offset does.
-async fn unmatched(
+/// By the last change up to that offset of each that is no offer's, if the history has one.
+async fn last_obstacles(
     connection: &Connection,
     late: &BTreeMap<TradeKey, InstructionStatus>,
     at: Offset,
-) -> Result<Vec<TradeKey>, Problem> {
-    let plain = late.values().filter(|it| it.obligation.unmatched_until.is_none());
-    let Some(first) = plain.clone().filter_map(|it| it.filed_at).min() else {
-        return Ok(Vec::new());
+) -> Result<BTreeMap<TradeKey, Vec<Obstacle>>, Problem> {
+    let is_plain = |it: &&InstructionStatus| it.obligation.unmatched_until.is_none();
+    let mut found = BTreeMap::new();
+    let Some(first) = late.values().filter(is_plain).filter_map(|it| it.filed_at).min() else {
+        return Ok(found);
     };
-    // One that has not changed since the history begins is as it is now.
-    let mut states = BTreeMap::from_iter(plain.map(|it| (it.key.clone(), it.state)));
     let mut after = connection.client.offset_at(Offset(first.0 - 1)).await?;
     let mut batches = Box::pin(connection.batches(connection.party()?, after, at));
     loop {
         match batches.try_next().await {
             Ok(Some(batch)) => {
                 for change in batch.instructions.into_iter().filter(|it| it.offset <= at) {
-                    states.entry(change.key).and_modify(|it| *it = change.state);
+                    if late.get(&change.key).filter(is_plain).is_some() {
+                        found.insert(change.key, change.waiting_for);
+                    }
                 }
             }
             Ok(None) => break,
@@ -179,6 +214,5 @@ async fn unmatched(
             Err(problem) => return Err(problem),
         }
     }
-    states.retain(|_, it| matches!(it, InstructionState::Unmatched | InstructionState::Mismatched));
-    Ok(states.into_keys().collect())
+    Ok(found)
 }
