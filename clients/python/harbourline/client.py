@@ -527,7 +527,8 @@ class Client:
         return parse(Event, self.call("/v1/announce-event", party=self.party, **request))
 
     def cancel_event(self, event_id: str) -> Event:
-        """Returns once the event can never pay. It raises `TOO_LATE` from its `pay_from` on."""
+        """Returns once the event can never pay. It raises `TOO_LATE` from its `pay_from` on,
+        unless the issuer's keys have been rotated since it was announced."""
         return parse(Event, self.call("/v1/cancel-event", party=self.party, event_id=event_id))
 
     def event(self, event_id: str, issuer: str = "", *, at_least: int = 0) -> Event:

@@ -18,7 +18,8 @@ impl Client {
         )
     }
 
-    /// Succeeds once the event can never pay, and fails with [`TooLate`](ledger::Code::TooLate) from its `pay_from` on.
+    /// Succeeds once the event can never pay, and fails with [`TooLate`](ledger::Code::TooLate) from its `pay_from` on,
+    /// unless the issuer's keys have been rotated since it was announced.
     pub async fn cancel_event(&self, key: &EventKey) -> Result<EventStatus, Problem> {
         let (party, event_id) = (key.issuer.to_string(), key.id.to_string());
         let (request, doubt) = (v1::CancelEventRequest { party, event_id }, Doubt::default());
