@@ -13,3 +13,5 @@
 **What it cost.** After a routine rotation an issuer can cancel what it has left unpaid, and its holders see a cancellation. A thief that had only a token is undone only by a rotation too.
 
 **Which tests show it.** The script 12202, which now also ends the offer as the manual says, and `simulator/tests/events/thefts.rs`. The simulator's witness allows a cancellation after a payment only if the issuer has rotated, and no payment after it.
+
+**A first attempt** let a void payment end by the general rule. In the seed 79000000026 a cancelled one then ended as `OVERLOADED_UNTIL_DEADLINE`, though it has no deadline. A payment now always ends as expired.

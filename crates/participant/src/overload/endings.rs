@@ -20,6 +20,10 @@ pub fn end_of_instruction(
     match_state @ MatchState { life, side, .. }: &MatchState,
     now: Offset,
 ) -> Result<InstructionState, StoreError> {
+    // An event's payment has no deadline to miss.
+    if context.is_revised() && ledger::PaymentId::is(&match_state.case.1.id) {
+        return Ok(InstructionState::Expired);
+    }
     let mut needed = life.needed_members.clone();
     if !life.is_seen_through() {
         needed = members_needed_by(
