@@ -28,6 +28,13 @@ impl Custodians {
             let delay = millis(300) + env.dice.up_to(env.scenario.calm_at / 2);
             self.issue(env, ISSUER, account, CURRENCY, delay);
         }
+        // The hostile member takes few of these, and then never answers a payment.
+        for keeper in
+            Keeper::all(env.scenario).repeat(2 * usize::from(env.scenario.has_hostile_member()))
+        {
+            self.issue(env, keeper, keeper.party().into(), SECURITY, millis(100));
+            self.offer(env, (keeper, keeper.party().into()), None);
+        }
         for (number, keeper) in Keeper::all(env.scenario).repeat(2).into_iter().enumerate() {
             let account = keeper.any_account(env, keeper.next(env));
             let issue = leg(ISSUER.party().into(), account, SECURITY, 7);

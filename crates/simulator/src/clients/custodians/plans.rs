@@ -215,7 +215,7 @@ impl Custodians {
     }
 
     /// Without a `buyer`, it is free of payment, and to the hostile member.
-    fn offer(
+    pub(super) fn offer(
         &mut self,
         env: &mut Environment,
         (seller, from): (Keeper, AccountName),
