@@ -180,6 +180,7 @@ pub mod archive_objects {
         let read = Task::Read { connection: ConnectionId(0), member, from: Timestamp::ZERO };
         let pruning = Pruning {
             wants_size: true,
+            grace: None,
             archived_through: Timestamp::MAX,
             replacement: None,
             backups: [(member, Timestamp::MAX)].into(),

@@ -8,6 +8,8 @@
 //! cover yet. If the object store is then lost, it uploads them again to the one that replaces it.
 //! Beyond that it keeps only the envelopes that are still needed: see [`crate::hinted_handoff`].
 
+mod grace;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -295,6 +297,17 @@ impl Archiving {
         self.serial.is_some() && self.absence.is_none()
     }
 
+    /// It is there, and takes no segment.
+    fn is_store_full(&self) -> bool {
+        self.store_problem.is_some() && self.is_store_present()
+    }
+
+    /// See [`Refill::is_awaited`]. An object that cannot be read has an alarm of its own, and may never be.
+    pub fn awaits_refill(&mut self, history: &History, last_index: u64) -> bool {
+        !self.has_unreadable_object()
+            && self.refill.is_awaited(self.retention.spare_bytes, history, last_index)
+    }
+
     pub fn has_unreadable_object(&self) -> bool {
         self.is_store_present() && self.unreadable.is_some()
     }
@@ -461,6 +474,10 @@ impl Archiving {
         for task in tasks.into_iter().flatten() {
             outputs.push(Output::Archive(history.archive_job(task)));
         }
+        // Excerpts are written with a discard, and a quiet log may have none for hours.
+        if self.refill.wants_write() && self.on_disk_only.is_empty() {
+            self.on_disk_only.push_back((history.start(), history.boundary().clone()));
+        }
         moved
     }
 
@@ -511,9 +528,7 @@ impl Archiving {
     /// It is the last resort: the store is there, and takes no segment, and new work is being refused for that.
     /// What an order has given up must first be set aside, which only uploads do.
     fn skip(&self, serial: u64, duties: Duties, history: &History) -> Option<Task> {
-        let is_stuck = self.store_problem.is_some()
-            && self.is_store_present()
-            && self.backlog(history) > Backlog::Clear;
+        let is_stuck = self.is_store_full() && self.backlog(history) > Backlog::Clear;
         let may_skip = duties.is_leader
             && self.last_end.0 <= duties.decided_through
             && self.archived_through >= history.head.resumed.at;
@@ -597,7 +612,7 @@ impl Archiving {
             let missing = self.findings.as_ref().ok().and_then(|it| it.missing);
             let own = history.closed.iter().find(|it| Some(it.after().offset()) == missing);
             let replacement = own.filter(|it| history.has_whole(it)).cloned();
-            Pruning {
+            let pruning = Pruning {
                 backups,
                 anchors,
                 older_than,
@@ -606,6 +621,11 @@ impl Archiving {
                 archived_through: self.archived_through,
                 replacement,
                 wants_size: self.retention.archive_bytes.is_some(),
+                grace: None,
+            };
+            match self.budget.is_tight() || self.is_store_full() {
+                true => pruning,
+                false => pruning.with_grace(self.retention, history.offset()),
             }
         });
         Some(Task::Review { serial: self.serial, pruning })

@@ -3,6 +3,9 @@
 //!
 //! Each excerpt says which envelope came before it, so a hole shows whatever caused it. A replica looks
 //! for holes once after each start and each snapshot, one member after another, and waits while it has no room.
+//!
+//! A log that is resumed from the archive has lost them at every replica. So those look at once, and the order succeeds only
+//! when a disk has what they found.
 
 use std::time::Duration;
 
@@ -18,11 +21,15 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Refill {
     due_at: Option<Duration>,
+    /// The log has just been resumed, so no other replica need have them.
+    is_urgent: bool,
     is_reading: bool,
     /// The member that is being looked at, and how far. Those before it have been.
     cursor: Cursor,
     /// Whether the excerpts have gained any that their file lacks.
     pub has_mended: bool,
+    /// The write of all that it has found comes before that of any later entry than this.
+    written_after: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -35,6 +42,10 @@ struct Cursor {
 
 impl Refill {
     pub fn next_read(&mut self, now: Duration, room: usize, history: &History) -> Option<Task> {
+        let resumed_at = history.head.resumed.at;
+        if !self.is_urgent && resumed_at > history.start().offset() {
+            (self.is_urgent, self.due_at) = (true, Some(now));
+        }
         if self.is_reading || now < *self.due_at.get_or_insert(now + BEGINS_AFTER) {
             return None;
         }
@@ -58,6 +69,22 @@ impl Refill {
         }
         self.due_at = Some(Duration::MAX);
         None
+    }
+
+    /// Whether it has stopped reading with excerpts that no disk has.
+    pub fn wants_write(&self) -> bool {
+        self.has_mended && !self.is_reading
+    }
+
+    /// Whether a resumed log still rests on the archive alone for envelopes that there is `room` for.
+    /// `last_index` is that of the replica's log, which applies no entry before it has synced it.
+    pub fn is_awaited(&mut self, room: usize, history: &History, last_index: u64) -> bool {
+        let has_read_all = self.due_at == Some(Duration::MAX) || history.spare.weight() >= room;
+        self.is_urgent
+            && room > 0
+            && (!has_read_all
+                || self.has_mended
+                || history.applied_index <= *self.written_after.get_or_insert(last_index))
     }
 
     pub fn read(&mut self, now: Duration, stretch: Result<Stretch, String>, history: &mut History) {

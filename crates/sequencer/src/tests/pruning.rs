@@ -1,5 +1,6 @@
 //! What the archive keeps for a disaster, for a member that stays down, and when it is full.
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use futures::TryStreamExt;
 use futures::executor::block_on;
 use object_store::ObjectStore;
 use object_store::path::Path;
+use stream::wire::Resumption;
 use stream::{Class, MemberId, Policy, Promise, Start, Timestamp};
 
 use super::archive::{alarm, pruned_through, trade};
@@ -19,12 +21,14 @@ use crate::archive::{Backups, Job, Local, Outcome, Pruning, Session, Stretch, Ta
 use crate::entry::Boundary;
 use crate::{ConnectionId, Retention};
 
-fn lose_all_disks_and_resume(world: &mut World) {
+/// Returns the offset that the order named.
+fn lose_all_disks_and_resume(world: &mut World) -> Timestamp {
     (0..3).for_each(|replica| world.lose_power(replica));
     world.members.iter_mut().for_each(|member| member.is_frozen = true);
     (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
-    world.resume_log();
+    let lost_after = world.resume_log();
     world.all_ready();
+    lost_after
 }
 
 pub fn reads_from_the_beginning(world: &mut World, id: u16, text: &str) -> usize {
@@ -51,6 +55,57 @@ fn a_quiet_ledger_that_loses_every_disk_loses_no_more_than_its_last_segments_tim
     world.run_ms(defaults.segment_ms + 1_000);
     lose_all_disks_and_resume(&mut world);
     reads_from_the_beginning(&mut world, 3, "the only trade");
+}
+
+#[test]
+fn once_an_order_has_succeeded_a_member_that_was_down_needs_the_store_no_more() {
+    for restarts in [false, true] {
+        let mut world = World::new(3, Retention { spare_bytes: 1 << 20, ..SMALL }, 0);
+        let active = world.join_from_the_beginning(2, 0);
+        world.say(active, "missed");
+        trade(&mut world, active, 5);
+        world.machines.iter_mut().for_each(|it| it.store_late_ms = 300);
+        let lost_after = lose_all_disks_and_resume(&mut world);
+        let (leader, began) = (world.leader(), world.now);
+        assert_eq!(world.answer_to_resume(leader, Some(lost_after)), Resumption::NotHalted);
+        assert!(world.now - began < Duration::from_secs(10));
+        world.store_is_away = true;
+        if restarts {
+            world.restart(leader, |_, _| {});
+            world.all_ready();
+        }
+        let down = world.join_from_the_beginning(3, leader);
+        world.until("it is read", |world| world.members[down].has_read("missed"));
+        assert_eq!(world.source_of(down), Some(leader));
+    }
+}
+
+/// Member 3 has stopped after its backup, and a thief's copy of it reports later ones.
+#[test]
+fn a_stopped_node_catches_up_whatever_its_copy_has_promised_while_that_takes_little_room() {
+    const BUDGET_BYTES: u64 = 2 << 20;
+    let (archive_ms, archive_bytes) = (Retention::default().archive_ms, NonZero::new(BUDGET_BYTES));
+    let mut world = World::new(3, Retention { archive_ms, archive_bytes, ..SMALL }, 0);
+    let [active, thief] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    let pass = |world: &mut World, seconds: u64| {
+        for _ in 0..seconds {
+            world.send(active, submission(Class::NewWork, vec![0; 3 << 10], &[2, 3]));
+            world.run_ms(1000);
+            for member in [active, thief] {
+                let member = &mut world.members[member];
+                member.outbox.backed_up(member.position.offset);
+            }
+        }
+    };
+    world.say(active, "missed");
+    pass(&mut world, 100);
+    let real = reads_from_the_beginning(&mut world, 3, "missed");
+    world.members[real].is_frozen = true;
+
+    pass(&mut world, 200);
+    assert!(pruned_through(&world) > Timestamp::ZERO);
+    let bytes = stored_bytes(&world);
+    assert!((BUDGET_BYTES / 5..BUDGET_BYTES / 3).contains(&bytes), "{bytes}");
 }
 
 #[test]

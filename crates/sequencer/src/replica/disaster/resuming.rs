@@ -88,10 +88,14 @@ impl Replica {
         }
         self.audit.note_halt(now.monotonic, self.consensus.halt().is_some());
         let Some(survey) = self.consensus.halt() else {
+            let last_index = self.consensus.last_index();
             return match self.consensus.unanswered() {
                 Some(peers) => waiting(&peers),
                 None if has_order && self.is_yet_to_archive(now, last.at) => {
                     waiting("the archive to record it")
+                }
+                None if has_order && self.archiving.awaits_refill(&self.history, last_index) => {
+                    waiting("its own copy of the envelopes that only the archive has")
                 }
                 None if self.audit.lacks_witness() => self.halt_unvouched(now, confirmed, approval),
                 None if confirmed.is_some() && !has_order => {
