@@ -7,7 +7,8 @@ resumed once the change's signature has lapsed. The members had read the change 
 
 Cause: a member kept only the registry that results, and `resume-log` took copies only from a governor's folder.
 
-The second run asserts the limit: with every reader away, the command says that nothing came back, and the readers are told."""
+In the second run every reader is away, and the command says that nothing came back. Once they are back, nothing may settle until the
+change has been repeated."""
 import re
 import shutil
 import time
@@ -37,6 +38,12 @@ def payment_after_the_loss(are_readers_away: bool) -> tuple[str, str]:
     assert named
     said = c.cli("govern", "resume-log", "--lost-after", named.group(1))
     c.start(*(readers if are_readers_away else []))
+    if are_readers_away:
+        members = ("bank-a", "central-bank")
+        assert until(lambda: (all_ready(c) or True) and all("LOG_ABANDONED" in c.log(it) and c.health(it)["ready"] for it in members), 60)
+        if outcome(c.submit("bank-a", "meanwhile", leg("bank-a", "central-bank", 1))) == "COMMITTED":
+            raise Broken("the suspended party trades, although the mediators have its suspension")
+        c.cli("govern", "suspend", "--party", "bank-a")
     assert until(lambda: all_ready(c) and all("LOG_ABANDONED" in c.log(it) for it in ("bank-a", "central-bank")) and all_ready(c), 60)
     time.sleep(2)
     paid = outcome(c.submit("bank-a", "after", leg("bank-a", "central-bank", 1000)))
@@ -50,8 +57,8 @@ def scenario() -> str:
         raise Broken(f"the suspended party's payment is {paid}. resume-log said: {said}")
     assert "has got 1 of its changes back" in said, said
     paid, said = payment_after_the_loss(are_readers_away=True)
-    assert "SUSPENDED" not in paid and "No later change to the registry" in said, (paid, said)
-    return "the members handed the change back, and it was given up only while they were all away"
+    assert "SUSPENDED" in paid and "No later change to the registry" in said, (paid, said)
+    return "the members handed the change back, and while they were all away nothing settled without it"
 
 
 run(scenario)

@@ -12,11 +12,14 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use base::Fingerprint;
 use futures::future::poll_fn;
 use stream::fail_slow::SAMPLE_AFTER_MS;
 use stream::route::MAX_TICK;
 use stream::wire::Reply;
-use stream::{Batch, EpochHistory, Event, Sample, Start, Subscription, TICK};
+use stream::{
+    Batch, EpochHistory, Event, KeptChanges, Sample, Start, Subscription, TICK, Timestamp,
+};
 use tokio::task::{JoinSet, coop};
 use tokio::time::{Sleep, sleep_until};
 
@@ -82,6 +85,11 @@ impl Driver {
     /// Only one of a node's drivers may, at any time.
     pub fn keep_changes_in(&mut self, data_dir: &Path) {
         self.changes = Some(ChangeFolder::open(data_dir));
+    }
+
+    /// Where a log had the change that followed the one with this digest, if it keeps that.
+    pub fn offset_of_change_after(&self, previous: Fingerprint) -> Option<Timestamp> {
+        self.changes.as_ref()?.offset_of(previous)
     }
 
     /// Hangs up on the replica that it reads from. The next [`Self::poll_event`] dials again.

@@ -168,9 +168,19 @@ impl<'a> Node<'a> {
     }
 
     fn send(&mut self, premise: Option<Premise>, verdict: Submission) {
-        if self.sender.send_if(premise, verdict).is_err() {
+        if self.misses_a_change() || self.sender.send_if(premise, verdict).is_err() {
             self.core.on_lost_verdict();
         }
+    }
+
+    /// Whether it has read a change of governance that the log has lost since, and has neither got back nor replaced. Keys that
+    /// it retired would count again, so nothing is decided until the governors have made a change.
+    fn misses_a_change(&self) -> bool {
+        let roster = self.core.roster();
+        roster.last_resumption.is_some_and(|resumption| {
+            let lost = self.driver.offset_of_change_after(roster.charter.last);
+            lost.is_some_and(|offset| offset < resumption.at)
+        })
     }
 
     fn on_batch(&mut self, batch: &Batch, context: &mut Context) -> Result<(), NodeError> {
@@ -239,6 +249,9 @@ impl<'a> Node<'a> {
         let waiting_for = match (self.is_connected, self.has_caught_up) {
             (false, _) => Some("a sequencer"),
             (true, false) => Some("the head of the log"),
+            (true, true) if self.misses_a_change() => {
+                Some("the governors to repeat a change that the resumed log has lost")
+            }
             (true, true) if !self.sender.reaches_leader() => Some("the sequencer's leader"),
             (true, true) => None,
         };

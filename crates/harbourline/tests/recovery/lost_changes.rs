@@ -189,6 +189,34 @@ async fn a_rotation_that_only_one_restarted_member_has_comes_back_after_its_sign
     assert_eq!(after.directory, before.directory);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_trade_is_decided_until_a_change_is_repeated_that_only_absent_nodes_had() {
+    let test = market(support::consortium(3)).await;
+    begin_the_loss(&test).await;
+    take_the_archive_away(&test);
+    let suspend = ["govern", "suspend", "--party", "pension-fund"];
+    let made = run(&test, &suspend).1["offset"].as_u64().unwrap();
+    let members =
+        Vec::from_iter(test.cluster().nodes.iter().filter(|it| it.role != Role::Sequencer));
+    let mediators = || members.iter().filter(|it| it.role == Role::Mediator);
+    for mediator in mediators() {
+        health_when(&test, &mediator.name, "it has read it", |it| it.offset >= made).await;
+    }
+    members.iter().for_each(|it| test.nodes.kill(&it.name).unwrap());
+    std::fs::remove_dir_all(test.dir().join("governance/changes")).unwrap();
+    resume_from_the_third(&test).await;
+    members.iter().for_each(|it| test.nodes.start_node(&it.name).unwrap());
+    for mediator in mediators() {
+        health_when(&test, &mediator.name, "it holds trades", |it| {
+            it.waiting_for.as_ref().is_some_and(|it| it.starts_with("the governors to repeat"))
+        })
+        .await;
+    }
+    assert_eq!(run(&test, &suspend).0, 0);
+    are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
+    pay(&test, "after", 1).await;
+}
+
 fn lay_over(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-R").arg(from.join(".")).arg(to).status().unwrap().success());
 }
