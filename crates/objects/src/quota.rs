@@ -212,19 +212,24 @@ impl FolderQuota {
         }
         let limit = limit_beside(count.archive_bytes);
         if count.used.plus(cost).exceeds(limit) {
-            let (code, Room { bytes, files }) = ("QUOTA_EXCEEDED", count.used);
+            let Room { bytes, files } = count.used;
             let message = format!(
-                "this tenant's folder holds {bytes} bytes in {files} files, and may hold {} in {}; \
+                "this tenant's folder is full: it holds {bytes} bytes in {files} files, and may hold {} in {}; \
                  ask the object server's operator for more room",
                 limit.bytes, limit.files
             );
-            let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
-            error.set_status_code(http::StatusCode::FORBIDDEN);
-            return Err(error);
+            return Err(no_room("QUOTA_EXCEEDED", message));
         }
         count.used = count.used.plus(cost);
         Ok(())
     }
+}
+
+/// Clients take a status of 403 for a lack of privileges.
+pub fn no_room(code: &'static str, message: String) -> S3Error {
+    let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
+    error.set_status_code(http::StatusCode::INSUFFICIENT_STORAGE);
+    error
 }
 
 fn blocks(bytes: u64) -> u64 {

@@ -27,11 +27,18 @@ async fn start() -> (TempDir, String, Arc<dyn ObjectStore>) {
 }
 
 async fn start_in(dir: TempDir) -> (TempDir, String, Arc<dyn ObjectStore>) {
+    start_with(dir, None).await
+}
+
+async fn start_with(
+    dir: TempDir,
+    quota_bytes: Option<u64>,
+) -> (TempDir, String, Arc<dyn ObjectStore>) {
     let credentials = dir.path().join("tenant.key");
     fs::write(&credentials, "tenant:secret").unwrap();
     let listen = shell::listen("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
     let tenants =
-        vec![Tenant { credentials: credentials.clone(), folder: "own".into(), quota_bytes: None }];
+        vec![Tenant { credentials: credentials.clone(), folder: "own".into(), quota_bytes }];
     let (data_dir, ledger) = (dir.path().into(), "test".to_owned());
     let config = Config { listen: listen.clone(), data_dir, ledger, tenants };
     let (health, mut reports) = watch::channel(Health::default());
@@ -88,6 +95,17 @@ async fn silent_connections_do_not_stop_a_backup() {
     while let Err(error) = store.put(&"own/backup".into(), "ours".into()).await {
         assert!(Instant::now() < deadline, "{error}");
     }
+}
+
+#[tokio::test]
+async fn a_tenant_that_has_no_room_is_told_so_and_not_that_it_lacks_privileges() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::create_dir(dir.path().join(BUCKET)).unwrap();
+    let (_dir, _, store) = start_with(dir, Some(1 << 20)).await;
+    let said = store.put(&"own/backup".into(), vec![7; 2 << 20].into()).await.unwrap_err();
+    let said = said.to_string();
+    assert!(said.contains("is full") && said.contains("QUOTA_EXCEEDED"), "{said}");
+    assert!(!said.contains("privileges"), "{said}");
 }
 
 #[tokio::test]
