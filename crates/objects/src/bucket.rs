@@ -1,6 +1,9 @@
 //! The few calls of S3 that nodes make, each confined to its caller's folder.
 
 use std::collections::BTreeMap;
+use std::error::Error;
+use std::io;
+use std::iter::successors;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -19,7 +22,7 @@ use tokio::time::timeout;
 
 use crate::listing::{PAGE_BYTES, Page};
 use crate::metrics::METRICS;
-use crate::quota::{FolderQuota, Unsent};
+use crate::quota::{FolderQuota, Unsent, no_room};
 
 /// Longer than a node waits. An upload whose sender was cut off must give its folder's memory back.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(120);
@@ -81,6 +84,11 @@ fn failed(error: object_store::Error) -> S3Error {
     }
     tracing::warn!(%error, "a call failed");
     METRICS.failures.inc();
+    let mut causes = successors(error.source(), |&it| it.source());
+    let kind = causes.find_map(|it| it.downcast_ref::<io::Error>()).map(io::Error::kind);
+    if let Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) = kind {
+        return no_room("STORE_FULL", "the object server's disk is full; give it more room".into());
+    }
     s3_error!(InternalError)
 }
 
@@ -227,4 +235,22 @@ async fn check_not_newer(
         return Err(s3_error!(ServiceUnavailable, "the object is newer than this request"));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_disk_is_called_so() {
+        let code = |kind: io::ErrorKind| {
+            let source = io::Error::from(kind).into();
+            failed(object_store::Error::Generic { store: "test", source })
+                .code()
+                .as_str()
+                .to_owned()
+        };
+        assert_eq!(code(io::ErrorKind::StorageFull), "STORE_FULL");
+        assert_eq!(code(io::ErrorKind::Other), "InternalError");
+    }
 }

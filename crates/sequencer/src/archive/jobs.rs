@@ -57,6 +57,8 @@ pub enum Task {
     ReadSent { connection: ConnectionId, member: MemberId, from: Timestamp },
     /// As `Read`, for the replica's own [spare envelopes](crate::hinted_handoff).
     Refill { member: MemberId, from: Timestamp },
+    /// How many bytes count against the archive's budget.
+    Measure,
     /// Checks the store. Under a new label it looks for a gap, and under the same one it may prune.
     Review { serial: Option<u64>, pruning: Option<Pruning> },
 }
@@ -66,6 +68,7 @@ pub enum Outcome {
     Stored(Result<Stored, String>),
     Read(ConnectionId, Result<Stretch, String>),
     Refilled(Result<Stretch, String>),
+    Measured(Result<u64, String>),
     Reviewed(Result<Review, String>),
     End(Result<Box<End>, String>),
     /// In place of `End`, from a store that cannot vouch, as an object is unreadable or it is refused as an
@@ -117,6 +120,7 @@ impl Job {
                 Outcome::Read(connection, Err(problem))
             }
             Task::Refill { .. } => Outcome::Refilled(Err(problem)),
+            Task::Measure => Outcome::Measured(Err(problem)),
             Task::Review { .. } => Outcome::Reviewed(Err(problem)),
         }
     }
@@ -237,6 +241,7 @@ impl Session {
             Task::Refill { member, from } => Ok(Outcome::Refilled(Ok(archive
                 .read_for(*member, Direction::Received, *from)
                 .await?))),
+            Task::Measure => Ok(Outcome::Measured(Ok(archive.size_bytes().await?))),
             Task::Review { serial, pruning } => {
                 let findings = match pruning {
                     _ if *serial != Some(found) => {

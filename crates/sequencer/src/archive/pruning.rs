@@ -59,8 +59,6 @@ pub struct Pruning {
     pub archived_through: Timestamp,
     /// For the one that was [missing](Findings::missing).
     pub replacement: Option<Arc<Segment>>,
-    /// It takes two more listings.
-    pub wants_size: bool,
 }
 
 /// Whom pruning found to need an operator's attention.
@@ -78,8 +76,6 @@ pub struct Findings {
     pub is_overdue: bool,
     /// Each member checks that a backup covers this. Those whom a gap has set back are left out.
     pub pruned_through: PrunedThrough,
-    /// Of the segments and the kept envelopes that are left, if that was wanted.
-    pub size_bytes: u64,
 }
 
 pub fn is_covered(backups: &Backups, member: MemberId, envelope: Timestamp) -> bool {
@@ -166,10 +162,6 @@ impl Archive<'_> {
         findings.holding.dedup();
         findings.has_more |= count < segments.len();
         findings.is_overdue = findings.has_more && pruned.at < *overdue_before;
-        if pruning.wants_size {
-            let kept: u64 = self.list_kept().await?.iter().map(|it| it.bytes).sum();
-            findings.size_bytes = kept + self.sizes(SEGMENTS).await?.values().sum::<u64>();
-        }
         // An object that cannot be read has an alarm of its own, and so has a store that takes nothing.
         if !findings.has_more
             && let Err(error) = self.patrol(pruned.at, &kept, pruning, &mut findings).await
@@ -177,6 +169,12 @@ impl Archive<'_> {
             tracing::debug!(%error, "cannot look for holes in the archive");
         }
         Ok(findings)
+    }
+
+    /// Of the segments and the kept envelopes.
+    pub(super) async fn size_bytes(&self) -> Result<u64, Error> {
+        let kept: u64 = self.list_kept().await?.iter().map(|it| it.bytes).sum();
+        Ok(kept + self.sizes(SEGMENTS).await?.values().sum::<u64>())
     }
 
     /// No segment that ends here or later may go.

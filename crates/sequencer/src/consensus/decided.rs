@@ -53,6 +53,14 @@ impl Consensus {
         self.stamped_at(index.unwrap_or(0)).0
     }
 
+    /// A replica that has started waits for an election's entry before it applies anything, and a full disk has no room for one.
+    /// What its own log shows to be decided needs none, and can then be archived and leave the disk.
+    pub(crate) fn commit_what_is_decided(&mut self) {
+        let decided = self.known_from_log(self.synced.index).index;
+        let log = &mut self.node.raft.raft_log;
+        log.commit_to(decided.min(log.persisted));
+    }
+
     /// Raft replaces nothing that it holds to be committed, and a cold start may have replaced whatever is not decided. So a replica
     /// that rejoins forgets that the rest is committed. Returns false if that must wait for its disk.
     pub(crate) fn forget_undecided(&mut self) -> bool {

@@ -93,7 +93,9 @@ pub struct Duties {
 
 pub struct Archiving {
     retention: Retention,
-    budget: ArchiveBudget,
+    pub budget: ArchiveBudget,
+    /// As of the last poll. Only the leader's view of the budget refuses anything.
+    is_leader: bool,
     /// Of the object store's label. All that is known of the archive was learned under it.
     serial: Option<u64>,
     archived_through: Timestamp,
@@ -153,6 +155,7 @@ impl Archiving {
         Self {
             retention,
             budget: ArchiveBudget::new(retention.archive_bytes),
+            is_leader: false,
             serial: None,
             archived_through: Timestamp::ZERO,
             checkpointed_through: Timestamp::ZERO,
@@ -233,6 +236,20 @@ impl Archiving {
     pub fn restraint(&self, history: &History) -> Backlog {
         let by_budget = if self.budget.is_refusing() { Backlog::High } else { Backlog::Clear };
         self.backlog(history).max(by_budget)
+    }
+
+    /// What it waits for while its [restraint](Self::restraint) is on, in words.
+    pub fn waiting_for(&self, history: &History) -> Option<String> {
+        if self.restraint(history) == Backlog::Clear {
+            return None;
+        }
+        match self.budget.alarm().filter(|_| self.budget.is_refusing()) {
+            Some(alarm) if self.is_leader => Some(format!("room in the archive ({alarm})")),
+            _ => (self.backlog(history) > Backlog::Clear).then(|| {
+                let problem = self.problem().unwrap_or("it is too slow");
+                format!("the object store to take old segments ({problem})")
+            }),
+        }
     }
 
     /// `None` unless the object store is working, and far behind. No member is to blame for its absence.
@@ -335,7 +352,7 @@ impl Archiving {
         });
         let alarms = [
             (Alarm::ArchiveFailing, failing.or_else(|| self.unreadable.clone())),
-            (Alarm::ArchiveFilling, self.budget.alarm()),
+            (Alarm::ArchiveFilling, self.budget.alarm().filter(|_| self.is_leader)),
             (Alarm::ArchiveGap, gap),
             (Alarm::PruningHeld, held),
         ];
@@ -360,7 +377,9 @@ impl Archiving {
                 self.missing_since.take_if(|_| !self.is_cut_short);
                 self.stored_at_once = MAX_STORED_AT_ONCE.get().min(2 * self.stored_at_once);
                 if self.serial == Some(serial) {
+                    let before = self.archived_weight;
                     self.set_archived(through, history);
+                    self.budget.note_archived(self.archived_weight.saturating_sub(before) as u64);
                     if has_checkpoint {
                         self.checkpointed_through = through;
                     }
@@ -389,7 +408,6 @@ impl Archiving {
         if let (Ok(findings), true) = (&findings, self.has_caught_up) {
             self.pruned_through.clone_from(&findings.pruned_through);
         }
-        findings.iter().for_each(|it| self.budget.note_size(it.size_bytes));
         (self.findings, self.unreadable) = (findings, unreadable);
         let earlier = self.serial.replace(serial);
         if earlier != Some(serial) {
@@ -417,6 +435,7 @@ impl Archiving {
         history: &mut History,
         outputs: &mut Vec<Output>,
     ) -> Option<Checkpoint> {
+        self.is_leader = duties.is_leader;
         if !duties.is_leader || self.checkpointed_through == Timestamp::ZERO {
             if std::mem::take(&mut self.has_caught_up) {
                 self.pruned_through = PrunedThrough::default();
@@ -469,6 +488,7 @@ impl Archiving {
         let tasks = [
             duties.may_archive.then(|| self.store(now, duties, history)).flatten(),
             self.review(now, may_prune, history),
+            self.budget.measure(now),
             self.refill.next_read(now, self.retention.spare_bytes, history),
         ];
         for task in tasks.into_iter().flatten() {
@@ -525,10 +545,12 @@ impl Archiving {
         ends.into_iter().find(is_all_covered).map(|end| end.at)
     }
 
-    /// It is the last resort: the store is there, and takes no segment, and new work is being refused for that.
+    /// It is the last resort: the store or the budget is full, segments wait, and new work is being refused.
     /// What an order has given up must first be set aside, which only uploads do.
     fn skip(&self, serial: u64, duties: Duties, history: &History) -> Option<Task> {
-        let is_stuck = self.is_store_full() && self.backlog(history) > Backlog::Clear;
+        let is_stuck = (self.is_store_full() || (self.budget.is_full() && self.is_store_present()))
+            && self.is_storing(self.last_end.0)
+            && self.restraint(history) > Backlog::Clear;
         let may_skip = duties.is_leader
             && self.last_end.0 <= duties.decided_through
             && self.archived_through >= history.head.resumed.at;
@@ -567,9 +589,22 @@ impl Archiving {
             self.store_problem = None;
             return None;
         }
-        let may_upload = is_uploader
-            || segments[0].through().offset <= self.replaced_at
-            || self.missing_since.is_some_and(|since| now >= since + FOLLOWERS_PATIENCE);
+        // No order succeeds until the archive has it.
+        let mut room = match self.is_storing(history.head.resumed.at) {
+            true => u64::MAX,
+            false => self.budget.room(now, self.overdue_age()),
+        };
+        let may_upload = room > 0
+            && (is_uploader
+                || segments[0].through().offset <= self.replaced_at
+                || self.missing_since.is_some_and(|since| now >= since + FOLLOWERS_PATIENCE));
+        if may_upload {
+            segments.retain(|it| {
+                let has_room = room > 0;
+                room = room.saturating_sub(it.weight() as u64);
+                has_room
+            });
+        }
         // Whoever finds an abandoned segment writes its own over that one.
         let may_write = may_upload || segments[0].after().offset() < history.head.resumed.at;
         let needs_pages = may_write && segments.iter().any(|it| it.is_cold());
@@ -583,6 +618,10 @@ impl Archiving {
         (self.store_at, self.store_began_from) = (None, history.start().offset());
         let end = history.lasting_base_before(stored + segments.len()).into();
         Some(Task::Store { serial, segments, end, may_upload })
+    }
+
+    fn overdue_age(&self) -> Duration {
+        (Duration::from_millis(self.retention.archive_ms) * OVERDUE_FACTOR).max(LEAST_OVERDUE_AGE)
     }
 
     fn review(&mut self, now: Duration, is_leader: bool, history: &History) -> Option<Task> {
@@ -603,7 +642,7 @@ impl Archiving {
             let compared = Timestamp(self.archived_through.0 + 1);
             // The time counts back from the archive's end, where the log goes on if every disk is lost.
             let older_than = history.offset().min(compared).minus(archive_time);
-            let overdue_age = (archive_time * OVERDUE_FACTOR).max(LEAST_OVERDUE_AGE);
+            let overdue_age = self.overdue_age();
             let overdue_before = history.offset().minus(overdue_age);
             let apart_before = match self.budget.is_tight() {
                 true => older_than,
@@ -620,7 +659,6 @@ impl Archiving {
                 apart_before,
                 archived_through: self.archived_through,
                 replacement,
-                wants_size: self.retention.archive_bytes.is_some(),
                 grace: None,
             };
             match self.budget.is_tight() || self.is_store_full() {

@@ -136,3 +136,26 @@ fn the_alarm_says_for_how_long_the_backlog_has_room() {
     }
     assert!((world.now - began).as_secs().abs_diff(seconds) <= seconds / 4, "{said}");
 }
+
+#[test]
+fn disks_that_a_backlog_has_filled_free_themselves_though_every_replica_has_restarted() {
+    for restarts in 1..4 {
+        let (mut world, member) = with_a_backlog(SMALL);
+        let written = world.members[member].texts();
+        for machine in &world.machines {
+            // Less than it holds, so that what a start gives back is no room for an entry.
+            let room_bytes = machine.disk.all_bytes() - (64 << 10);
+            machine.disk.0.borrow_mut().room_bytes = Some(room_bytes);
+        }
+        for _ in 0..restarts {
+            (0..3).for_each(|replica| world.lose_power(replica));
+            (0..3).for_each(|replica| world.start(replica));
+            world.run_ms(3000);
+        }
+        assert!((0..3).all(|replica| !world.health(replica).ready));
+        world.store_is_away = false;
+        world.all_ready();
+        world.say(member, "afterwards");
+        assert!(world.whole_log().starts_with(&written));
+    }
+}

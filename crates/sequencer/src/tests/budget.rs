@@ -2,10 +2,11 @@
 
 use std::num::NonZero;
 
-use stream::Class;
+use stream::{Class, Promise};
 
-use super::archive::alarm;
-use super::pruning::{reads_from_the_beginning, stored_bytes};
+use super::archive::{alarm, trade};
+use super::damage::names;
+use super::pruning::{delete, reads_from_the_beginning, stored_bytes};
 use super::world::World;
 use super::{SMALL, submission};
 use crate::Retention;
@@ -61,6 +62,8 @@ fn new_work_is_refused_after_an_alarm_and_before_the_budget_is_used_up_until_a_b
     assert!(is_refused && warned_for_s >= 5, "{warned_for_s}");
     assert!((0..20).all(|_| one_second(&mut world, &[2, 3]) == 0));
     assert!(alarm(&mut world, "ARCHIVE_FILLING").unwrap().contains("new work is refused"));
+    let leader = world.leader();
+    assert!(world.is_waiting_for(leader, "room in the archive"), "{:?}", world.health(leader));
 
     world.send(0, submission(Class::Completion, "vote", &[3]));
     let returned = reads_from_the_beginning(&mut world, 3, "vote");
@@ -69,4 +72,81 @@ fn new_work_is_refused_after_an_alarm_and_before_the_budget_is_used_up_until_a_b
     world.until("the alarm ends", |world| alarm(world, "ARCHIVE_FILLING").is_none());
     world.run_ms(500);
     assert_eq!(one_second(&mut world, &[2]), 10);
+}
+
+#[test]
+fn a_new_leader_goes_on_refusing_until_the_archive_is_below_the_lower_mark() {
+    for restarts_all in [false, true] {
+        let mut world = with_a_member_down();
+        assert!((0..60).any(|_| one_second(&mut world, &[2, 3]) == 0));
+        // Some room is made, but not enough.
+        let percent = |world: &mut World| -> u64 {
+            let said = alarm(world, "ARCHIVE_FILLING").unwrap();
+            said.split([' ', '%']).find_map(|it| it.parse().ok()).unwrap()
+        };
+        while percent(&mut world) >= 89 {
+            delete(&world, names(&world, "kept").pop().as_slice());
+            world.run_ms(2000);
+        }
+        assert!(percent(&mut world) >= 80);
+        let ordered = |world: &World| {
+            world.members[0].read.iter().filter(|it| it.common.len() == 2500).count()
+        };
+        let (leader, before) = (world.leader(), ordered(&world));
+        for replica in (0..3).filter(|it| restarts_all || *it == leader) {
+            world.restart(replica, |_, _| {});
+        }
+        world.leader();
+        world.run_ms(3000);
+        assert!(alarm(&mut world, "ARCHIVE_FILLING").unwrap().contains("new work is refused"));
+        (0..5).for_each(|_| _ = one_second(&mut world, &[2]));
+        assert_eq!(ordered(&world), before);
+    }
+}
+
+/// The backlog is twice the budget, and member 2 has no backup from within the outage. Returns the most that was stored.
+fn come_back_from_an_outage(is_another_away: bool) -> (World, u64) {
+    let retention =
+        Retention { archive_bytes: NonZero::new(BUDGET_BYTES), segment_ms: 1000, ..SMALL };
+    let mut world = World::new(3, retention, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    trade(&mut world, active, 2);
+    let anchor = world.members[active].position.offset;
+    world.store_is_away = true;
+    if is_another_away {
+        world.say(active, "for the other");
+    }
+    for _ in 0..BUDGET_BYTES / (2 << 10) {
+        world.send(active, submission(Class::NewWork, vec![0; 4 << 10], &[2]));
+        world.run_ms(10);
+    }
+    world.run_ms(200);
+    world.store_is_away = false;
+    let (mut backups, mut most) = (vec![anchor], 0);
+    for tenths in 0..400 {
+        let member = &mut world.members[active];
+        backups.extend((tenths % 5 == 0).then_some(member.position.offset));
+        let anchor = backups.iter().rfind(|it| **it <= member.outbox.archived_through());
+        let anchor = *anchor.unwrap_or(&backups[0]);
+        member.outbox.backed_up(Promise { through: backups[backups.len() - 1], anchor });
+        world.run_ms(100);
+        most = most.max(stored_bytes(&world));
+    }
+    world.all_ready();
+    assert_eq!(one_second(&mut world, &[2]), 10);
+    assert_eq!(names(&world, "gaps"), []);
+    (world, most)
+}
+
+#[test]
+fn a_backlog_is_uploaded_only_as_far_as_the_budget_and_the_rest_is_skipped() {
+    let (_, most) = come_back_from_an_outage(false);
+    // The reserve, the checkpoints and the notes are not counted.
+    assert!(most < BUDGET_BYTES + BUDGET_BYTES / 8, "{most}");
+}
+
+#[test]
+fn a_member_that_is_down_keeps_a_backlog_from_being_skipped_but_not_the_others_from_trading() {
+    let (mut world, _) = come_back_from_an_outage(true);
+    reads_from_the_beginning(&mut world, 3, "for the other");
 }

@@ -476,6 +476,7 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
                 | Outcome::PartialEnd { .. }
                 | Outcome::HeadNoted(..)
                 | Outcome::NotesTended(_)
+                | Outcome::Measured(_)
                 | Outcome::Refilled(_) => {
                     unreachable!("it was not asked for")
                 }
