@@ -341,6 +341,7 @@ pub fn changed<K: Clone + Ord, V: Clone + PartialEq, C: FromIterator<(K, V)>>(
 #[cfg(test)]
 mod tests {
     use base::Fingerprint;
+    use base::version::{Feature, Protocol};
     use signing::Signer;
     use stream::{Approval, Order, SignedResumption, Submission};
 
@@ -374,6 +375,30 @@ mod tests {
         let mut change = Amendment { previous, council, parts, body, approval };
         change.approval = signed(GOVERNOR, change.subject(), valid_until);
         roster.admitted(&delivered(&change.submission(Vec::new(), Timestamp::ZERO), at)).is_some()
+    }
+
+    #[test]
+    fn a_successors_order_renews_only_if_the_governors_had_appointed_it_under_revised_rules() {
+        const SUCCESSOR: [u8; 32] = [2; 32];
+        let admits = |appointer, valid_until, protocol| {
+            let mut roster = Roster::default();
+            roster.charter.council = Some(Council::of_founder(Signer::new(&GOVERNOR).public()));
+            roster.charter.protocol = Protocol::of(protocol);
+            let (previous, parts, body, approval) = Default::default();
+            let council = Some(Council::of_founder(Signer::new(&SUCCESSOR).public()));
+            let mut change = Amendment { previous, council, parts, body, approval };
+            change.approval = signed(appointer, change.subject(), valid_until);
+            let lost_after = Timestamp(100);
+            let order = Order::ResumeLog { lost_after }.digest(roster.charter.ledger);
+            let order = SignedResumption { lost_after, approval: signed(SUCCESSOR, order, 300) };
+            let record = Ticket(7).record_with(&order, &[change]);
+            roster.resumed_by(&delivered(&record, 199)).unwrap().charter.renewal.is_some()
+        };
+        let revised = Feature::RevisedRules.since();
+        assert!(admits(GOVERNOR, 150, revised));
+        assert!(!admits(SUCCESSOR, 150, revised), "it has appointed itself");
+        assert!(!admits(GOVERNOR, 99, revised), "that had lapsed before the log was lost");
+        assert!(!admits(GOVERNOR, 150, Feature::LiveRules.since()));
     }
 
     /// Bug 8203.

@@ -306,13 +306,29 @@ impl Charter {
         self.renewal.filter(|it| at <= it.until).map_or(at, |it| it.as_of.min(at))
     }
 
+    /// The charter whose governors may give up what followed `lost_after`. The *succession* is the lost changes up to the
+    /// last that replaced any of them. Each counts only if it follows, and a quorum's signatures held then.
+    pub fn succeeded(&self, succession: &[Amendment], lost_after: Timestamp) -> Self {
+        let mut next = self.clone();
+        if self.council.is_some() && self.protocol.allows(Feature::RevisedRules) {
+            for change in succession {
+                if next.admits(change, self.renewed(lost_after)) {
+                    next.follow(change);
+                }
+            }
+        }
+        next
+    }
+
     /// The chain of changes goes on as it is, so that those which were lost can follow it again.
     /// Any sequencer can make up such a `record`, so it renews nothing without a quorum's order.
     pub fn follow_resumption(&mut self, record: &[u8]) {
         self.protocol = self.protocol.max(LastResumption::protocol());
-        if let Some(SignedResumption { lost_after, approval }) = SignedResumption::in_record(record)
+        if let Some((signed, succession)) = SignedResumption::in_record(record)
+            && let SignedResumption { lost_after, approval } = signed
             && let order = (Order::ResumeLog { lost_after }).digest(self.ledger)
-            && self.council.as_ref().is_some_and(|it| it.approves(order, &approval, lost_after))
+            && let Some(council) = self.succeeded(&succession, lost_after).council
+            && council.approves(order, &approval, lost_after)
         {
             // What an earlier order had renewed still held too, and may not have come back yet.
             let as_of = self.renewed(lost_after);

@@ -10,7 +10,7 @@ use std::str::FromStr;
 use base::version::{Feature, Protocol};
 use serde::{Deserialize, Serialize};
 
-use crate::{Approval, Class, Delivery, MemberId, Submission, Timestamp};
+use crate::{Amendment, Approval, Class, Delivery, MemberId, Submission, Timestamp};
 
 /// No message of a member or a governor begins so.
 const PREFIX: &[u8] = b"\xff\xffresumed";
@@ -33,19 +33,30 @@ pub struct SignedResumption {
 }
 
 impl SignedResumption {
-    pub fn in_record(common: &[u8]) -> Option<Self> {
-        postcard::from_bytes(common.strip_prefix(PREFIX)?.get(size_of::<Ticket>()..)?).ok()
+    /// With its [succession](crate::Charter::succeeded).
+    pub fn in_record(common: &[u8]) -> Option<(Self, Vec<Amendment>)> {
+        let after_ticket = common.strip_prefix(PREFIX)?.get(size_of::<Ticket>()..)?;
+        let (order, rest) = postcard::take_from_bytes(after_ticket).ok()?;
+        Some((order, postcard::from_bytes(rest).unwrap_or_default()))
     }
 }
 
 impl Ticket {
     pub fn record(self, order: &SignedResumption) -> Submission {
+        self.record_with(order, &[])
+    }
+
+    pub fn record_with(self, order: &SignedResumption, succession: &[Amendment]) -> Submission {
         let ticket = [PREFIX, &self.0.to_be_bytes()].concat();
+        let common = match succession {
+            [] => postcard::to_extend(order, ticket),
+            _ => postcard::to_extend(&(order, succession), ticket),
+        };
         Submission {
             class: Class::Registry,
             expires_at: Timestamp::MAX,
             once: None,
-            common: postcard::to_extend(order, ticket).expect("it always encodes").into(),
+            common: common.expect("it always encodes").into(),
             parts: Vec::new(),
         }
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use cluster::Role;
 use ledger::Offset;
 use seal::Registry;
+use serde_json::Value;
 
 use crate::disks::{copy, files};
 use crate::lost_majority::{
@@ -56,13 +57,31 @@ async fn make_changes(test: &TestCluster) -> Arc<Registry> {
     test.client("bank-a").await.refresh_registry().await.unwrap()
 }
 
+/// After [`make_changes`] it takes both governors, whether or not the log has kept those.
+fn resume_with_alice(test: &TestCluster) -> Value {
+    let lost_after = run(test, &["govern", "resume-log"]).1["lost_after"].to_string();
+    let (proposal, alice) = (test.dir().join("resume.proposal"), test.dir().join("alice"));
+    copy(&test.dir().join("governors/alice"), &alice);
+    let (proposal, alice) = (proposal.to_str().unwrap(), alice.to_str().unwrap());
+    run(test, &["govern", "resume-log", "--lost-after", &lost_after, "--propose", proposal]);
+    let alone =
+        failure(harbourline().args(["govern", "submit", proposal, "--dir"]).arg(test.dir()));
+    assert_eq!(alone.0, "NOT_APPROVED");
+    assert_eq!(run(test, &["govern", "sign", proposal, "--dir", alice]).0, 0);
+    let (code, resumed) = run(test, &["govern", "submit", proposal]);
+    assert_eq!((code, &resumed["resumed"]), (0, &true.into()));
+    support::disaster::tell_the_ticket(test, &resumed);
+    resumed
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lost_changes_to_the_registry_come_back() {
     let test = market(support::consortium(3)).await;
     begin_a_loss_that_no_member_can_make_good(&test).await;
     take_the_archive_away(&test);
     let before = make_changes(&test).await;
-    resume_from_the_third(&test).await;
+    lose_two_disks(&test).await;
+    resume_with_alice(&test);
     are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
     pay(&test, "after", 1).await;
     let after = test.client("bank-a").await.refresh_registry().await.unwrap();
@@ -80,14 +99,7 @@ async fn so_do_changes_of_which_the_governor_who_resumes_the_log_has_no_copy() {
     let before = make_changes(&test).await;
     forget_changes(&test);
     lose_two_disks(&test).await;
-    // The governors that the last change has appointed are those who must sign.
-    let lost_after = run(&test, &["govern", "resume-log"]).1["lost_after"].to_string();
-    let (proposal, alice) = (test.dir().join("resume.proposal"), test.dir().join("alice"));
-    copy(&test.dir().join("governors/alice"), &alice);
-    let (proposal, alice) = (proposal.to_str().unwrap(), alice.to_str().unwrap());
-    run(&test, &["govern", "resume-log", "--lost-after", &lost_after, "--propose", proposal]);
-    assert_eq!(run(&test, &["govern", "sign", proposal, "--dir", alice]).0, 0);
-    assert_eq!(run(&test, &["govern", "submit", proposal]).0, 0);
+    resume_with_alice(&test);
     are_back(&test, &["bank-a"]).await;
     let after = test.client("bank-a").await.refresh_registry().await.unwrap();
     assert_eq!(after.roster.members, before.roster.members);
@@ -121,7 +133,8 @@ async fn a_change_whose_command_was_cut_short_comes_back_with_those_that_followe
     let first = files(&test.dir().join("governance/changes")).into_iter().min().unwrap();
     let digest = first.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap().1;
     std::fs::rename(&first, first.with_file_name(format!("{digest}.sent"))).unwrap();
-    resume_from_the_third(&test).await;
+    lose_two_disks(&test).await;
+    resume_with_alice(&test);
     are_back(&test, &["bank-a"]).await;
     eventually("the registry has them", async || {
         let after = test.client("bank-a").await.refresh_registry().await.ok()?;
@@ -176,10 +189,8 @@ async fn a_rotation_that_only_one_restarted_member_has_comes_back_after_its_sign
     test.nodes.start_node("bank-a").unwrap();
     health_when(&test, "bank-a", "it dials", |it| it.waiting_for.as_deref() == Some("a sequencer"))
         .await;
-    let lost_after = run(&test, &["govern", "resume-log"]).1["lost_after"].to_string();
-    let (_, resumed) = run(&test, &["govern", "resume-log", "--lost-after", &lost_after]);
+    let resumed = resume_with_alice(&test);
     assert_eq!(resumed["changes"], 3, "{resumed}");
-    support::disaster::tell_the_ticket(&test, &resumed);
     members.iter().filter(|it| *it != "bank-a").for_each(|it| test.nodes.start_node(it).unwrap());
     are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
     pay(&test, "after", 1).await;

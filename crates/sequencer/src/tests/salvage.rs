@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use base::Fingerprint;
+use base::version::Version;
 use signing::Signer;
-use stream::wire::Resumption;
+use stream::wire::{Reply, Request, Resumption};
 use stream::{
     Amendment, Approval, AttestedChange, Council, Delivery, KeptChanges, MemberId, MemberPolicy,
     Order, Policy, Submission, Timestamp,
@@ -21,7 +22,11 @@ const HONEST: usize = 0;
 const OTHER: usize = 1;
 
 fn signed(subject: Fingerprint, valid_until: Timestamp) -> Approval {
-    let (governor, mut approval) = (Signer::new(&[1; 32]), Approval::until(valid_until));
+    signed_by(1, subject, valid_until)
+}
+
+fn signed_by(seed: u8, subject: Fingerprint, valid_until: Timestamp) -> Approval {
+    let (governor, mut approval) = (Signer::new(&[seed; 32]), Approval::until(valid_until));
     let signature = governor.sign(Approval::PURPOSE, &approval.statement(subject));
     approval.signatures.insert(Fingerprint(governor.public()), signature);
     approval
@@ -29,6 +34,8 @@ fn signed(subject: Fingerprint, valid_until: Timestamp) -> Approval {
 
 /// It has a part for each member and for the replicas, and its signature lapses within a second.
 fn change(world: &World, previous: Fingerprint, name: &'static str) -> Submission {
+    // The change of this name hands the ledger to a second governor.
+    let next = Signer::new(&[if name == "succession" { 2 } else { 1 }; 32]);
     let terms = [2, 3].map(|member| (MemberId(member), MemberPolicy::default())).into();
     let policy = postcard::to_stdvec(&Policy { terms, ..Policy::default() }).unwrap();
     let parts = vec![
@@ -38,9 +45,9 @@ fn change(world: &World, previous: Fingerprint, name: &'static str) -> Submissio
     ];
     let mut change = Amendment {
         previous,
-        council: Some(Council::of_founder(Signer::new(&[1; 32]).public())),
+        council: Some(Council::of_founder(next.public())),
         parts: Amendment::digest_of_parts(&parts),
-        body: name.into(),
+        body: Version::CURRENT.marked(name.as_bytes()).into(),
         approval: Approval::default(),
     };
     change.approval = signed(change.digest(), world.true_time().plus(Duration::from_secs(1)));
@@ -52,7 +59,8 @@ fn digest(change: &Submission) -> Fingerprint {
 }
 
 fn name(delivery: &Delivery) -> Option<String> {
-    Amendment::decode(&delivery.common).map(|it| String::from_utf8_lossy(&it.body).into_owned())
+    Amendment::decode(&delivery.common)
+        .map(|it| String::from_utf8_lossy(it.split_body().1).into_owned())
 }
 
 fn make(world: &mut World, previous: Fingerprint, text: &'static str) -> Fingerprint {
@@ -96,18 +104,20 @@ fn lose_the_other_disks(world: &mut World) {
 
 /// Returns how long the order took, and the changes that the log has before it takes anybody's words.
 fn resume(world: &mut World) -> (Duration, Vec<String>) {
-    resume_as(world, BTreeMap::new())
+    resume_as(world, 1, BTreeMap::new())
 }
 
-/// By a governor that has those attested `copies`.
+/// By the governor with that `seed`, who has those attested `copies`.
 fn resume_as(
     world: &mut World,
+    seed: u8,
     copies: BTreeMap<Fingerprint, AttestedChange>,
 ) -> (Duration, Vec<String>) {
     let governor = world.join_from_the_beginning(MemberId::GOVERNANCE.0, 0);
     world.members[governor].changes = copies;
     let Resumption::Proposed { lost_after, .. } = world.answer_to_resume(2, None) else { panic!() };
-    world.approval = signed(Order::ResumeLog { lost_after }.digest(LEDGER), Timestamp::MAX);
+    world.approval =
+        signed_by(seed, Order::ResumeLog { lost_after }.digest(LEDGER), Timestamp::MAX);
     let began = world.now;
     let answer = world.answer_to_resume(2, Some(lost_after));
     assert!(matches!(answer, Resumption::Begun { .. }), "{answer:?}");
@@ -129,6 +139,25 @@ fn changes_that_a_running_member_has_read_come_back_first_though_their_signature
     let (took, changes) = resume(&mut world);
     assert_eq!(changes, ["kept", "rotation", "suspension"]);
     assert!(took < Duration::from_secs(5), "it waited {took:?}, though all had answered");
+}
+
+#[test]
+fn the_governors_that_a_lost_change_has_appointed_resume_the_log_and_the_removed_one_cannot() {
+    let (mut world, kept) = governed();
+    world.store_is_away = true;
+    world.lose_power(2);
+    let first = make(&mut world, kept, "rotation");
+    make(&mut world, first, "succession");
+    lose_the_other_disks(&mut world);
+    let Resumption::Proposed { lost_after, .. } = world.answer_to_resume(2, None) else { panic!() };
+    world.approval = signed(Order::ResumeLog { lost_after }.digest(LEDGER), Timestamp::MAX);
+    world.until("the removed governor is refused", |world| {
+        world.order(2, Request::Resume { lost_after: Some(lost_after) });
+        assert!(!matches!(world.told_operator, Some(Resumption::Begun { .. })));
+        matches!(world.told_of_retirement, Some(Reply::NotApproved { .. }))
+    });
+    // Their signatures have lapsed, so this shows that the new governor's order renews them.
+    assert_eq!(resume_as(&mut world, 2, BTreeMap::new()).1, ["kept", "rotation", "succession"]);
 }
 
 #[test]
@@ -218,7 +247,7 @@ fn a_members_old_change_does_not_displace_a_governors_newer_one_after_two_lost_l
     lose_the_other_disks(&mut world);
     let hoarder = world.join_from_the_beginning(3, 0);
     world.members[hoarder].changes = world.members[OTHER].changes.clone();
-    assert_eq!(resume_as(&mut world, governors).1, ["kept", "newer"]);
+    assert_eq!(resume_as(&mut world, 1, governors).1, ["kept", "newer"]);
 }
 
 /// Bug 8202.

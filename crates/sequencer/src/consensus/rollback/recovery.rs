@@ -585,7 +585,7 @@ impl Consensus {
         kept: LogId,
         unproven_after: Option<Timestamp>,
         archived: Option<Base>,
-        (resumed, approval): (Resumed, stream::Approval),
+        (resumed, approval, succession): (Resumed, stream::Approval, &[stream::Amendment]),
         time: Timestamp,
     ) {
         let survey = self.halt().expect("only a halted replica is resumed");
@@ -616,7 +616,10 @@ impl Consensus {
         let mut draft = Draft::new(previous, resumed.at);
         let order = stream::SignedResumption { lost_after: resumed.named, approval };
         // The epoch's id is random, and names this resumption alone.
-        draft.push(Origin::of_own_change(resumed.at), &stream::Ticket(epoch).record(&order));
+        draft.push(
+            Origin::of_own_change(resumed.at),
+            &stream::Ticket(epoch).record_with(&order, succession),
+        );
         // It closes a segment, so that the archive soon knows what has been given up.
         let data = draft.finish(true).1.into();
         let entry = Entry { id: LogId { term, index: after.index + 1 }, data };

@@ -3,6 +3,7 @@
 //! An order counts if a quorum of the governors has signed it, whoever brings it. A halted replica
 //! cannot tell how much of its log is committed, so it counts the governors as of its last entry,
 //! and of any changes in the archive that follow from that. Each had a quorum's approval, committed or not.
+//! An order to resume the log is judged after the lost changes have been [collected](super::salvage), and by those too.
 //!
 //! **Invariant.** A replica is retired or reinstated only by the governors of the latest log that any
 //! other replica has. It holds because whoever takes the order first asks all the rest, and gives way
@@ -44,8 +45,11 @@ impl Replica {
 
     /// The error is how many governors must sign, if it knows of any.
     fn judge(&self, now: Now, order: Order, approval: &Approval) -> Result<(), Option<usize>> {
-        let Policy { charter: Charter { council, ledger, .. }, voidings, .. } =
-            self.policy_for_orders().ok_or(None)?;
+        let Policy { charter, voidings, .. } = self.policy_for_orders().ok_or(None)?;
+        let Charter { council, ledger, .. } = match order {
+            Order::ResumeLog { lost_after } => charter.succeeded(&self.succession(), lost_after),
+            _ => charter,
+        };
         let is_void = matches!(order, Order::RetireSequencer { serial, .. } if Order::split_serial(serial).1 != voidings);
         match council {
             Some(it) if is_void || !it.approves(order.digest(ledger), approval, now.wall) => {

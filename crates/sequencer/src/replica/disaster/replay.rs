@@ -51,6 +51,9 @@ impl Replica {
         approval: &Approval,
         mut copies: Vec<Submission>,
     ) -> Reply {
+        if let (Some(salvage), Some(_)) = (&mut self.salvage, lost_after) {
+            salvage.note_order(now.monotonic);
+        }
         let order = lost_after.map(|lost_after| Order::ResumeLog { lost_after });
         let is_approved = order.is_some_and(|it| self.authorise(now, it, approval).is_ok());
         let reply = self.resume(now, lost_after, approval);

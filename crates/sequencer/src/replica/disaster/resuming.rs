@@ -35,7 +35,7 @@ use crate::replica::disaster::rivals::Chosen;
 use crate::replica::ordering::leader::MAX_ENTRIES_IN_FLIGHT;
 
 /// The command repeats its request sooner than this, even if it waits in vain for a retired replica in between.
-const INQUIRY_LAPSES_AFTER: Duration = Duration::from_secs(3);
+pub(super) const INQUIRY_LAPSES_AFTER: Duration = Duration::from_secs(3);
 const SHARE_BRANCHES_EVERY: Duration = Duration::from_millis(500);
 
 /// An operator's request, for which the replica has begun a fresh look at the archive.
@@ -142,6 +142,11 @@ impl Replica {
                 from_archive,
             });
         }
+        // Those may say who the governors are.
+        if let Err(afresh) = self.check_salvage(now.monotonic, lost_after, (kept, archived)) {
+            self.salvage = afresh.or(self.salvage.take());
+            return waiting("the members to hand in any later changes of governance");
+        }
         if let Err(refusal) = self.authorise(now, Order::ResumeLog { lost_after }, approval) {
             return *refusal;
         }
@@ -156,21 +161,18 @@ impl Replica {
         if let Some(what) = self.clock_witnesses.objection(now.monotonic, (end, time), policy) {
             return waiting(&what);
         }
-        if let Err(afresh) = self.check_salvage(now.monotonic, lost_after, (kept, archived)) {
-            self.salvage = afresh.or(self.salvage.take());
-            return waiting("the members to hand in any later changes of governance");
-        }
         if !is_look_fresh {
             return self.look_for(inquiry);
         }
         let used = found.positions().map(|it| it.offset);
         let used = used.fold(loss.through.max(survey.end()), Timestamp::max);
         let at = Timestamp(time.max(floor).max(used).0 + 1);
+        let succession = self.succession();
         self.consensus.resume(
             kept,
             unproven_after,
             archived.cloned(),
-            (Resumed { at, ..order }, approval.clone()),
+            (Resumed { at, ..order }, approval.clone(), &succession),
             time,
         );
         self.inquiry = None;

@@ -10,9 +10,11 @@ use std::time::Duration;
 use base::Fingerprint;
 use stream::wire::{MAX_REPLAY_WEIGHT, Reply};
 use stream::{
-    Amendment, AttestedChange, Class, MemberId, Policy, Submission, Timestamp, WantedChange,
+    Amendment, AttestedChange, Class, MAX_SUBMISSION_BYTES, MemberId, Policy, Submission,
+    Timestamp, WantedChange,
 };
 
+use super::resuming::INQUIRY_LAPSES_AFTER;
 use crate::entry::{Base, LogId, Resumed, Stamp};
 use crate::replica::{ConnectionId, Replica};
 
@@ -38,9 +40,17 @@ pub struct Salvage {
     /// The nodes that have had nothing to add since the chain last changed.
     heard: BTreeSet<(MemberId, Fingerprint)>,
     waits_until: Duration,
+    ordered_at: Duration,
 }
 
 impl Salvage {
+    /// Anybody can begin a collection, so an order that comes afresh gets a wait of its own.
+    pub fn note_order(&mut self, now: Duration) {
+        if now >= std::mem::replace(&mut self.ordered_at, now) + INQUIRY_LAPSES_AFTER {
+            self.waits_until = now + WAIT_FOR_NODES;
+        }
+    }
+
     /// A newer change for each place in the chain, and one for its end.
     fn wanted(&self) -> Vec<WantedChange> {
         let rivals = self
@@ -127,7 +137,22 @@ impl Replica {
             chain: Vec::new(),
             heard: BTreeSet::new(),
             waits_until: now + WAIT_FOR_NODES,
+            ordered_at: now,
         })))
+    }
+
+    /// The [succession](stream::Charter::succeeded) among the changes that it has collected, as far as a record can hold it.
+    pub(super) fn succession(&self) -> Vec<Amendment> {
+        let mut room = Some(MAX_SUBMISSION_BYTES / 2);
+        let chain = self.salvage.iter().flat_map(|it| &it.chain);
+        let fitting = chain.map(|it| &it.change.submission.common).take_while(|common| {
+            room = room.and_then(|room| room.checked_sub(common.len()));
+            room.is_some()
+        });
+        let mut changes = Vec::from_iter(fitting.filter_map(|it| Amendment::decode(it)));
+        changes
+            .truncate(changes.iter().rposition(|it| it.council.is_some()).map_or(0, |it| it + 1));
+        changes
     }
 
     /// The digest of the chosen log's last change. `None` if its founding lists no governors.
