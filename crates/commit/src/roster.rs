@@ -341,7 +341,6 @@ pub fn changed<K: Clone + Ord, V: Clone + PartialEq, C: FromIterator<(K, V)>>(
 #[cfg(test)]
 mod tests {
     use base::Fingerprint;
-    use base::version::{Feature, Protocol};
     use signing::Signer;
     use stream::{Approval, Order, SignedResumption, Submission};
 
@@ -378,12 +377,11 @@ mod tests {
     }
 
     #[test]
-    fn a_successors_order_renews_only_if_the_governors_had_appointed_it_under_revised_rules() {
+    fn a_successors_order_renews_only_if_the_governors_had_appointed_it() {
         const SUCCESSOR: [u8; 32] = [2; 32];
-        let admits = |appointer, valid_until, protocol| {
+        let admits = |appointer, valid_until| {
             let mut roster = Roster::default();
             roster.charter.council = Some(Council::of_founder(Signer::new(&GOVERNOR).public()));
-            roster.charter.protocol = Protocol::of(protocol);
             let (previous, parts, body, approval) = Default::default();
             let council = Some(Council::of_founder(Signer::new(&SUCCESSOR).public()));
             let mut change = Amendment { previous, council, parts, body, approval };
@@ -394,11 +392,9 @@ mod tests {
             let record = Ticket(7).record_with(&order, &[change]);
             roster.resumed_by(&delivered(&record, 199)).unwrap().charter.renewal.is_some()
         };
-        let revised = Feature::RevisedRules.since();
-        assert!(admits(GOVERNOR, 150, revised));
-        assert!(!admits(SUCCESSOR, 150, revised), "it has appointed itself");
-        assert!(!admits(GOVERNOR, 99, revised), "that had lapsed before the log was lost");
-        assert!(!admits(GOVERNOR, 150, Feature::LiveRules.since()));
+        assert!(admits(GOVERNOR, 150));
+        assert!(!admits(SUCCESSOR, 150), "it has appointed itself");
+        assert!(!admits(GOVERNOR, 99), "that had lapsed before the log was lost");
     }
 
     /// Bug 8203.

@@ -22,7 +22,7 @@ pub fn newest<'a>(
     mut known_changes: u64,
 ) -> Protocol {
     let of_change = |common: &[u8]| match Ticket::in_record(common) {
-        Some(_) => Some(LastResumption::protocol()),
+        Some(_) => Some(LastResumption::protocol(common)),
         None => Amendment::decode(common)?.protocol(),
     };
     let mut newest = Protocol::OLDEST;

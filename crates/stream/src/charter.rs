@@ -310,7 +310,7 @@ impl Charter {
     /// last that replaced any of them. Each counts only if it follows, and a quorum's signatures held then.
     pub fn succeeded(&self, succession: &[Amendment], lost_after: Timestamp) -> Self {
         let mut next = self.clone();
-        if self.council.is_some() && self.protocol.allows(Feature::RevisedRules) {
+        if self.council.is_some() {
             for change in succession {
                 if next.admits(change, self.renewed(lost_after)) {
                     next.follow(change);
@@ -323,7 +323,7 @@ impl Charter {
     /// The chain of changes goes on as it is, so that those which were lost can follow it again.
     /// Any sequencer can make up such a `record`, so it renews nothing without a quorum's order.
     pub fn follow_resumption(&mut self, record: &[u8]) {
-        self.protocol = self.protocol.max(LastResumption::protocol());
+        self.protocol = self.protocol.max(LastResumption::protocol(record));
         if let Some((signed, succession)) = SignedResumption::in_record(record)
             && let SignedResumption { lost_after, approval } = signed
             && let order = (Order::ResumeLog { lost_after }).digest(self.ledger)

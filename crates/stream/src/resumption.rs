@@ -7,7 +7,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use base::version::{Feature, Protocol};
+use base::version::{Feature, Protocol, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Amendment, Approval, Class, Delivery, MemberId, Submission, Timestamp};
@@ -33,11 +33,14 @@ pub struct SignedResumption {
 }
 
 impl SignedResumption {
-    /// With its [succession](crate::Charter::succeeded).
+    /// With its [succession](crate::Charter::succeeded), which follows the format's mark if there is any.
     pub fn in_record(common: &[u8]) -> Option<(Self, Vec<Amendment>)> {
-        let after_ticket = common.strip_prefix(PREFIX)?.get(size_of::<Ticket>()..)?;
-        let (order, rest) = postcard::take_from_bytes(after_ticket).ok()?;
-        Some((order, postcard::from_bytes(rest).unwrap_or_default()))
+        let (order, rest) = Self::with_rest(common)?;
+        Some((order, postcard::from_bytes(Version::split(rest).1).unwrap_or_default()))
+    }
+
+    fn with_rest(common: &[u8]) -> Option<(Self, &[u8])> {
+        postcard::take_from_bytes(common.strip_prefix(PREFIX)?.get(size_of::<Ticket>()..)?).ok()
     }
 }
 
@@ -48,15 +51,16 @@ impl Ticket {
 
     pub fn record_with(self, order: &SignedResumption, succession: &[Amendment]) -> Submission {
         let ticket = [PREFIX, &self.0.to_be_bytes()].concat();
-        let common = match succession {
-            [] => postcard::to_extend(order, ticket),
-            _ => postcard::to_extend(&(order, succession), ticket),
-        };
+        let mut common = postcard::to_extend(order, ticket).expect("it always encodes");
+        common.extend(Version::newest().mark());
+        if !succession.is_empty() {
+            common = postcard::to_extend(succession, common).expect("it always encodes");
+        }
         Submission {
             class: Class::Registry,
             expires_at: Timestamp::MAX,
             once: None,
-            common: common.expect("it always encodes").into(),
+            common: common.into(),
             parts: Vec::new(),
         }
     }
@@ -109,9 +113,11 @@ impl LastResumption {
         Some(Self { at: delivery.timestamp, ticket: Ticket::in_record(common)? })
     }
 
-    /// The oldest under which a resumed log goes on, since no earlier one freezes anything.
-    pub fn protocol() -> Protocol {
-        Protocol::of(Feature::LiveRules.since())
+    /// The oldest under which the log goes on after this `record`: that of the build which wrote it. Format 7 left no mark.
+    pub fn protocol(record: &[u8]) -> Protocol {
+        let marked =
+            SignedResumption::with_rest(record).and_then(|(_, rest)| Version::split(rest).0);
+        Protocol::of(marked.unwrap_or(Version::OLDEST).max(Feature::LiveRules.since()))
     }
 }
 
@@ -125,6 +131,14 @@ mod tests {
         for wrong in ["", "ab", "+00000000000000b", "00000000000000ab0", "00000000000000ag"] {
             assert_eq!(wrong.parse::<Ticket>(), Err(NoTicket));
         }
+    }
+
+    #[test]
+    fn a_record_puts_the_format_of_its_own_build_in_force() {
+        let record = Ticket(7).record(&SignedResumption::default()).common;
+        assert_eq!(LastResumption::protocol(&record), Protocol::default());
+        let of_format_7 = record.strip_suffix(&Version::newest().mark()).unwrap();
+        assert_eq!(LastResumption::protocol(of_format_7), Protocol::of(Version(7)));
     }
 
     #[test]
