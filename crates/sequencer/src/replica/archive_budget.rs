@@ -47,11 +47,12 @@ impl ArchiveBudget {
         Some(Task::Measure)
     }
 
-    pub fn measured(&mut self, now: Duration, bytes: Result<u64, String>) {
+    pub fn measured(&mut self, now: Duration, bytes: Result<u64, String>, is_leader: bool) {
         self.measure_at = Some(now + MEASURE_EVERY);
         let Ok(bytes) = bytes else { return };
-        // An earlier run may have been refusing.
-        let was_refusing = self.used_bytes.replace(bytes).is_none() || self.is_refusing;
+        // The last leader may have seen a peak that this replica has not, so the next one begins by the lower mark.
+        let was_refusing =
+            self.used_bytes.replace(bytes).is_none() || !is_leader || self.is_refusing;
         self.is_refusing =
             self.has_used(if was_refusing { TAKEN_AGAIN_BELOW } else { REFUSED_FROM });
         self.unmeasured_bytes.0 = self.unmeasured_bytes.1;

@@ -84,11 +84,13 @@ fn a_new_leader_goes_on_refusing_until_the_archive_is_below_the_lower_mark() {
             let said = alarm(world, "ARCHIVE_FILLING").unwrap();
             said.split([' ', '%']).find_map(|it| it.parse().ok()).unwrap()
         };
+        (0..3).for_each(|_| _ = one_second(&mut world, &[2]));
         while percent(&mut world) >= 89 {
             delete(&world, names(&world, "kept").pop().as_slice());
-            world.run_ms(2000);
+            (0..2).for_each(|_| _ = one_second(&mut world, &[2]));
         }
-        assert!(percent(&mut world) >= 80);
+        let left = percent(&mut world);
+        assert!(left >= 80, "{left}");
         let ordered = |world: &World| {
             world.members[0].read.iter().filter(|it| it.common.len() == 2500).count()
         };
@@ -100,7 +102,7 @@ fn a_new_leader_goes_on_refusing_until_the_archive_is_below_the_lower_mark() {
         world.run_ms(3000);
         assert!(alarm(&mut world, "ARCHIVE_FILLING").unwrap().contains("new work is refused"));
         (0..5).for_each(|_| _ = one_second(&mut world, &[2]));
-        assert_eq!(ordered(&world), before);
+        assert_eq!(ordered(&world), before, "at {left}%, and then {}%", percent(&mut world));
     }
 }
 
