@@ -34,3 +34,22 @@ Another model checked that by reading, and **it stands.** A copy at the other me
 
 [A later reading](../reviews/review-the-proofs-of-the-limits.md) found that the proof covers only a part. The rest is fixed: [members hand lost changes back](../members-hand-back-lost-changes.md).
 `a_rotation_that_only_one_restarted_member_has_comes_back_after_its_signature_has_lapsed`, `sequencer/src/tests/salvage.rs` and the script 2001 show it.
+
+## The open window
+
+A node counts as away after 6 s, and the ticket is public. So keys that a lost rotation had retired could thaw and trade before the governors had repeated it, even if the mediators came back with that very change on their disks.
+
+| attempt | verdict |
+| --- | --- |
+| Wait for the mediators, or for named members, without a bound | A ledger that has lost their machines too could never be resumed, and so never replace them. An override is the 6 s again, behind an option |
+| Shut trading after every resumption until the governors sign the registry | It adds a quorum's round to every disaster. With no copy in sight they would sign what they are shown |
+| Take changes back late | The order's renewal has lapsed by then, and a thief's trade may already be in the log before them |
+| **A mediator that has a change which the log lacks decides nothing** | Chosen. No trade commits without a mediator, and they read every change |
+
+**The fix** (`misses_a_change` in `mediator/src/node.rs`). A mediator looks whether it keeps a successor of the registry's last change from before the last resumption. If so it sends no verdict, and is not ready, until governance has made a change. So missing the 6 s no longer opens the ledger.
+
+**What is left.** One mediator that had not read the change, or has lost its disk, decides trades as before. Any change ends the hold, so of several lost ones only the first is enforced, and the manual has rotations repeated first. A removed quorum can make that change itself. A member's copy that comes late is not used.
+
+**What it costs.** One lookup in memory for each verdict after a resumption. Governors who want a lost change to stay lost must make some other. No format changes. The simulator's mediators keep no copies, so only real processes test it.
+
+**Which tests show it.** `no_trade_is_decided_until_a_change_is_repeated_that_only_absent_nodes_had`, and the script's second run, which used to assert that the suspended party pays.
