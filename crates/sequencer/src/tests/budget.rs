@@ -85,12 +85,10 @@ fn a_new_leader_goes_on_refusing_until_the_archive_is_below_the_lower_mark() {
             said.split([' ', '%']).find_map(|it| it.parse().ok()).unwrap()
         };
         (0..3).for_each(|_| _ = one_second(&mut world, &[2]));
-        while percent(&mut world) >= 89 {
-            delete(&world, names(&world, "kept").pop().as_slice());
-            (0..2).for_each(|_| _ = one_second(&mut world, &[2]));
-        }
+        delete(&world, names(&world, "kept").into_iter().nth_back(1).as_slice());
+        (0..3).for_each(|_| _ = one_second(&mut world, &[2]));
         let left = percent(&mut world);
-        assert!(left >= 80, "{left}");
+        assert!((80..90).contains(&left), "{left}");
         let ordered = |world: &World| {
             world.members[0].read.iter().filter(|it| it.common.len() == 2500).count()
         };
