@@ -404,14 +404,6 @@ fn every_seed_that_ever_failed_passes() {
     passing(seeds.map(|seed| seed.parse().expect("a line begins with a seed")), 4);
 }
 
-/// The dice may have shifted since this seed failed. The sequencer's own tests stage its cause.
-#[test]
-fn the_old_machine_of_a_moved_replica_ends_no_other_replica() {
-    let failures = sweep(&[79_041_000_282], NonZeroUsize::MIN, |_| {}).failures;
-    let has_ended = failures.iter().any(|it| it.message.contains("SEQUENCER_REPLACED"));
-    assert!(!has_ended, "{failures:?}");
-}
-
 #[test]
 fn every_guarantee_holds_when_writes_over_recycled_files_are_torn() {
     let tally = passing(RECYCLING_SEEDS.take(40), 4).tally;
