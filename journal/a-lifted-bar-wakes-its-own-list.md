@@ -54,3 +54,16 @@ The test of the pages saw 62 changes where it allows 20. A look now reports only
 - Within normal or low rank, one that has yet to be woken has no place among the contenders.
 - The upgrade lists nothing. The rescan does that afterwards, and until then any lifting also wakes all of `DORMANT`. So for that one lap, a low payment can pass a normal one that format 7 had found barred.
 - Waking reads its own rows on the thread that votes. A node that is being restored waits for those.
+
+## Measured
+
+On four cores of a very busy machine. The figures for format 7 are the test's own, from a quieter one.
+
+| script | format 7 | now |
+| --- | --- | --- |
+| 10602: processor time for 5,000 freezes | 13 s | 1.6 to 2.4 s |
+| 10603: from the opening to the commit | expired after 3.4 s | under 0.1 s |
+| 10604: a stranger's longest wait beside 300 freezes | 5 to 6 s | 0.1 s |
+| 10606: the same, after a freeze during a restore | over 20 s | 0.1 s |
+
+Two of seven runs of 10602 ended in a broken pipe at its client, which opens 900 connections. That was not traced.

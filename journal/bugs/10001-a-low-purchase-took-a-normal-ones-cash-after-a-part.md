@@ -20,3 +20,4 @@ A ledger that was founded under format 7 or later no longer walks an account's c
 
 **Which tests show it.** `a_normal_priority_keeps_its_funds_from_when_it_is_matched_although_it_is_not_yet_alleged`, `a_normal_offer_keeps_its_funds_after_a_part_while_its_remainder_is_not_yet_alleged`, and script 10001.
 The simulator's witness judged only high priorities. It now also demands that no low payment leaves a pending normal one short.
+With that, seed 72000000030 failed without the fix.

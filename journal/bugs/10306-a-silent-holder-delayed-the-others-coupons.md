@@ -8,6 +8,6 @@
 
 **The fix.** Such a turn, and a barred one's, leaves the window when the log takes the instruction from its waitlist, with a release or without. Forgoing the turn at once would leave those notices unpaced.
 
-**What it cost.** Nothing that is stored changes. The wait still grows with the silent holder's accounts, by one notice for each.
+**What it cost.** Nothing that is stored changes. The wait still grows with the silent holder's accounts, by one notice for each. In the script it was 20 to 21 s in three runs, on a very busy machine. Its control was not run.
 
 **Which tests show it.** `the_turns_of_a_silent_or_suspended_holders_many_payments_hold_up_no_others`, and script 10306.

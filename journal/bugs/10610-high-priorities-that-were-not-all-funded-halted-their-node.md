@@ -18,3 +18,7 @@
 The upgrade converts no rows. Once those of format 7 are due, each change of a high standing in their account moves 256 of them, and the rest are scanned as before.
 
 **Which tests show it.** `a_high_priority_in_the_middle_of_a_book_that_is_not_all_funded_is_assessed_from_a_few_rows`, and script 10610.
+Without the fix the test read 5,021 rows, where it allows 100.
+
+**Measured,** on four cores of a machine with a load of over 100. The 35,000 settled in 32 to 46 s in four runs, and with cash for exactly all, the 50,000 in 36 s. In three of the four, a stranger's deliveries were refused as `OVERLOADED` for 4.6 to 6.9 s.
+With twice the time to book, the longest gap was 0.2 s in both runs. So the node was probably still matching when they fell due. That was not traced.

@@ -11,3 +11,5 @@
 **What it cost.** Up to 65,536 places in memory. No row or vote changes.
 
 **Which tests show it.** Script 10611. `those_ahead_are_the_tables_however_few_are_cached` checks that the cache changes no answer.
+
+**Measured,** on four cores of a very busy machine. The 49,000 settled in 22, 43 and 46 s. A profile of a fourth run had no function above 5%. No Rust test counts tombstones.

@@ -45,7 +45,7 @@ use ledger::Offset;
 use rand::CryptoRng;
 use store::{Read, ScanLimits, StoreError};
 use stream::wire::Role;
-use stream::{AdmissionError, Congestion, Submission, TIME_TO_SPARE, Work};
+use stream::{AdmissionError, Congestion, MemberId, Submission, TIME_TO_SPARE, Work};
 
 use self::deferred::{Deferred, Wait};
 use self::line::{Line, Ticket};
@@ -85,6 +85,9 @@ const MAX_HELD_BACK: usize = 64;
 const WARN_WITHIN: Duration = Duration::from_secs(2);
 /// This is longer than the primary's message takes to come back, even under overload. A primary that is lost is replaced sooner.
 const STANDBY_DELAY: Duration = Duration::from_millis(400);
+/// No turn is given for this long after the return of a member for which one was put off. An earlier instruction may have
+/// been released meanwhile and have waited for the same member, and its coordinator may hear of the return later.
+const HEAD_START: Duration = Duration::from_millis(500);
 
 struct Scheduler {
     waitlists: Waitlists,
@@ -94,6 +97,9 @@ struct Scheduler {
     by_due: [BTreeSet<(Offset, InstructionKey)>; QUEUES],
     parking: Parking,
     deferred: Deferred,
+    /// The silent members for which turns were put off, and the end of the last [`HEAD_START`].
+    awaited: BTreeSet<MemberId>,
+    turns_from: Offset,
     line: Line,
     /// The attempts that overload has turned away, by when it first did.
     held_back: BTreeSet<(Offset, InstructionKey)>,
@@ -154,6 +160,8 @@ impl Default for Scheduler {
             by_due: Default::default(),
             parking: Parking::default(),
             deferred: Deferred::default(),
+            awaited: BTreeSet::new(),
+            turns_from: Offset::ZERO,
             line: Line::default(),
             held_back: BTreeSet::new(),
             rescan_from: None,
@@ -198,6 +206,10 @@ impl Scheduler {
                     self.put(case, now, Kind::Repeat);
                 }
             }
+        }
+        if self.awaited.iter().any(|it| !congestion.is_silent(*it)) {
+            self.awaited.retain(|it| congestion.is_silent(*it));
+            self.turns_from = now.max(congestion.through).plus(HEAD_START);
         }
         self.netting.defaulters.excuse_the_silent(congestion);
         self.congestion.clone_from(congestion);
@@ -466,15 +478,23 @@ impl Scheduler {
         context: &Context,
         now: Offset,
     ) -> Result<Option<InstructionKey>, StoreError> {
-        if self.deferred.has_returned(&self.congestion) {
+        if now < self.turns_from || self.deferred.has_returned(&self.congestion) {
             return Ok(None);
         }
         let next = self.waitlists.next_turn(db, context, &mut self.netting.book, now)?;
         let Some(case) = next else { return Ok(None) };
         let is_silent = |member| self.congestion.is_silent(member);
-        if context.directory.host(&case.1.submitter).is_ok_and(is_silent) {
+        if let Some(host) =
+            context.directory.host(&case.1.submitter).ok().filter(|it| is_silent(*it))
+        {
+            self.awaited.insert(host);
             self.waitlists.forgo_turn(&case);
         } else if let Some(life) = INSTRUCTION_RECORDS.get(db, &case)? {
+            // A coordinator's turn may be its attempt, which is then put off too.
+            if case.0 == case.1.submitter {
+                self.awaited
+                    .extend(life.needed_members.iter().copied().filter(|it| is_silent(*it)));
+            }
             if life.term.end() <= life.filed_at.plus(TIME_TO_SPARE) {
                 self.waitlists.free_from_window(&case);
             } else if life.needed_members.iter().copied().any(is_silent)

@@ -49,6 +49,32 @@ fn a_coordinator_alleges_its_instruction_while_its_attempt_waits_for_a_silent_is
     assert_eq!(state(&stage, "a", "b/t"), Settled);
 }
 
+/// Both need `mint`, which coordinates the later one. The other coordinator is slow to act on its return.
+#[test]
+fn a_turn_that_was_put_off_for_a_silent_member_passes_no_earlier_one_that_waited_for_it_too() {
+    let mut stage = Stage::default();
+    for (buyer, name, bonds) in [("b", "b/earlier", 10), ("c", "mint/later", 11)] {
+        stage.fund(buyer, "7 EUR");
+        let text = format!("a pays {buyer} {bonds} BOND, {buyer} pays a 7 EUR");
+        agree(&mut stage, &["a", buyer], (name, &text), None);
+    }
+    pass(&mut stage, SECOND);
+    stage.silence("mint", true);
+    stage.pause("mint");
+    stage.fund("a", "11 BOND");
+    pass(&mut stage, 2 * SECOND);
+    stage.delay("b");
+    stage.silence("mint", false);
+    stage.wake("mint");
+    pass(&mut stage, SECOND / 5);
+    stage.let_through("b");
+    pass(&mut stage, 2 * SECOND);
+    assert_eq!(state(&stage, "a", "b/earlier"), Settled);
+    stage.fund("a", "10 BOND");
+    pass(&mut stage, SECOND);
+    assert_eq!(state(&stage, "a", "mint/later"), Settled);
+}
+
 #[test]
 fn the_turns_of_trades_that_need_a_silent_member_hold_up_no_other() {
     const BOOK: u64 = 400;

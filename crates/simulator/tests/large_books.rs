@@ -11,10 +11,10 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use harbourline_simulator::stage::{NODES, Stage, key, keys, legs, member, offer, party};
+use harbourline_simulator::stage::{NODES, Stage, key, keys, legs, member, offer, party, setting};
 use ledger::{Amendment, BusinessDay, Controls, Date, Instruction, Offer, Offset, Priority, Term};
 use participant::state::schema::{INSTRUCTION_RECORDS, OFFERS, OPEN_OFFERS, Serial};
-use participant::{Participant, PendingCommand, SubmitCommand};
+use participant::{Participant, PendingCommand, SubmitCommand, Tie};
 use seal::{Change, Subject};
 use store::{MemoryStore, Read, Rows, Store, StoreError};
 use stream::{Batch, MemberId, Position};
@@ -210,9 +210,15 @@ fn a_bar_that_stops_nothing_reads_no_instruction_when_it_is_imposed_or_lifted() 
     instruct_all(&mut stage, "b", Priority::High);
     stage.pass_to(stage.now().plus(40 * STEP));
     for text in ["b freezes b/client", "b opens b/client"] {
-        let read = read_at(stage.fork(), |stage| _ = stage.set_account(text));
+        let set = |stage: &mut Stage| {
+            let tie = Tie { id: text.into(), ..stage.tie() };
+            let length = stage.log.len();
+            stage.set_account_tied(&setting(text), tie).unwrap();
+            assert!(stage.log.len() > length, "{text} has not reached the log");
+        };
+        let read = read_at(stage.fork(), set);
         assert!(read == [0; 30] && ROWS.get() < 100, "{text}: {} {read:?}", ROWS.get());
-        stage.set_account(text).unwrap();
+        set(&mut stage);
     }
     for is_suspended in [true, false] {
         let change = Change::Suspend { subject: Subject::Party(party("c")), is_suspended };
