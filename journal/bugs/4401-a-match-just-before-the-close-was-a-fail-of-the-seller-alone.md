@@ -14,7 +14,7 @@
 
 ## The seller that is down, again under format 8
 
-This is an argument from the code. Nothing was built, and the case is open.
+The script 4401 shows it. What follows is an argument from the code: no fix was built, and the case is open.
 
 A closed day's statement never changes, so the buyer's node must decide from what it has read by the close: the seller's advice, and its own record, with no answer. Two runs go on from there.
 In one the seller returns and answers. In the other the buyer cancels alone, as it may until that answer, or its offer expires unanswered, and there never was a match (4003). Listing the trade gives the second run a fail of an unmatched offer.
