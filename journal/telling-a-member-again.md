@@ -37,7 +37,7 @@ All were argued from the code, and none was timed.
 Only the first has been staged, once, on real processes: the trade aborted, and committed after the repeat.
 
 - Mandates. A grantor still has to repeat those that it gave or revoked in an instrument which the member issues.
-- A counterparty extends its deadline, and the old one passes before the member has been told again. The member's instruction expires at the old one.
+- A counterparty has extended its deadline, and the old one passes while the walk is on its way to that row. One that passes earlier is [mended](bugs/12301-a-lost-seed-hid-an-extension.md).
 - An expiry that had been answered once, to the lost keys, is not answered again.
 - An issuer is not told again of a cancellation. The release that this revokes is under keys that no longer count.
 

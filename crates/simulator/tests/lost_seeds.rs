@@ -173,3 +173,23 @@ fn an_instruction_whose_timer_moves_behind_the_walk_is_released_again() {
     pass(&mut stage, 3);
     assert_eq!(stage.instruction("a", "a/t").unwrap().state, Settled);
 }
+
+#[test]
+fn a_deadline_that_passes_meanwhile_ends_the_trade_only_if_it_was_not_extended() {
+    for (name, is_extended) in [("a/t", true), ("a/t", false), ("c/t", true), ("c/t", false)] {
+        let mut stage = funded();
+        stage.instruct_within(Some(3 * SECOND), "b", trade(name, "a pays b 200 EUR")).unwrap();
+        instruct(&mut stage, "a", name, "a pays b 200 EUR");
+        stage.coordinate_within(Some(HOUR), name, &["a", "b"]).unwrap();
+        lose_a_seed(&mut stage, |stage| {
+            let settle_by = Some(stage.now().plus(HOUR));
+            if is_extended {
+                stage.amend("b", name, Amendment { settle_by, ..Amendment::NONE }).unwrap();
+            }
+        });
+        stage.fund("a", "100 EUR");
+        pass(&mut stage, 15);
+        let states = ["a", "b"].map(|it| stage.instruction(it, name).unwrap().state);
+        assert_eq!(states, [if is_extended { Settled } else { Expired }; 2], "{name}");
+    }
+}

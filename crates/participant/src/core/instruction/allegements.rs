@@ -48,6 +48,11 @@ impl Step<'_> {
                 _ => Ok(()),
             };
         }
+        // The side may have extended its time unseen. It answers this node's next record or recall if it has not.
+        if !alleged.is_withdrawn && self.may_have_missed_changes(now)? {
+            self.discard(key, &alleged)?;
+            return self.reconsider(&key.0, now);
+        }
         self.note_lapse(key, now)?;
         self.discard(key, &alleged)?;
         self.note_expiry_of(&key.1, &key.0, now)?;

@@ -159,7 +159,7 @@ impl Step<'_> {
         let alleged = ALLEGEMENTS.get(&self.db, &(coordinator.clone(), case.0.clone()))?;
         let is_alleged = alleged.is_some();
         // The side answers a recall with its present deadline, or with its expiry.
-        if !is_alleged && given.as_ref().map_or(Ok(false), |it| self.may_be_extended(it))? {
+        if !is_alleged && given.as_ref().map_or(Ok(false), |it| self.may_be_extended(it, now))? {
             return self.amend(&coordinator, now, |life| {
                 life.must_recall |= life.coordinates.iter().any(|it| it.contains(&case.0))
             });
@@ -189,8 +189,10 @@ impl Step<'_> {
     }
 
     /// Whether the side may now have a later deadline than it gave this with. A release does not say if that was a date.
-    fn may_be_extended(&self, given: &Contribution) -> Result<bool, StoreError> {
-        Ok(given.release.is_some() && PUT_OFF_CLOSES.get(&self.db, &given.expires_at)?.is_some()
+    fn may_be_extended(&self, given: &Contribution, now: Offset) -> Result<bool, StoreError> {
+        Ok(given.release.is_some()
+            && (PUT_OFF_CLOSES.get(&self.db, &given.expires_at)?.is_some()
+                || self.may_have_missed_changes(now)?)
             || self.may_have_missed_extension(given)?)
     }
 

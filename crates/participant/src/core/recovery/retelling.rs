@@ -59,6 +59,12 @@ impl Step<'_> {
             && Some(at) <= VOID_THROUGH.get(&self.db, &member)?)
     }
 
+    /// Whether this node may have missed a later form of any copy that it has, and has yet to be told again.
+    pub(crate) fn may_have_missed_changes(&self, now: Offset) -> Result<bool, StoreError> {
+        Ok(self.context.is_revised()
+            && (self.context.keyring.lacks_keys_at(now) || self.is_void(self.context.me(), now)?))
+    }
+
     fn go_on_retelling(&mut self, rest: Retelling) {
         self.set_expiry(timer_at(rest.next_at));
         RETELLING.put(&mut self.db, &(), &rest);
