@@ -325,7 +325,7 @@ fn strike(env: &mut Environment, nodes: &mut Nodes, fault: Fault, lasts: Duratio
         Fault::ObjectAltered | Fault::ObjectCutShort => {
             let (cuts_short, head) =
                 (fault == Fault::ObjectCutShort, env.witness.log.head().offset);
-            let damaged = env.objects.damage(&mut env.dice, cuts_short, head);
+            let mut damaged = env.objects.damage(&mut env.dice, cuts_short, head);
             narrate!(
                 env,
                 "damaged: {:?}",
@@ -333,9 +333,7 @@ fn strike(env: &mut Environment, nodes: &mut Nodes, fault: Fault, lasts: Duratio
             );
             // Only an operator can label a store, or give a member back the last copy of its data.
             let loses_disks = env.scenario.faults.contains(&Fault::WipedDisk);
-            let (damaged, left): (Vec<_>, Vec<_>) =
-                damaged.into_iter().partition(|it| loses_disks || it.path.as_ref() == "label");
-            env.objects.left_damaged.extend(left);
+            damaged.retain(|it| loses_disks || it.path.as_ref() == "label");
             env.schedule.at(until, schedule::Event::Fault(Event::PutBack(damaged)));
         }
         Fault::ParticipantDiskFull => {

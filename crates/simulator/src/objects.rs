@@ -53,8 +53,6 @@ pub struct Objects {
     copied_at: Duration,
     /// What was stored in this time is lost, and no operator has accepted that yet.
     pub unaccepted_loss: Option<Range<Duration>>,
-    /// No operator puts these back unless a sequencer asks for one by name.
-    pub left_damaged: Vec<Damaged>,
 }
 
 impl Objects {
