@@ -7,6 +7,7 @@ from harness import *
 
 SETTINGS = "backup_interval_ms = 200\n[retention]\nsegment_bytes = 1048576\nlocal_bytes = 2097152\narchive_ms = 2000"
 SEQUENCERS = ["sequencer-%d" % n for n in range(3)]
+MEDIATORS = ["mediator-0", "mediator-1"]  # A cold start waits for them, so they go back too.
 ONLY_LOST = os.environ.get("ONLY_LOST") == "1"
 CLOCK = r"""
 #include <sys/syscall.h>
@@ -22,7 +23,7 @@ int clock_gettime(clockid_t id, struct timespec *time) {
 def scenario():
     c = Cluster({"central-bank": 1, "bank-a": 1}, SETTINGS)
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", c.root + "/clock.so", "-"], input=CLOCK.encode(), check=True)
-    folders = ["%s/nodes/%s/data" % (c.dir, node) for node in SEQUENCERS] + [c.dir + "/objects"]
+    folders = ["%s/nodes/%s/data" % (c.dir, node) for node in SEQUENCERS + MEDIATORS] + [c.dir + "/objects"]
     pruned = lambda: max(map(int, filter(str.isdigit, os.listdir(p))), default=0) if os.path.isdir(p := c.dir + "/objects/archive/pruned") else 0
     is_kept = lambda: os.path.isdir(p := c.dir + "/objects/archive/kept") and os.listdir(p)
 
@@ -51,10 +52,10 @@ def scenario():
         os.environ["LD_PRELOAD"] = c.root + "/clock.so"
         c.start(SEQUENCERS[0])
         os.environ.pop("LD_PRELOAD")
-        c.up(*SEQUENCERS[1:], "bank-a")
+        c.up(*SEQUENCERS[1:], *MEDIATORS, "bank-a")
         granted.append(c.grant("bank-a", "central-bank", "EUR", limit=limit))
         assert until(lambda: c.health("bank-a")["backed_up"] >= granted[-1], 10)
-        c.kill(*SEQUENCERS, "bank-a")
+        c.kill(*SEQUENCERS, *MEDIATORS, "bank-a")
     assert granted[-1] < (copied_at + 24) * 10**6, "the branches share no offsets"
 
     swap("-old", "-real")

@@ -47,9 +47,12 @@ def backups_are_throttled_while_a_participant_restores(f: Faults) -> None:
 
 
 def _latest_notes(f: Faults) -> list[Path]:
-    """The latest note of each replica that has led, oldest first. It stands for that replica's earlier ones."""
+    """The latest note of each replica that has led, oldest first. It stands for that replica's earlier ones,
+    and the archive's checkpoint for those from over a minute before it."""
+    ends = (f.cluster.dir / "objects/archive/ends").glob("*")
+    floor = max((int(end.name) for end in ends if end.name.isdigit()), default=0) - 60_000_000
     notes = sorted(file for file in (f.cluster.dir / "objects/archive/heads").iterdir() if "#" not in file.name)
-    latest = {int(note.name) % SEATS: note for note in notes}
+    latest = {int(note.name) % SEATS: note for note in notes if int(note.name) > floor}
     return sorted(latest.values(), key=lambda note: note.stat().st_mtime)
 
 
