@@ -9,4 +9,4 @@ The old process still heard sequencer-2's earlier run, and said so. After a seco
 **How it was fixed.** Each of those refusals showed that its sender had incarnation 3, and knew of incarnation 4 in its own seat. Such a refusal now ends nobody.
 The receiver's own knowledge is not used, since the numbers begin again after a cold start, and an old process would then never end. A sender that has no incarnation yet is still believed, or it could wait for ever for a run that has died.
 
-**Which test shows it.** `a_run_that_knows_of_its_successor_or_has_not_joined_ends_no_replica`, in `sequencer/src/consensus/tests.rs`, failed before the fix. The seed passes with the fix alone.
+**Which test shows it.** `a_run_that_knows_of_its_successor_ends_no_replica`, in `sequencer/src/consensus/tests.rs`, failed before the fix. The seed passes with the fix alone.

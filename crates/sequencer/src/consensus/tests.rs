@@ -270,14 +270,11 @@ fn a_follower_of_four_needs_the_word_of_its_leader_and_of_another_with_the_same_
 }
 
 #[test]
-fn a_run_that_knows_of_its_successor_or_has_not_joined_ends_no_replica() {
-    for (own, known, has_joined, is_replaced) in
-        [(3, 4, true, false), (4, 4, true, true), (0, 4, false, false), (4, 4, false, false)]
-    {
+fn a_run_that_knows_of_its_successor_ends_no_replica() {
+    for (own, known, is_replaced) in [(3, 4, false), (4, 4, true), (0, 4, true)] {
         let mut subject = Subject::rejoined(1);
         let mut refusal = subject.message(1, subject.passes[1], Body::Unheard);
         (refusal.vector.own, refusal.vector.known[1]) = (own, known);
-        refusal.vector.has_joined = has_joined;
         for monotonic in (0..2000).step_by(100).map(Duration::from_millis) {
             subject.consensus.receive(Now { monotonic, ..NOW }, 1, refusal.clone(), true);
         }

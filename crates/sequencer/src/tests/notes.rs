@@ -30,7 +30,13 @@ fn a_store_that_takes_half_a_second_for_each_request_vouches_whenever_the_power_
     for (count, phase_ms) in [4, 6].into_iter().flat_map(|it| (0..5).map(move |n| (it, n * 900))) {
         let (mut world, _) = with_a_member_down(count, Retention::default());
         world.store_request_ms = 500;
-        world.run_ms(6000 + phase_ms);
+        world.run_ms(3000 + phase_ms);
+        // This store takes a note as its job begins, so only the pace shows how old they get.
+        for _ in 0..3 {
+            let latest = names(&world, "heads").pop();
+            world.run_ms(1100);
+            assert!(names(&world, "heads").pop() > latest);
+        }
         assert_eq!(alarm(&mut world, "ARCHIVE_FAILING"), None);
         restart_all(&mut world);
     }

@@ -71,8 +71,6 @@ pub struct CrashVector {
     pub known: Incarnations,
     /// The sender joined without the receiver's answer, so the receiver may still hear an earlier run.
     pub has_skipped_receiver: bool,
-    /// The sender has gone on from a round since it last claimed its seat.
-    pub has_joined: bool,
 }
 
 impl Survey {

@@ -200,12 +200,7 @@ impl Restart {
 
     pub fn vector_for(&self, peer: u8) -> CrashVector {
         let has_skipped_receiver = self.has_skipped(peer);
-        CrashVector {
-            own: self.incarnation,
-            known: self.known,
-            has_skipped_receiver,
-            has_joined: self.has_joined,
-        }
+        CrashVector { own: self.incarnation, known: self.known, has_skipped_receiver }
     }
 
     pub fn is_latest(&self, replica: u8, incarnation: u64) -> bool {
