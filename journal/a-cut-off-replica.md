@@ -35,3 +35,10 @@ dead replica in 1.5 s. Python and Java have no such pings, so for them no answer
 It breaks the socket, and does not signal each call. Calls, exchanges, bulk calls and streams all have their way on from a broken connection, and the node drops what they had open.
 
 A probe could have gone by `now - offset`. On a quiet node that is anything up to 200 ms, which would swamp the margin of 10 ms. So the node adds to `lag_ms` only what exceeds 250 ms.
+
+## What the scripts gave
+
+Three runs of each, with the development build on a busy machine. With the site cut off, no funded trade with 3 s to settle expired, where about 255 had.
+A hold through the command line took 0.6 to 0.8 s, and the latest commit reached a hedged stream after 0.24 to 0.41 s. With the site lost, Python's hold took 0.9 to 1.1 s, where it had taken 10 s.
+
+Nothing was run on separate machines, or above 250 trades a second. The simulator's nodes do not ask the test of touch yet, so their calls still end only after 3 s of standstill.

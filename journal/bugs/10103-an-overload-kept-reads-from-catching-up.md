@@ -23,3 +23,6 @@ member's quota, or a token that only reads could spend the overdraft for holds. 
 **Which tests show it.** `while_new_work_is_refused_a_deadline_is_shortened_and_reads_catch_up` in `harbourline/tests/recovery/space.rs`, and the scripts 10103 and 10505.
 
 **What it cost.** Such a read takes 100 to 200 ms while new work is refused, by construction. Nothing changes while barriers pass within 250 ms. Neither was measured.
+
+**A wrong guess.** With a backlog of 128 KiB the new test failed 4 runs of 30, as the barrier never passed. A log that is a quarter over its limit takes nothing at all, and that is the
+likely cause, though it was not traced. With 512 KiB it passed 21 of 21. A reader whose barrier was refused now gets the overload after 20 s, and does not wait for ever.

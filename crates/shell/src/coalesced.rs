@@ -95,6 +95,22 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Coalesced<S> {
         Poll::Ready(Ok(taken))
     }
 
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        if self.capacity == 0 {
+            return Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        }
+        self.poll_write(context, slices.iter().find(|it| !it.is_empty()).map_or(&[], |it| it))
+    }
+
+    /// Without this, HTTP/1.1 copies each answer and drops it, and so it no longer counts as unsent.
+    fn is_write_vectored(&self) -> bool {
+        self.capacity == 0 && self.stream.is_write_vectored()
+    }
+
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         if self.gathered.is_empty() {
             return Pin::new(&mut self.stream).poll_flush(context);
@@ -136,6 +152,14 @@ mod tests {
         tokio::spawn(async move { near.read_u8().await });
         far.read_exact(&mut received).await.unwrap();
         assert_eq!(&received, b"onetwo");
+    }
+
+    #[tokio::test]
+    async fn over_http_1_the_server_need_not_copy_what_it_writes() {
+        let mut near = Coalesced::new(Vec::new(), false);
+        assert!(near.is_write_vectored());
+        let written = near.write_vectored(&[b"one", b"two"].map(|it| io::IoSlice::new(it))).await;
+        assert_eq!((written.unwrap(), &near.stream[..]), (6, &b"onetwo"[..]));
     }
 
     /// Bug 5003.
