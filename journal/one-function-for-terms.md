@@ -18,3 +18,5 @@ The options were argued from the code, and none was timed.
 | What of an instruction that is to fail at once? | Only its timer moves | A revision or a record. It cannot be amended, and its expiry is told to whoever goes by a later one |
 
 **A wrong guess.** We first sent every record that a row with both roles owes ahead of all other work. Receivers of offers and issuers of payments have both roles too, so that would have let a book of them pass admission control. They are left out.
+
+**Another.** A second role at first owed its record at once, even if none had been sent. That cost a message for trades that settle within half a second, and `a_hundredth_attempt_is_no_outcome_at_the_sides_once_the_coordination_has_expired` no longer reached its case. It now owes one only if an earlier one is out.

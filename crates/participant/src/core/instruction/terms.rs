@@ -111,7 +111,10 @@ impl Step<'_> {
             (life.released, life.is_held_back, control.extended_at) = (None, false, now);
         }
         if new.as_alleged() != old.as_alleged() {
-            (control.retimed_at, control.owes_allegement) = (now, true);
+            control.retimed_at = now;
+            // A second role hurries no first record. One that is on its way is found outdated when it is back.
+            control.owes_allegement |=
+                life.alleged_at.is_some() || matches!(cause, Cause::Rewriting);
         }
         Ok(())
     }
