@@ -14,6 +14,8 @@ It does so only while the store is there and shows no fork. It is then just wher
 | Spend the reserve on the election's entries | Each restart takes more of it, so the halt only comes later, and then with no room for the discard |
 | Apply what is decided at every start | It would change every restart and recovery, for the sake of one. A replica can take back what it holds committed only with a disk that works |
 
+At first it judged what is decided by the applied part of its log alone, which lags. It then waited for its disk to take the rest back, and could not hand on its tail in a cold start. The test of that showed it.
+
 **What it costs.** Nothing while disks can be written. No format changes.
 
 **Which tests show it.** Its script, and `disks_that_a_backlog_has_filled_free_themselves_though_every_replica_has_restarted`.

@@ -38,7 +38,9 @@ impl Consensus {
 
     fn decided_by(&self, committed: u64) -> LogId {
         let last = self.stamped_at(committed).0;
-        if last.term == self.term() { last } else { self.known_from_log(committed) }
+        // A disk that fails cannot take a commit back, so it must not seem to have any that is undecided.
+        let is_shown = || self.is_disk_failing() && last <= self.known_from_log(self.synced.index);
+        if last.term == self.term() || is_shown() { last } else { self.known_from_log(committed) }
     }
 
     /// The last entry that its log up to `index` alone shows to be decided.
