@@ -1,7 +1,7 @@
 //! A copy of a cluster that an earlier release saved. `make.py` says what it holds.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::num::NonZero;
 use std::path::PathBuf;
@@ -158,15 +158,23 @@ fn note_the_close(line: &mut Value) {
         line["failing"] = true.into();
         await_the_next_day(line);
     }
-    // So is an event's payment. This is what the release of format 7 answers by now.
-    let is_payment = line["trade_id"].as_str().is_some_and(|it| it.starts_with("event-"));
-    if is_payment && line["state"] == "pending" {
+    if is_open_payment(line) {
         line["failing"] = true.into();
-        let obstacles = line["waiting_for"].as_array_mut().unwrap();
-        obstacles.retain(|it| it["kind"] != "others");
-        let place = obstacles.iter().take_while(|it| it["kind"] == "funds").count();
-        obstacles.insert(place, json!({ "kind": "closed" }));
+        have_the_payment_await_the_next_day(line);
     }
+}
+
+fn is_open_payment(line: &Value) -> bool {
+    line["state"] == "pending"
+        && line["trade_id"].as_str().is_some_and(|it| it.starts_with("event-"))
+}
+
+/// This is what the release of format 7 answers by now.
+fn have_the_payment_await_the_next_day(line: &mut Value) {
+    let obstacles = line["waiting_for"].as_array_mut().unwrap();
+    obstacles.retain(|it| it["kind"] != "others");
+    let place = obstacles.iter().take_while(|it| it["kind"] == "funds").count();
+    obstacles.insert(place, json!({ "kind": "closed" }));
 }
 
 fn await_the_next_day(line: &mut Value) {
@@ -240,6 +248,17 @@ fn take_gains(before: &Value, now: &mut Value) -> Vec<Value> {
         });
         if let Some(at) = close {
             assert_tells_only_of_the_close(&gained.remove(at), saved);
+        }
+        // So may each open payment of an event, once the scheduler has looked at it.
+        let mut told = BTreeSet::new();
+        for change in gained
+            .extract_if(.., |it| is_open_payment(it) && told.insert(it["trade_id"].to_string()))
+        {
+            let mut expected =
+                saved.iter().rfind(|it| it["trade_id"] == change["trade_id"]).unwrap().clone();
+            expected.as_object_mut().unwrap().remove("offset");
+            have_the_payment_await_the_next_day(&mut expected);
+            assert_includes(&change, &expected, "a payment's close");
         }
         all.extend(gained);
     }
