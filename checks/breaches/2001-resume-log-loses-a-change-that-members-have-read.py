@@ -41,6 +41,7 @@ def payment_after_the_loss(are_readers_away: bool) -> tuple[str, str]:
     if are_readers_away:
         members = ("bank-a", "central-bank")
         assert until(lambda: (all_ready(c) or True) and all("LOG_ABANDONED" in c.log(it) and c.health(it)["ready"] for it in members), 60)
+        c.grant_again("central-bank")
         if outcome(c.submit("bank-a", "meanwhile", leg("bank-a", "central-bank", 1))) == "COMMITTED":
             raise Broken("the suspended party trades, although the mediators have its suspension")
         c.cli("govern", "suspend", "--party", "bank-a")
