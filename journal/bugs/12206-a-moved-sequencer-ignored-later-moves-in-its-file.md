@@ -8,6 +8,8 @@
 
 **The fix.** A `node.toml` that has the replica's own new address is no older than the move, so its list stands. The finder proposed to set only the replica's own address. But when several are moved during a halt, the later ones find the earlier ones only by that list.
 
+The first form of this fix broke `every_sequencer_moves_and_nodes_with_old_files_follow`. The command wrote the new address into a stale file before it applied the place, so that file passed for up to date. It now applies the place first.
+
 **Which tests show it.** The script 12206, and `a_moved_sequencer_heeds_its_own_file_once_that_has_the_move`.
 
 **What it cost.** Nothing measured. The guard still knows only the addresses in the files, so it relies on the manual's step of updating those.

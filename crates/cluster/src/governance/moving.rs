@@ -304,11 +304,12 @@ impl Governance {
             .map(|node| self.cluster.node_dir_anywhere(node).join(NODE_FILE));
         for path in files.filter(|path| path.exists()) {
             let mut file = NodeFile::load(&path)?;
-            if let Some(listed) = file.role.sequencers().and_then(|it| it.get_mut(node.replica)) {
-                listed.clone_from(&address);
-            }
+            // First, since a list that has the replica's new address passes for up to date.
             if path == own_file {
                 place.apply_to(&mut file)?;
+            }
+            if let Some(listed) = file.role.sequencers().and_then(|it| it.get_mut(node.replica)) {
+                listed.clone_from(&address);
             }
             file.save(&path)?;
         }
