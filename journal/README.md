@@ -66,6 +66,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [One function names a leg's accounts](one-function-names-a-legs-accounts.md) | `Account` is a type, and only `Leg::account` says which one a leg moves. How a sub-account will be encoded, so that whatever has none keeps its bytes. | current |
 | [Accounts and freezes](accounts-and-freezes.md) | Each node enforces its own party's settings. After a resumed log, whatever has ever been set is frozen until it is opened again. | current |
 | [Coupons and maturity](coupons-and-maturity.md) | The issuer logs the register in pages, and both cores file one ordinary instruction for each row. | current |
+| [Notice of a maturity](notice-of-a-maturity.md) | Every node puts a maturity off to three days after its listing, unless the ledger was founded for tests. | current |
 
 ### Instructions
 
@@ -90,6 +91,10 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [One record for each side](one-record-for-each-side.md) | A node tells the others of its party's side in one record, which is sent whole, replaces any of a lower revision, and is never dropped. | current |
 | [`PENDING` means sequenced](pending-means-sequenced.md) | A call is answered `PENDING` only once the log has what it handed in, and a coordination that must wait for its sides is logged, so that either twin sees it through. | current |
 | [Priorities go by sums](priorities-by-sums.md) | A low payment spends only what is left after all normal ones that are matched, due and not held, as every payment already did after the high ones. | current |
+| [One function changes an open row's terms](one-function-for-terms.md) | An amendment, a calendar and a second role only propose terms. One function moves the timer, takes the revision and owes the record. | current |
+| [A lifted bar wakes its own list](a-lifted-bar-wakes-its-own-list.md) | The core never searches for what a freeze, a suspension or a maturity stops. A stopped instruction is listed under its bars. | current |
+| [Telling a member again](telling-a-member-again.md) | When keys are given up, every core walks its open business in pages, and owes that member all of it again. | current |
+| [The pace of reminders](the-pace-of-reminders.md) | A node remembers which reminders are on their way. One window serves every kind, and a silent member gets a trickle. | current |
 
 ### The sequencer
 
@@ -132,6 +137,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Syncing before telling](syncing-before-telling.md) | A participant now syncs how far it has read before it tells a client of a change, so that a kill or a loss of power cannot make it vouch for a log that lacks that change. | current |
 | [What a member cannot get back](what-a-member-cannot-get-back.md) | Four known issues of the members become stated limits, since no rule can do better. | current |
 | [What no rule can tell apart](what-no-rule-can-tell-apart.md) | Thirteen known issues of the sequencers become stated limits, since for each a harmless run and a lossy run leave the same bytes within reach. | current |
+| [Who vouches after a restart](who-vouches-after-a-restart.md) | The store's note needs no listing, a cold start also hears most mediators, and governors can vouch for a log without freezing it. | current |
 
 ### The archive and the object store
 
@@ -162,7 +168,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Filters for a store that ages](filters-for-a-store-that-ages.md) | The merger builds a filter in memory for each large run that is often asked in vain, within a budget. | current |
 | [Young trades](young-trades.md) | Until it is alleged, a plain instruction has one row and one timer, and is not assessed. Votes and reads use the ordinary rules. | taken out, with [a fix to try](young-trades-order.patch) |
 | [Making the ordinary path cheap](making-the-ordinary-path-cheap.md) | The counts of one trade, what was trimmed, and drafts for instructions that have had to wait. Young trades stay out. | current |
-| [A suspension walks no book](a-suspension-walks-no-book.md) | One page is reviewed at once, and the rest follows. Stopped high priorities are listed, and low ones wait. | current |
+| [A suspension walks no book](a-suspension-walks-no-book.md) | One page is reviewed at once, and the rest follows. Stopped high priorities are listed, and low ones wait. | replaced by [a lifted bar wakes its own list](a-lifted-bar-wakes-its-own-list.md) |
 | [The bookkeeper](the-bookkeeper.md) | The core keeps only balances and reservations, and a second stage writes contracts and updates a batch behind it. | current |
 | [The scheduler as a stage](the-scheduler-as-a-stage.md) | The core only posts the scheduler news, and helpers give the turns and make the attempts. | current |
 | [Waits inside a busy node](waits-inside-a-busy-node.md) | The link sends while the decider works, a busy stream of calls hardly rests, and updates can be read from both twins. | current |
@@ -188,6 +194,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [A stall is no overload](a-stall-is-no-overload.md) | A level begins and falls by how the bottleneck's speed compares with its recent best. | current |
 | [One window, one queue, one cut](one-window-one-queue-one-cut.md) | Calls would wait in order behind a window for each member, and only an excess that a node has seen would make the leader cut trades. What was not landed is in [a patch](one-window-one-queue-one-cut.patch). | a trial, kept as a patch |
 | [A backlog drains in order](a-backlog-drains-in-order.md) | All controllers share one account of stalls, and no pace stops an instruction for a stall's backlog. The trial is [a patch](a-backlog-drains-in-order.patch). | current |
+| [One rule for why time ran out](why-time-ran-out.md) | One function says whether overload kept an instruction or an offer from settling. | current |
 
 ### Governance, keys and hostile members
 
@@ -213,6 +220,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | --- | --- | --- |
 | [A client that outlasts its node](a-client-that-outlasts-its-node.md) | The Rust library dials for itself and shares each dial's result, so all calls leave a frozen replica together. | current |
 | [A send that went out](a-send-that-went-out.md) | A call that has sent something is answered `UNAVAILABLE` in place of `NOT_READY`, which promises that nothing went out. | current |
+| [A replica that is cut off](a-cut-off-replica.md) | A node has one test of whether it is in touch, which its answers ask first, and the three libraries have one rule for choosing a replica. | current |
 | [Waiting calls as a core](calls-as-a-core.md) | A waiting call is one polled state machine, which real nodes and the simulator share. | current |
 | [The cost of a call](the-cost-of-a-call.md) | `Exchange` carries a connection's calls on one stream, and a thread for each connection was tried and lost. | current |
 | [JSON from the definition](json-from-the-definition.md) | The HTTP API has no handlers, since a gateway turns each request into a gRPC call by the compiled definition. | current |
@@ -245,6 +253,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [One format version](format-versions.md) | One number covers every format, and a node that meets another number stays up, unready, and says so. | partly replaced by [upgrades](upgrades.md) |
 | [Upgrades](upgrades.md) | A node writes in the version that governance has put in force, and reads each object by its own, so the old binary can return until the upgrade. | current |
 | [One format trades](one-format-trades.md) | From format 7 on, a build trades only under its own format, so an upgrade has one short stop, and earlier rules serve replay alone. | current |
+| [Format 8](format-8.md) | Every changed rule is behind one feature. Format 7's logs were [recorded](recording-format-7.patch) first, and chosen by the branches that they reach. | current |
 
 ### The search for speed
 

@@ -73,7 +73,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [5110 to 5112: the console said more than the node had](5110-the-console-said-more-than-the-node-had.md)
 - [5113 to 5116: the console left its user without a way on](5113-the-console-left-its-user-without-a-way-on.md)
 
-## Files that people write, and imports (39)
+## Files that people write, and imports (45)
 
 - [201: a repeated command said `REFUSED` of a trade that had committed](201-a-repeat-said-refused-of-a-commit.md)
 - [202: a replica that was cut off expired every command](202-a-cut-off-replica-expired-every-command.md)
@@ -114,8 +114,14 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4502: a description with a currency and a year is refused](4502-a-description-with-a-currency-and-a-year-is-refused.md)
 - [9302: a booking and an import's check did not wait for their node](9302-a-booking-did-not-wait-for-its-node.md)
 - [9303: claims were refused just after the record time](9303-claims-were-refused-just-after-the-record-time.md)
+- [10401: consent to an import gave none, and said that it was done](10401-consent-to-an-import-gave-none-and-said-done.md)
+- [10701: a file in Windows-1252 was booked twice](10701-a-file-in-windows-1252-was-booked-twice.md)
+- [10703: a comma in the cash was booked as a note](10703-a-comma-in-the-cash-was-booked-as-a-note.md)
+- [10709: a column that was to be ignored was read](10709-a-column-that-was-to-be-ignored-was-read.md)
+- [10711: a calendar that opened at 9:00 was refused](10711-a-calendar-that-opened-at-9-00-was-refused.md)
+- [10807: a small CSV file took half a minute to refuse](10807-a-small-csv-file-took-half-a-minute-to-refuse.md)
 
-## The ISO 20022 gateway and the feed (62)
+## The ISO 20022 gateway and the feed (91)
 
 - [286: a feed could choose a frozen host again and again](286-a-feed-kept-choosing-a-frozen-host.md)
 - [325: a feed never caught up under a quota, and waited for a frozen database for ever](325-a-feed-never-caught-up.md)
@@ -179,8 +185,37 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [5051: semt.018 omitted a pending instruction](5051-semt-018-omitted-a-pending-instruction.md)
 - [5080: the feed took passing failures for final ones, and the reverse (5081, 5090, 5091)](5080-the-feed-took-passing-failures-for-final-ones.md)
 - [5092: a waiting feed made the restore fail](5092-a-waiting-feed-made-the-restore-fail.md)
+- [10305: a coupon stopped the gateway after a resumption](10305-a-coupon-stopped-the-gateway-after-a-resumption.md)
+- [10400: the TxId of a move between own accounts was taken again](10400-the-txid-of-a-move-was-taken-again.md)
+- [10402: in files of many, a stale status came last](10402-a-stale-status-came-last.md)
+- [10403: a bad message in a file swallowed good ones](10403-a-bad-message-in-a-file-swallowed-good-ones.md)
+- [10404: moves between own accounts were rejected for a wait](10404-moves-were-rejected-for-a-wait.md)
+- [10406: a feed of all parties wrote every event for every party again](10406-the-feed-wrote-every-event-for-every-party-again.md)
+- [10407: the feed lacked for ever what a feed of format 6 had passed over](10407-the-feed-lacked-what-an-earlier-feed-had-passed-over.md)
+- [10408: an event from before the gateway's replacement was never told](10408-an-event-from-before-the-gateways-replacement-was-never-told.md)
+- [10413: after a kill, a repeat was read without its mark](10413-after-a-kill-a-repeat-was-read-without-its-mark.md)
+- [10414: a TxId was accepted again for another account](10414-a-txid-was-accepted-again-for-another-account.md)
+- [10704: a message of a file was dropped in silence](10704-a-message-of-a-file-was-dropped-in-silence.md)
+- [10707: a sub-account with a party's name was refused](10707-a-sub-account-with-a-partys-name-was-refused.md)
+- [10710: two issuers' events had one id in ISO 20022](10710-two-issuers-events-had-one-id.md)
+- [10712: a dump from before the upgrade, restored in place, stopped the feed](10712-a-dump-from-before-the-upgrade-stopped-the-feed.md)
+- [10713: an envelope from JAXB was refused](10713-an-envelope-from-jaxb-was-refused.md)
+- [10801: a small file exhausted the gateway's memory](10801-a-small-file-exhausted-the-gateways-memory.md)
+- [10803: a file of holds needed 150 times its size](10803-a-file-of-holds-needed-150-times-its-size.md)
+- [10804: another member's coupons exhausted a gateway's memory](10804-another-members-coupons-exhausted-a-gateways-memory.md)
+- [10806: files of bad messages exhausted the gateway's memory](10806-files-of-bad-messages-exhausted-the-gateways-memory.md)
+- [11000: a proxy's passing `UNIMPLEMENTED` ended the gateway and the feed](11000-a-proxys-unimplemented-ended-the-gateway.md)
+- [12102: the outbox over HTTPS listed a later file before an earlier one](12102-the-outbox-listed-a-later-file-before-an-earlier-one.md)
+- [12103: moves that waited for one issuer stopped the whole gateway](12103-moves-that-waited-for-one-issuer-stopped-the-gateway.md)
+- [12104: a hold waited for another party's release with the same TxId](12104-a-hold-waited-for-another-partys-release.md)
+- [12105: a token's quota kept holds out of the gateway's HTTPS](12105-a-tokens-quota-kept-holds-out-of-https.md)
+- [12106: holds were rejected at a token's renewal](12106-holds-were-rejected-at-a-tokens-renewal.md)
+- [12107: behind one address, the gateway and the feed lost events](12107-behind-one-address-the-connectors-lost-events.md)
+- [12109: a release that waited in the gateway lifted a later hold](12109-a-release-that-waited-lifted-a-later-hold.md)
+- [12111: requests for statements kept holds in the inbox](12111-requests-for-statements-kept-holds-in-the-inbox.md)
+- [12390: a statement's order or a bad file held up the whole inbox](12390-a-statement-or-a-bad-file-held-up-the-inbox.md)
 
-## Old formats under new code (26)
+## Old formats under new code (32)
 
 - [1270: a verifier of format 4 refuses the keys that this release exports](1270-an-old-verifier-refuses-new-keys.md)
 - [1320: a hold was lost together with the upgrade](1320-a-hold-was-lost-with-the-upgrade.md)
@@ -208,8 +243,14 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4485: a hold without an id takes no revision before the upgrade](4485-a-hold-without-an-id-takes-no-revision-before-the-upgrade.md)
 - [4486: a restart gives a grant a false conflict before the upgrade](4486-a-restart-gives-a-grant-a-false-conflict-before-the-upgrade.md)
 - [5001: the upgrade stalled a member with a large book](5001-the-upgrade-stalled-a-member-with-a-large-book.md) **(open)**
+- [10415: the changelog lacked a near miss's new name](10415-the-changelog-lacked-a-near-misss-new-name.md)
+- [10500: the upgrade halted if the object store stopped first](10500-the-upgrade-halted-if-the-store-stopped-first.md)
+- [10501: `--previous` kept members from vouching](10501-previous-kept-members-from-vouching.md)
+- [10509: after `resume-log` had put format 7 in force, a small burst stayed too small](10509-a-resumed-log-left-a-small-burst-too-small.md)
+- [10510: the upgrade lowered a quota that was just given](10510-the-upgrade-lowered-a-quota-that-was-just-given.md)
+- [10513: members under `--previous` handed back no lost suspension](10513-members-under-previous-handed-back-nothing.md)
 
-## Consent after a lost log (40)
+## Consent after a lost log (46)
 
 - [216: a rotation that was made again after `resume-log` aborted a sound trade](216-a-rotation-made-again.md)
 - [260: a change of mandates that was made again started a total afresh twice](260-a-total-started-afresh-twice.md)
@@ -251,8 +292,14 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7200: a request to cancel outlasted its lost withdrawal](7200-a-request-to-cancel-outlasted-its-lost-withdrawal.md)
 - [7201: an attempt that met a frozen side was called contended](7201-an-attempt-that-met-a-frozen-side-was-called-contended.md)
 - [8201: a lost first freeze allowed debits](8201-a-lost-first-freeze-allows-debits.md)
+- [10503: a revoked mandate paid after a resumption and an upgrade](10503-a-revoked-mandate-paid-after-a-resumption-and-an-upgrade.md)
+- [10507: a frozen instruction could not be given again with its present controls](10507-a-frozen-instruction-could-not-be-given-as-it-stood.md)
+- [10508: `ACCOUNTS_FROZEN` was late by a second for each thousand parties](10508-the-alarm-for-frozen-accounts-was-late.md)
+- [10511: a lost freeze was on no list](10511-a-lost-freeze-was-on-no-list.md)
+- [12000: trades expired for good while an issuer had yet to reopen](12000-trades-expired-while-an-issuer-had-yet-to-reopen.md)
+- [12004: a repeat that was refused had thawed its offer](12004-a-refused-repeat-had-thawed-its-offer.md)
 
-## Resuming a lost log (72)
+## Resuming a lost log (75)
 
 - [106: `resume-log` lost commits from before the offset that it named](106-resume-log-names-the-wrong-offset.md)
 - [107: `resume-log` passed over the archive](107-resume-log-passes-over-the-archive.md)
@@ -326,8 +373,11 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [8202: a governor's copy displaced a member's change](8202-a-governors-copy-displaced-a-members-change.md)
 - [8203: a sequencer could revive a lapsed proposal](8203-a-sequencer-could-revive-a-lapsed-proposal.md)
 - [8205: a member's old change displaced a governor's newer one](8205-a-members-old-change-displaced-a-governors-newer-one.md)
+- [10310: one sub-account ended every stream with accounts at a resumed log](10310-one-sub-account-ended-streams-at-a-resumption.md)
+- [10512: for 30 s after a resumption, the archive was the only copy](10512-the-archive-was-the-only-copy-after-a-resumption.md)
+- [12201: the present governors could not resume the log, and a removed key could](12201-the-present-governors-could-not-resume-the-log.md)
 
-## Sequencers' old disks and snapshots (57)
+## Sequencers' old disks and snapshots (60)
 
 - [102: a replaced sequencer made a second majority](102-replaced-sequencer-makes-a-second-majority.md)
 - [103: old disks went on when no witness answered](103-old-sequencer-disks-spend-cash-twice.md)
@@ -386,8 +436,11 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [6150: a revived tail passes for a lost commit](6150-a-revived-tail-passes-for-a-lost-commit.md)
 - [9405: an old machine ended a healthy replica](9405-an-old-machine-ended-a-healthy-replica.md) **(open)**
 - [9803: a cold start waits for a replica that dies before its first stamp](9803-a-cold-start-waits-for-a-replica-that-dies-before-its-first-stamp.md) **(open)**
+- [10100 and 10504: a store that was only slow could not vouch](10100-a-slow-store-could-not-vouch.md)
+- [10105: one full disk halted a cold start](10105-one-full-disk-halted-a-cold-start.md)
+- [10700: a bucket with versions stopped vouching after days](10700-a-bucket-with-versions-stopped-vouching.md)
 
-## Keys, governance and bundles (86)
+## Keys, governance and bundles (93)
 
 - [112: a start with the old seed file restored a forged backup](112-backup-under-retired-keys-restored.md)
 - [114: the folder that `govern` said to copy overwrote a rotated seed](114-the-folder-to-copy.md)
@@ -475,8 +528,15 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4489: a payment gets a date that governance passes over](4489-a-payment-gets-a-date-that-governance-passes-over.md)
 - [4491: a sealed trade is dropped after a rotation](4491-a-sealed-trade-is-dropped-after-a-rotation.md)
 - [9400: a claim of keys waited for its own node to read](9400-a-claim-of-keys-waited-for-its-own-node.md)
+- [10392: a governor and an issuer took a holding for nothing](10392-a-governor-and-an-issuer-took-a-holding-for-nothing.md)
+- [12202: a thief's coupon outlasted the rotation](12202-a-thiefs-coupon-outlasted-the-rotation.md)
+- [12203: a move that was cut short left the replica in its old bundle](12203-a-move-that-was-cut-short-left-the-replica-in-its-old-bundle.md)
+- [12204: a governor's removal could not be run again](12204-a-governors-removal-could-not-be-run-again.md)
+- [12205: a lapsed order was said to lack signatures](12205-a-lapsed-order-was-said-to-lack-signatures.md)
+- [12206: a moved sequencer ignored later moves in its own file](12206-a-moved-sequencer-ignored-later-moves-in-its-file.md)
+- [12207: a twin that took the wrapped seed ended at the rotation](12207-a-twin-that-took-the-wrapped-seed-ended-at-the-rotation.md)
 
-## Backups, the archive and the object store (91)
+## Backups, the archive and the object store (95)
 
 - [105: an altered archive made a party show a committed trade as aborted](105-altered-archive-splits-a-trade.md)
 - [111: a backup's object that could not be read was never replaced](111-an-unreadable-part-is-never-replaced.md)
@@ -569,8 +629,12 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [9404: the scrub of a growing backup never came round](9404-the-scrub-never-came-round.md)
 - [9800: pruning failed another replica's job, which raised `ARCHIVE_FAILING`](9800-pruning-failed-another-replicas-job.md)
 - [9801: an object that was deleted from `kept/` raised no alarm](9801-a-deleted-kept-object-raised-no-alarm.md)
+- [10101: the archive's budget turned an outage of the store into a lasting halt](10101-the-budget-turned-an-outage-into-a-halt.md)
+- [10102: full sequencer disks stayed full after restarts](10102-full-disks-stayed-full-after-restarts.md)
+- [10506: `status` said that trades settle while all were refused](10506-status-said-that-trades-settle.md)
+- [12480: a full object server was reported as a lack of privileges](12480-a-full-object-server-spoke-of-privileges.md)
 
-## Dates, deadlines and statements (68)
+## Dates, deadlines and statements (73)
 
 - [781: a candidate's questions made each of its elections fail](781-a-candidate-voided-its-own-canvass.md)
 - [871: `--settle-by` passed over a time's zone](871-a-time-zone-was-passed-over.md)
@@ -640,8 +704,13 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7501: a first calendar was refused for a false reason](7501-a-first-calendar-was-refused-for-a-false-reason.md)
 - [9902: deadlines that fall together take the whole core](9902-deadlines-that-fall-together-take-the-whole-core.md) **(open)**
 - [9903: a day that was moved at the last minute took quadratic time](9903-a-day-moved-at-the-last-minute-took-quadratic-time.md)
+- [10003: a trade settled before its settlement date](10003-a-trade-settled-before-its-date.md)
+- [10004: an extended day ended the trade of a node that went down](10004-an-extended-day-ended-a-trade.md)
+- [10302 to 10304: claims left out trades, differed between the sides, or guessed](10302-claims-left-out-trades-or-guessed.md)
+- [10390: a coupon that no leg holds stayed due, and a payment ended after `ID.255`](10390-a-coupon-that-no-leg-holds-stayed-due.md)
+- [10391: returning one unit stranded the rest of a matured holding](10391-returning-one-unit-stranded-the-rest-of-a-holding.md)
 
-## Priorities and netting (37)
+## Priorities and netting (49)
 
 - [215: a larger instruction took new funds ahead of smaller ones](215-larger-instruction-jumps-the-queue.md)
 - [991: a batch with time to spare starved the trades that had none](991-a-burst-starves-other-trades.md) **(open)**
@@ -679,9 +748,21 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [4303: a low payment overtakes while a high one is in flight](4303-a-low-payment-overtakes-while-a-high-one-is-in-flight.md)
 - [5103: a restored trade was never netted](5103-a-restored-trade-is-never-netted.md)
 - [8401: rings stayed open for minutes after links had failed](8401-rings-stayed-open-after-links-had-failed.md)
-- [9901: the end of a suspension walks all high priorities](9901-the-end-of-a-suspension-walks-all-high-priorities.md) **(open)**
+- [9901: the end of a suspension walked all high priorities](9901-the-end-of-a-suspension-walks-all-high-priorities.md) **(open)**
+- [10000: a low payment overtook a high one when an account opened](10000-a-low-payment-overtook-a-high-one-when-an-account-opened.md)
+- [10001: a low purchase took a normal one's cash after a part](10001-a-low-purchase-took-a-normal-ones-cash-after-a-part.md)
+- [10009: a ring through a party's own accounts was never netted](10009-a-ring-through-own-accounts-was-never-netted.md)
+- [10306: a silent holder delayed the others' coupons](10306-a-silent-holder-delayed-the-others-coupons.md)
+- [10602: freezes silenced a member with a middling book](10602-freezes-silenced-a-member-with-a-middling-book.md)
+- [10603: an opened account stayed frozen for its instructions](10603-an-opened-account-stayed-frozen-for-its-instructions.md)
+- [10604: freezes silenced a member whose book had settled](10604-freezes-silenced-a-member-whose-book-had-settled.md)
+- [10606: one freeze stalled a node that was being restored](10606-one-freeze-stalled-a-node-that-was-being-restored.md)
+- [10610: high priorities that were not all funded halted their node](10610-high-priorities-that-were-not-all-funded-halted-their-node.md)
+- [10611: a book that was not all funded settled ever more slowly](10611-a-book-that-was-not-all-funded-settled-ever-more-slowly.md)
+- [10612: an opening silences a seller whose offers allow parts](10612-an-opening-silences-a-seller-whose-offers-allow-parts.md)
+- [12003: a later delivery took the bonds when a node was back](12003-a-later-delivery-took-the-bonds-when-a-node-was-back.md)
 
-## Repeats and changes (81)
+## Repeats and changes (85)
 
 - [161: a suspension that the members had denied was never made up](161-a-denied-suspension-was-never-made-up.md)
 - [288: a revocation reported success while its mandates stood](288-a-revocation-crossed-lost-keys.md)
@@ -764,8 +845,12 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7300: a cancelled coordination was told of a mismatch](7300-a-cancelled-coordination-was-told-of-a-mismatch.md)
 - [9200: a coordination that had ended its id was told of a conflict](9200-a-coordination-that-had-ended-its-id-was-told-of-a-conflict.md)
 - [9300: each try of an account's setting cost quota](9300-each-try-of-a-setting-cost-quota.md)
+- [10005: a stale amendment undid a later instruction's deadline or priority](10005-a-stale-amendment-undid-a-second-role.md)
+- [10007: a stale hold with a priority undid a later priority](10007-a-stale-hold-undid-a-later-priority.md)
+- [12100: Python's `exchange` filed a withdrawn cancellation again](12100-pythons-exchange-filed-a-withdrawn-cancellation-again.md)
+- [12110: a grant or a release that waited for its line undid a later revocation or hold](12110-a-grant-that-waited-for-its-line-undid-a-revocation.md)
 
-## What sides tell each other (84)
+## What sides tell each other (94)
 
 - [208: after a pause, an instruction without an expiry got 3 s](208-an-instruction-got-three-seconds.md)
 - [209: funded trades were told `EXPIRED` under overload](209-expiry-said-under-overload.md)
@@ -851,8 +936,18 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [7400: a direct upgrade lost a confirmed cancellation](7400-a-direct-upgrade-lost-a-confirmed-cancellation.md)
 - [7401: a moved day showed its old opening again](7401-a-moved-day-showed-its-old-opening-again.md)
 - [9804: a cancellation from before the coordination was not passed on](9804-a-cancellation-before-the-coordination-was-not-passed-on.md)
+- [10002: the deadline of a later coordination was not told](10002-a-later-coordinations-deadline-was-not-told.md)
+- [10006: a cancellation that crossed its own coordination was not told](10006-a-cancellation-crossed-its-own-coordination.md)
+- [10008: a seller's offer that had expired unmatched ended the buyer's](10008-a-sellers-expired-offer-ended-the-buyers.md)
+- [10300: a lost seed stranded a coupon, or a bond's principal](10300-a-lost-seed-stranded-a-coupon.md)
+- [10301: after a lost seed, a member's events and freezes stayed wrong](10301-a-lost-seed-left-events-and-freezes-wrong.md)
+- [10307: a lot told a counterparty of a freeze](10307-a-lot-told-a-counterparty-of-a-freeze.md)
+- [10309: the manual's remedy for a lost seed did nothing](10309-the-remedy-for-a-lost-seed-did-nothing.md)
+- [12001: an issuer's openings reached their owner half a minute late](12001-an-issuers-openings-came-half-a-minute-late.md)
+- [12002: a cancellation waited a minute behind cancelled offers](12002-a-cancellation-waited-behind-cancelled-offers.md)
+- [12301: a lost seed hid an extension](12301-a-lost-seed-hid-an-extension.md)
 
-## Overload and quotas (32)
+## Overload and quotas (38)
 
 - [275: a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
 - [293: a slow leader on a calm ledger passed for overload](293-a-slow-leader-passed-for-overload.md)
@@ -886,8 +981,14 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [9501: the last few trades of a burst are late](9501-the-last-trades-of-a-burst-are-late.md) **(open)**
 - [9502: trades with a very slow member time out, and are not refused](9502-trades-with-a-very-slow-member-time-out.md) **(open)**
 - [9600: a delivery was given a turn for funds that an attempt had taken](9600-a-delivery-was-given-funds-that-an-attempt-had-taken.md)
+- [10103 and 10505, the node's share: an overload kept reads from catching up](10103-an-overload-kept-reads-from-catching-up.md)
+- [10201: overload was blamed for a trade outside its hours](10201-overload-was-blamed-for-a-trade-outside-its-hours.md)
+- [10600: an offer without an instruction never named overload](10600-offers-never-named-overload.md)
+- [10601: expiries for a member that was down shut out new instructions](10601-expiries-for-a-silent-member-shut-out-instructions.md)
+- [10609: a side without a settle-by time never named overload](10609-a-side-without-a-settle-by-time-never-named-overload.md)
+- [12112: unread answers over HTTP/1.1 did not count against a token's quota](12112-unread-json-answers-did-not-count.md)
 
-## Elections, time and links (51)
+## Elections, time and links (54)
 
 - [104: time stayed behind after an outage](104-time-stayed-behind-after-an-outage.md)
 - [113: a short stop destroyed a replica's longer history](113-a-restart-loses-the-longer-history.md)
@@ -940,8 +1041,11 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [8601: releasing kept envelopes was quadratic in the members](8601-releasing-kept-envelopes-was-quadratic.md)
 - [9402: a front inherited the slow answer of the replica before it](9402-a-front-inherited-a-slow-answer.md)
 - [9802: the members of a dead front stayed in another site](9802-a-dead-fronts-members-left-their-site.md)
+- [10104: a leader that the mediators could not reach kept the lead](10104-a-leader-that-the-mediators-could-not-reach-kept-the-lead.md)
+- [10205, 10206, and the node's share of 10901 and 10902: a cut-off replica passed on what it had last heard](10205-a-cut-off-replica-passed-on-what-it-had-last-heard.md)
+- [10900, 10904, and the libraries' share of 10901 and 10902: clients went back to a cut-off replica](10900-clients-went-back-to-a-cut-off-replica.md)
 
-## Calls, reads and the operator's tools (87)
+## Calls, reads and the operator's tools (91)
 
 - [101: a head was taken for a commit](101-a-head-taken-for-a-commit.md)
 - [118: new folders were synced without their parent](118-folders-synced-without-their-parent.md)
@@ -1030,3 +1134,7 @@ Those that are marked as open are among the [known issues](../../docs/known-issu
 - [8200: an opened account was unknown at a busy twin](8200-an-opened-account-was-unknown-at-a-busy-twin.md)
 - [8900: a coordination that had gone out was told `NOT_READY`](8900-a-coordination-that-had-gone-out-was-told-not-ready.md)
 - [9900: a hedged stream read again what its twin had brought](9900-a-hedged-stream-read-again-what-its-twin-had-brought.md)
+- [10800: a token that may only act read the register through a coupon](10800-a-token-that-may-only-act-read-the-register.md)
+- [12101: Python took a proxy's JSON error for the node's refusal](12101-python-took-a-proxys-error-for-the-nodes.md)
+- [12108: a gRPC deadline was answered `CANCELLED`, and the trade committed](12108-a-grpc-deadline-was-answered-cancelled.md)
+- [12200: a restart on a full disk left a node down](12200-a-restart-on-a-full-disk-left-a-node-down.md)
