@@ -8,7 +8,7 @@ Cause: `accept_payment` (participant/src/core/events/payments.rs) files an instr
 
 With CONTROL=1 there is one coupon."""
 from depot import *
-from harness import Broken, run
+from harness import Broken, outcome, run
 
 
 def scenario():

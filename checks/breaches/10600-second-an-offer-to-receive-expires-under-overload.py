@@ -3,7 +3,7 @@
 cancelled-on one expires whatever the load. All nodes share one core, and two banks send each other funded offers with 3 s to settle, at well
 over what that core can take. Each call is repeated for as long as the node says so. Where overload lets one side of a trade in and keeps the other
 out, an offer to deliver ends as OVERLOADED_UNTIL_DEADLINE, and an offer to receive as EXPIRED. Only offers that were made after 2 s of refusals count.
-This is what `bench --offers` shows beyond capacity, and docs/known-issues.md has as untraced.
+This is what `bench --offers` shows beyond capacity.
 
 An unmatched offer to receive has no instruction, and only an instruction's end asks `overload::may_have_stopped`. `on_offer_timer` and
 `ends_unmatched` (participant/src/core/offer/life_cycle.rs) set Expired without asking. With CONTROL=1 the rate is 100 a second."""

@@ -1,7 +1,7 @@
 # Bugs, by mechanism
 
 `scripts/journal-index` writes this page. A bug's mechanism is in [mechanisms.toml](mechanisms.toml), where a model has sorted the titles by their words, so some could as well stand elsewhere.
-Those that are marked as open are among the [known issues](../../docs/known-issues.md).
+Those that are marked as open are among the [known issues](../../README.md#known-issues).
 
 ## The tests and the simulator (40)
 

@@ -8,7 +8,7 @@
 The last commit checked was `7060b90a`. The nodes' code has changed since by the fix of bug 940 (`e1eaa3f9`), which this check has not seen.
 
 **Of 198 promises, 17 are broken, and 181 held as far as each verdict says.** A promise is broken if a record of real processes shows that, or if a
-[known bug](../../docs/known-issues.md) breaks it. [checks/breaches](../../checks/breaches) reproduces most bugs under their numbers. At `544b398`, 68 were broken.
+[known bug](../../README.md#known-issues) breaks it. [checks/breaches](../../checks/breaches) reproduces most bugs under their numbers. At `544b398`, 68 were broken.
 These runs found six bugs. 292, 293, 294, 296, 392 and 393 have been fixed. The checker read source only afterwards, to name the causes of 294 and 393.
 The next checker found 600 and 602 to 604, and read source first: for the breach of F3, for how a submission is framed, and for what makes a log heavy.
 

@@ -155,12 +155,13 @@ fn collect_expected_failures(folder: &Path, numbers: &mut BTreeSet<String>) {
 
 #[test]
 fn every_known_issue_has_a_test_that_shows_it_and_every_expected_failure_is_a_known_issue() {
-    let page = fs::read_to_string(root().join("docs/known-issues.md")).expect("the page");
-    let lines = page.lines().filter_map(|line| line.strip_prefix("- **"));
+    let readme = fs::read_to_string(root().join("README.md")).expect("the README");
+    let section = readme.split("\n## ").find(|it| it.starts_with("Known issues\n"));
+    let lines = section.expect("the section").lines().filter_map(|it| it.strip_prefix("- **"));
     let known = BTreeSet::from_iter(lines.map(bug_number));
     let mut shown = BTreeSet::new();
     collect_expected_failures(&root().join("crates"), &mut shown);
-    assert_eq!(Vec::from_iter(shown.difference(&known)), [""; 0], "the page lacks these");
+    assert_eq!(Vec::from_iter(shown.difference(&known)), [""; 0], "the README lacks these");
     let scripts = entries("checks/breaches")
         .filter(|it| fs::read_to_string(it).is_ok_and(|it| !it.contains("This case is fixed.")))
         .filter_map(|it| it.file_name()?.to_str().map(bug_number));
