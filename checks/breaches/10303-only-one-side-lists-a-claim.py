@@ -7,7 +7,7 @@ coupon, and the seller is told that it owes nothing. Neither list ever changes.
 Cause: `unsettled` and `unmatched` (harbourline/src/commands/trading/events/claims.rs) go by the state and the due date of the caller's own instruction,
 which rest on what its own node had heard by then. The buyer hears only of the seller, and the seller of both.
 
-With CONTROL=1 the agent has instructed too."""
+With CONTROL=1 the agent has instructed too. This case is fixed."""
 from depot import *
 from harness import Broken, run
 

@@ -6,7 +6,7 @@ The issuer's event stays unpaid for ever, with no open instruction to say to who
 
 Cause: `Event::legs` (ledger/src/event.rs) gives `None`, so `file_payment` (participant/src/core/events/payments.rs) files nothing, while `file_page` counts the line.
 
-With CONTROL=1 the cash fits."""
+With CONTROL=1 the cash fits. This case is fixed."""
 from depot import *
 from harness import Broken, run
 

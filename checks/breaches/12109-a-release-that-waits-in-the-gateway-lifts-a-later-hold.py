@@ -10,7 +10,7 @@ in the same way, and a later priority is undone.
 Cause: `amend` in crates/iso20022/src/requests/changes.rs reads the offer's revision when the task begins, and not when its message was
 accepted. So it takes every change that came while the task was queued for one that the sender had seen.
 
-With CONTROL=1 there is no batch."""
+With CONTROL=1 there is no batch. This case is fixed."""
 
 import time
 

@@ -11,78 +11,8 @@ Cause: `as_of` is not the start of the call. It is the offset at which the first
 (`_offset_before_change` in client.py). Java's `Ties.offsetBeforeChange` retries alike, and so does Rust's across replicas and a slow dial.
 An opening of an account takes the same path, over a freeze.
 
-With CONTROL=1 the job's calls get through before the desk's."""
+With CONTROL=1 the job's calls get through before the desk's. This case is fixed."""
+from harness import run
+from late_job import changes_beside_a_waiting_job
 
-import contextlib
-import os
-import socket
-import sys
-import threading
-import time
-
-from harness import FAR, Broken, Cluster, leg, outcome, run, until
-from services import CONTROL, profile_via
-
-sys.path.insert(0, os.path.abspath("clients/python"))
-from harbourline import Client, Problem
-
-
-def open_line(address: tuple[str, int], target: str) -> None:
-    listener, (host, port) = socket.create_server(address), target.split(":")
-
-    def carry(source: socket.socket, sink: socket.socket) -> None:
-        with contextlib.suppress(OSError):
-            while data := source.recv(65536):
-                sink.sendall(data)
-
-    def accept() -> None:
-        while True:
-            near, far = listener.accept()[0], socket.create_connection((host, int(port)))
-            for way in (near, far), (far, near):
-                threading.Thread(target=carry, args=way, daemon=True).start()
-
-    threading.Thread(target=accept, daemon=True).start()
-
-
-def scenario() -> str:
-    c = Cluster({"central-bank": 1, "registrar": 1, "bank-a": 1, "bank-b": 1}, sequencers=4)
-    c.up()
-    c.fund("bank-a", 1000)
-    c.fund("bank-a", 10, "XS1", "registrar")
-    c.grant("bank-a", "bank-b", "EUR")
-    terms = {"reference": "R", "instrument": "XS1", "quantity": 10, "settle_by": FAR, "hold": True}
-    c.call("bank-a", "make-offer", party="bank-a", direction="DIRECTION_DELIVER", counterparty="bank-b", **terms)
-    c.call("bank-b", "make-offer", party="bank-b", direction="DIRECTION_RECEIVE", counterparty="bank-a", **terms)
-
-    def sale() -> str:
-        return c.call("bank-a", "offer", party="bank-a", reference="R")["state"]
-
-    def quietly(call) -> None:
-        with contextlib.suppress(Problem):
-            call()
-
-    assert until(lambda: sale() == "STATE_PENDING", 10)
-    job, desk = Client.from_profile(profile_via(c, "bank-a", c.ip + ":8443")), Client.from_profile(c.dir + "/clients/bank-a.toml")
-    if CONTROL:
-        open_line((c.ip, 8443), c.api_at["bank-a"][0])
-    calls = lambda: job.grant("bank-b", ["EUR"], limit=1000), lambda: job.amend_offer("R", hold=False)
-    threads = [threading.Thread(target=quietly, args=(it,), daemon=True) for it in calls]
-    for it in threads:
-        it.start()
-    time.sleep(3)
-    desk.revoke("bank-b")
-    assert desk.amend_offer("R", hold=True).hold and not desk.mandates("bank-b")
-    time.sleep(1)
-    if not CONTROL:
-        open_line((c.ip, 8443), c.api_at["bank-a"][0])
-    for it in threads:
-        it.join(60)
-    c.cli("offers", "amend", "R", "--release", "--as", "bank-b")
-    wrong = ["the grantee has taken 1000 EUR after the revocation"] * (outcome(c.submit("bank-b", "take", leg("bank-a", "bank-b", 1000))) == "COMMITTED")
-    wrong += ["the sale has settled after the hold"] * until(lambda: sale() == "STATE_SETTLED", 3)
-    if wrong:
-        raise Broken(", and ".join(wrong) + ". The job's calls had begun 3 s before the desk's")
-    return "the revocation and the hold stand"
-
-
-run(scenario)
+run(lambda: changes_beside_a_waiting_job(after_s=3))

@@ -14,6 +14,7 @@ node holds that side's allegement. The late calls, which name c, put nothing in 
 commands/submit.rs logs a refusal only for a default expiry).
 
 CONTROL=1 has b coordinate in time.
+This case is fixed.
 """
 from harness import *
 

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""docs/limits.md: a thief's copy of a node can have the log pruned past the real one, if that is stopped before the rotation.
+"""A thief's copy of a node can have the log pruned past the real one, if that is stopped before the rotation.
 
 A copy of a node's folder runs elsewhere. The real node's operator stops it, makes new keys, has them announced 40 s later, and starts it again.
-No rule can tell that from a node that has moved. The best that can be done is this: it takes nothing from the thief's backup unasked, and
-says what it waits for. With CONTROL=1 the copy is never started, and the node must serve."""
+The third script demands that it then serves. This one demands less: it takes nothing from the thief's backup unasked, and
+says what it waits for. With CONTROL=1 the copy is never started, and the node must serve. This case is fixed."""
 from harness import *
 
 NODE = "central-bank"

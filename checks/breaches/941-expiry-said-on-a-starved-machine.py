@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """docs/instructions.md: "An instruction whose time runs out under overload has failed with OVERLOADED_UNTIL_DEADLINE, and has not expired."
 This is the script of bug 209, on six cores that other processes keep busy. Every node still gets turns, so no funded trade may expire.
-One that gets none looks like a paused one, which is a limit: see the script of 210. It depends on timing."""
+The second script has one that gets none. It depends on timing. This case is fixed."""
 import os, runpy, subprocess, sys, threading
 from pathlib import Path
 

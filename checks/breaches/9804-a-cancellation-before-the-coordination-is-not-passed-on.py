@@ -3,7 +3,7 @@
 
 Trigger: no fault. In a chain, a pays b with high priority, and b pays c. All three instruct, c cancels, and only then b coordinates.
 Unless a is told, its instruction goes on collecting, and its funded payment expires.
-CONTROL=1 coordinates before the cancellation.
+CONTROL=1 coordinates before the cancellation. This case is fixed.
 """
 import os
 import time

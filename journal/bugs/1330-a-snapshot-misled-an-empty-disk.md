@@ -87,3 +87,5 @@ And a store that has missed a successor still vouches if that started on a whole
 
 **A second reading of what is left,** by a model that had not written it. **It stands.** In the expected failure, the commit is only at the dead replicas and at the member that is away. The snapshot and the copy put back all else, and the store was away for just that time.
 So a rule must treat it as it does 984. It could differ only by confirming nothing without the store, or by waiting for every participant in that restart, and the ledger promises otherwise. The three further cases were not staged.
+
+**What is open** is shown by `a_snapshot_that_no_clock_shows_misleads_no_recent_copy_if_the_store_has_missed_the_commit`, which is expected to fail.

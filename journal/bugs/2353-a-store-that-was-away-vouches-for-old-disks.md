@@ -1,6 +1,6 @@
 # Bug 2353: a store that was away vouches for old disks
 
-**This is a stated limit,** by [the proof](../what-no-rule-can-tell-apart.md#2353-a-store-that-was-away-vouches-for-old-disks). It was found by an independent, model-run test of clients' records against the promises, at `85bf3a9d`. The store went away as the sequencers' disks were copied, and the ledger traded on for 15 s.
+**This is open.** It was called a limit, by [a proof that rests on our own choices](../what-no-rule-can-tell-apart.md#2353-a-store-that-was-away-vouches-for-old-disks). It was found by an independent, model-run test of clients' records against the promises, at `85bf3a9d`. The store went away as the sequencers' disks were copied, and the ledger traded on for 15 s.
 The copies were put back while the members that had traded were down. The store vouched, and the log forked.
 
 **Why no rule serves.** Take two histories that are the same until the copy. In one, every machine loses power at that moment. The other is the case above.
@@ -20,3 +20,5 @@ The tests of a mediator's faults had asserted that it loses no bytes with its di
 
 **Since format 8** a cold start [waits for most of the mediators](../who-vouches-after-a-restart.md#the-mediators), so mediators that are away or wiped no longer let old disks go on. The script now demands that wait,
 and so does `old_disks_wait_for_a_mediator_that_is_late_and_then_halt`. The loss is left where most mediators come back and know no better.
+
+**What is open** is shown by `old_disks_that_a_stale_store_vouches_for_serve_no_fork`, which is expected to fail.

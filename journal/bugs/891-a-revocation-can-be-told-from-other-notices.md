@@ -1,6 +1,6 @@
 # Bug 891: the sequencer and the object store can tell that a member revokes or cancels
 
-**[Fixed](#the-fix) while the member has quota and room. The rest is a limit, [with a proof](../two-limits-with-proofs.md#the-sequencer-can-tell-a-retraction).** It breaks promise P5 as that stood at `544b398`, when SECURITY.md did not list this among what traffic reveals.
+**[Fixed](#the-fix) while the member has quota and room. The rest is open, though it was [called a limit](../two-limits-with-proofs.md#the-sequencer-can-tell-a-retraction).** It breaks promise P5 as that stood at `544b398`, when SECURITY.md did not list this among what traffic reveals.
 
 **How it shows.** A cancellation or a revocation is an *urgent* submission, and other notices seldom are. Each is also followed by an upload to the object store. So both learn when a member takes something back. Neither learns the party, the grantee, the instrument or the trade.
 
@@ -42,3 +42,5 @@ Nothing goes as a copy while the urgent lane has anything, and an urgent one sen
 **Cost.** A later deadline now waits for room at the issuers' nodes, which learn that the member moved some deadline. Changes and expiries take 256 bytes for each party.
 
 **Tests.** Two in `sequencer/src/tests/urgent.rs` record what real outboxes write, and assert the promise and the limit. Three in `simulator/tests/lengths.rs` compare shapes. The bug never had a script.
+
+**What is open** is shown by `a_withdrawal_looks_like_new_work_even_if_its_member_lacks_quota_or_room`, which is expected to fail.

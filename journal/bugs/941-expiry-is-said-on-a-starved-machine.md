@@ -1,6 +1,6 @@
 # Bug 941: on a starved machine, trades that an overload has held up are told that they expired
 
-**This took two fixes, and what is left is a [limit](../../docs/limits.md#availability-and-time).** After the first, its script held once and then failed at `013bb4be`, with 370 wrong expiries beside 59,101 right codes, while eight other scripts shared its cores. It is what was left of [209](209-expiry-said-under-overload.md).
+**This took two fixes, and what is left is a [known issue](../../README.md#known-issues).** After the first, its script held once and then failed at `013bb4be`, with 370 wrong expiries beside 59,101 right codes, while eight other scripts shared its cores. It is what was left of [209](209-expiry-said-under-overload.md).
 
 **How it shows.** The script of 209 gives a whole cluster two cores and 7,000 trades a second. If other work competes for those cores as well, some instructions that were funded and sent in time end as `EXPIRED`, and not as `OVERLOADED_UNTIL_DEADLINE`.
 At a load average of about 150 on 32 cores, that was between 500 and 7,900 of 70,000. They do not settle, and no party is told that they did. Only the reason is wrong.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base::Fingerprint;
-use stream::{MemberId, Policy, Start};
+use stream::{MemberId, Policy, Start, Timestamp};
 
 use super::lost_disks::{halts_for, running};
 use super::old_disks::{admit, copy_disks, halts_before_anything_new, join_a_latecomer, roll_back};
@@ -259,17 +259,33 @@ fn damage_to_the_last_commit_on_every_disk_halts_the_log() {
     halts_before_anything_new(&mut world, latecomer);
 }
 
-/// Bug 2353. The disks, the store and the member that is up are just as they would be had all lost power when the copies were made.
-#[test]
-fn old_disks_that_a_stale_store_has_vouched_for_halt_once_the_member_that_knows_is_back() {
-    let (mut world, member) = six_with_an_absent_participant();
-    let copies = copy_disks(&world);
+/// The disks, the store and the member that is up are then just as they would be had all lost power when the copies were made.
+/// Returns where the commit was that only `member` still knows of.
+fn roll_back_behind_a_stale_store(world: &mut World, member: usize) -> Timestamp {
+    let copies = copy_disks(world);
     world.store_is_away = true;
     let paid = world.paid_at(member);
     world.run_ms(15_000);
     world.members[member].is_frozen = true;
-    roll_back(&mut world, &copies, 0..6);
+    roll_back(world, &copies, 0..6);
     world.store_is_away = false;
+    paid
+}
+
+#[test]
+#[should_panic(expected = "known issue 2353")]
+fn old_disks_that_a_stale_store_vouches_for_serve_no_fork() {
+    let (mut world, member) = six_with_an_absent_participant();
+    roll_back_behind_a_stale_store(&mut world, member);
+    let latecomer = join_a_latecomer(&mut world);
+    world.run_ms(15_000);
+    assert!(!world.members[latecomer].has_read("forked"), "known issue 2353: the log has forked");
+}
+
+#[test]
+fn old_disks_that_a_stale_store_has_vouched_for_halt_once_the_member_that_knows_is_back() {
+    let (mut world, member) = six_with_an_absent_participant();
+    let paid = roll_back_behind_a_stale_store(&mut world, member);
     let latecomer = join_a_latecomer(&mut world);
     world.until("the fork is served", |world| world.members[latecomer].has_read("forked"));
     halts_for(&mut world, member);

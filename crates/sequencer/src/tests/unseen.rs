@@ -232,6 +232,13 @@ fn a_commit_that_a_ghost_and_a_copy_have_lost_halts_the_log_once_its_reader_is_b
     assert_eq!(is_paid_kept_with_a_recent_copy(Store::MissesTheCommit), [false; 2]);
 }
 
+#[test]
+#[should_panic(expected = "known issue 1330")]
+fn a_snapshot_that_no_clock_shows_misleads_no_recent_copy_if_the_store_has_missed_the_commit() {
+    let kept = is_paid_kept_with_a_recent_copy(Store::MissesTheCommit);
+    assert_eq!(kept, [true; 2], "known issue 1330: the commit is lost");
+}
+
 /// A replica is replaced, and its old process runs on, cut off. "paid" is committed without it and the last replicas.
 /// One holder then starts on a bad disk, and reaches only those. The store has been away since the replacement.
 fn beside_a_replaced_process(count: usize, is_successor_known: bool, is_empty: bool) -> World {

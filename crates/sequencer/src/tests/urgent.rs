@@ -62,27 +62,35 @@ fn with_quota_and_room_no_leader_is_sent_more_of_a_withdrawal_than_one_piece_of_
     assert!(world.members.iter().all(|it| !it.written.contains(&Class::Urgent)));
 }
 
-/// The limit that is left of bug 891. The member learns that it lacks either only after it has sent.
+/// The classes in which a member writes one withdrawal while it lacks quota, or else room. It learns of that only after it has sent.
+fn classes_of_a_withdrawal(lacks_quota: bool) -> Vec<Class> {
+    let mut world = if lacks_quota { with_a_small_quota() } else { World::new(3, SMALL, 0) };
+    let [member, twin] = [3, 3].map(|id| world.join_from_the_beginning(id, 0));
+    [member, twin].into_iter().for_each(|it| world.say(it, &format!("from {it}")));
+    world.send(twin, submission(Class::NewWork, vec![0; 3 << 20], &[2]));
+    world.run_ms(2);
+    let before = world.members[member].written.len();
+    let texts = send_withdrawal(&mut world, member, 3, 2, 1);
+    let is_read = |world: &World| texts.clone().map(|it| world.members[member].has_read(&it));
+    let took = world.until("it is read", |world| is_read(world).contains(&true));
+    assert!(took.as_millis() < 150, "{took:?}");
+    let classes = world.members[member].written[before..].to_vec();
+    world.run_ms(3_000);
+    assert_eq!(world.members[member].texts().iter().filter(|it| texts.contains(it)).count(), 1);
+    classes
+}
+
 #[test]
 fn a_withdrawal_takes_the_urgent_lane_as_soon_as_its_member_is_told_that_it_lacks_quota_or_room() {
-    for lacks_quota in [true, false] {
-        let mut world = if lacks_quota { with_a_small_quota() } else { World::new(3, SMALL, 0) };
-        let [member, twin] = [3, 3].map(|id| world.join_from_the_beginning(id, 0));
-        [member, twin].into_iter().for_each(|it| world.say(it, &format!("from {it}")));
-        world.send(twin, submission(Class::NewWork, vec![0; 3 << 20], &[2]));
-        world.run_ms(2);
-        let before = world.members[member].written.len();
-        let texts = send_withdrawal(&mut world, member, 3, 2, 1);
-        let is_read = |world: &World| texts.clone().map(|it| world.members[member].has_read(&it));
-        let took = world.until("it is read", |world| is_read(world).contains(&true));
-        assert!(took.as_millis() < 150, "{took:?}");
-        assert_eq!(
-            world.members[member].written[before..],
-            [Class::NewWork, Class::Urgent, Class::Urgent]
-        );
-        world.run_ms(3_000);
-        assert_eq!(world.members[member].texts().iter().filter(|it| texts.contains(it)).count(), 1);
-    }
+    let expected = [Class::NewWork, Class::Urgent, Class::Urgent];
+    assert_eq!([true, false].map(classes_of_a_withdrawal), [expected; 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue 891")]
+fn a_withdrawal_looks_like_new_work_even_if_its_member_lacks_quota_or_room() {
+    let classes = [true, false].map(classes_of_a_withdrawal).concat();
+    assert!(!classes.contains(&Class::Urgent), "known issue 891: the leader is sent {classes:?}");
 }
 
 #[test]

@@ -1,0 +1,29 @@
+#!/usr/bin/env python3
+"""A14, A20 (docs/integrate/events.md): each account is paid.
+
+As 10390, but format 7 files the coupon, and the ledger is then upgraded. With CONTROL=1 the cash fits. It needs FORMAT_7_HARBOURLINE.
+
+Cause: nothing stored says which line format 7 passed over, so it is not filed again."""
+import signal
+
+from depot import CONTROL, coupon, event, give, holds, ledger, ok, open_instructions
+from harness import Broken, run, until
+from releases import release
+
+
+def scenario() -> str:
+    with release(7):
+        c = ledger("large", "small")
+        c.up()
+        give(c, "registrar", 10**15), give(c, "large", 10**3 if CONTROL else 10**10, "XS1"), give(c, "small", 1, "XS1")
+        ok(coupon(c, "C1", c.now("registrar"), rate=(10**9, 1)))
+        assert until(lambda: holds(c, "small") == 10**9, 20)
+        c.kill(*list(c.processes), number=signal.SIGTERM)
+    c.up()
+    c.cli("govern", "upgrade")
+    if not until(lambda: int(event(c, "registrar", "C1")["unpaid"]) <= len(open_instructions(c, "registrar")), 20):
+        raise Broken("20 s after the upgrade, a holder is unpaid and no instruction is open for it")
+    return "every payment is paid or open"
+
+
+run(scenario)
