@@ -20,4 +20,4 @@ It needs no new row, as the accounts have not changed since format 6.
 **What it cost.** A mandate's row has no offset, so all mandates of such a member are frozen, even those granted since. That includes a member that was admitted under format 7 to a ledger that had been resumed under an earlier one. A ledger that was never resumed reads nothing more.
 
 **Which tests show it.** Its script, `a_mandate_of_a_member_that_missed_a_resumption_allows_nothing_until_it_is_granted_again` and `an_instruction_of_a_member_that_missed_a_resumption_waits_until_it_is_given_again`.
-The script's module looked for the words "Format version 7 is in force". Under format 8 it would have taken the upgrade for refused and passed without trying, so it now takes any version.
+The script's module looked for the words "Format version 7 is in force". Under format 8 it would have taken the upgrade for refused and passed without trying, so it now demands that the upgrade succeeds.

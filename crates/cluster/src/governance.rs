@@ -48,7 +48,7 @@ pub use self::proposal::{Enacted, Proposal, Review};
 pub use self::rekeying::{SequencerKey, rekey_sequencer};
 pub use self::rotation::{NewKeys, new_keys};
 pub use self::upgrade::Stragglers;
-pub use self::vouching::{Unvouched, Vouched, preview_vouching, vouch_for_upgrade};
+pub use self::vouching::{Unvouched, Vouched, check_log_is_vouched_for, preview_vouching};
 use crate::files::{self, Readers};
 use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, GOVERNANCE_FOLDER, NODE_FILE};
 use crate::processes::POLL_INTERVAL;

@@ -30,9 +30,9 @@ pub use error::{ClusterError, FinalEnding};
 pub use governance::{
     Application, Candidate, Destination, Enacted, Governance, Grown, Made, Motion, NamesFile,
     NewKeys, NewSequencers, Obeyed, Proposal, Relocated, Resumed, Review, SequencerKey, Stragglers,
-    Unvouched, Vouched, add_sequencers, new_keys, order_alone, preview_resumption,
-    preview_vouching, rekey_archive, rekey_sequencer, relocate_missing_sequencer, retirement,
-    vouch_for_upgrade,
+    Unvouched, Vouched, add_sequencers, check_log_is_vouched_for, new_keys, order_alone,
+    preview_resumption, preview_vouching, rekey_archive, rekey_sequencer,
+    relocate_missing_sequencer, retirement,
 };
 pub use init::{Founders, FoundersKeys, holders, init, init_disposable, init_with};
 pub use layout::{Cluster, Node, Participant, Role};

@@ -6,14 +6,13 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use base::version::Version;
 use futures::future::join_all;
 use ledger::Offset;
 use stream::wire::{Reply, Request, Vouching};
 use stream::{Approval, MemberId, Order};
 
 use super::PATIENCE;
-use super::orders::{Replicas, order_alone};
+use super::orders::Replicas;
 use super::proposal::not_approved;
 use crate::processes::POLL_INTERVAL;
 use crate::{Cluster, ClusterError, NodeStatus, Role};
@@ -174,50 +173,28 @@ pub(super) async fn give(
 }
 
 /// A node of the previous build has no link with sequencers of this one until the upgrade, so it cannot show them its position.
-/// If they wait for that, and every participant's node shows it here instead, this gives the order. Returns whether it has.
-pub async fn vouch_for_upgrade(
+/// This fails if they wait for that, and says what ends the wait. The offset on such a node's health port cannot stand in for
+/// its position, since a crash sets that back behind what it has told its clients.
+pub async fn check_log_is_vouched_for(
     cluster: &Cluster,
     folder: &Path,
-    may_order: bool,
-) -> Result<bool, ClusterError> {
+) -> Result<(), ClusterError> {
     let (replicas, deadline) = (Replicas::of(cluster, folder)?, Instant::now() + HEARING_PATIENCE);
-    let (through, hearing, unheard) = loop {
+    let through = loop {
         let answers = ask_all(&replicas, None, &Approval::default()).await?;
         let is_waiting = |(_, answer): &(u8, Vouching)| matches!(answer, Vouching::Waiting(_));
         match wanted(&answers) {
-            _ if has(&answers, &Vouching::Running) => return Ok(false),
-            Some((through, hearing, unheard)) => break (through, hearing, unheard.to_vec()),
-            None if !answers.iter().any(is_waiting) || Instant::now() >= deadline => {
-                return Ok(false);
-            }
+            _ if has(&answers, &Vouching::Running) => return Ok(()),
+            Some((through, ..)) => break through,
+            None if !answers.iter().any(is_waiting) || Instant::now() >= deadline => return Ok(()),
             None => tokio::time::sleep(POLL_INTERVAL).await,
         }
     };
-    let statuses = crate::status(cluster).await?;
-    check_none_is_further(&statuses, through)?;
-    let mut nodes = statuses.iter().filter(|it| it.node.role == Role::Participant);
-    let is_old = |it: &NodeStatus| {
-        it.health.as_ref().is_some_and(|it| Version(it.format_version) < Version::newest())
-    };
-    // A governor's copy of the cluster's file may lack a member that another has admitted.
-    let is_listed = |it: &MemberId| {
-        usize::from(it.0 - MemberId::FIRST_PARTICIPANT.0) < cluster.participants.len()
-    };
-    let have_all_shown = nodes.clone().any(is_old)
-        && nodes.all(|it| offset_of(it) > Offset::ZERO)
-        && unheard.iter().all(is_listed);
-    let refusal = || {
-        let message = format!(
-            "nothing has been changed, as the sequencers wait for a witness to their log. Run {} first.",
-            Order::VOUCHING_COMMAND
-        );
-        ClusterError::new("NOT_READY", message)
-    };
-    if !may_order || !have_all_shown {
-        return Err(refusal());
-    }
-    match order_alone(cluster, folder, Order::VouchForLog { through, hearing }).await {
-        Err(error) if error.code == "NOT_APPROVED" => Err(refusal()),
-        obeyed => obeyed.map(|_| true),
-    }
+    check_none_is_further(&crate::status(cluster).await?, through)?;
+    let message = format!(
+        "nothing has been changed, as the sequencers wait for a witness to their log. If none of them runs on an old \
+         copy of its disk, run {} first. Otherwise put the previous build back.",
+        Order::VOUCHING_COMMAND
+    );
+    Err(ClusterError::new("NOT_READY", message))
 }

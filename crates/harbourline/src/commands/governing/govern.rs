@@ -480,20 +480,22 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             let add = add.iter().map(|it| Candidate::load(it)).collect::<Result<_, _>>()?;
             governed.change(output, |it| it.set_governors(add, remove, threshold))
         }
-        Action::Upgrade { lower_quotas, governed } => governed.governor.act(async |cluster, key| {
-            if cluster::vouch_for_upgrade(&cluster, key, governed.propose.is_none()).await? {
-                eprintln!("The log has been vouched for, as no participant's node has read beyond its end.");
-            }
-            let draft = async |it: &Governance| {
-                if !lower_quotas {
-                    it.check_quotas_are_chosen().await?;
-                }
-                Ok(it.upgrade())
-            };
-            governed.enact(cluster, key, output, draft).await
-        }),
+        Action::Upgrade { lower_quotas, governed } => {
+            governed.governor.act(async |cluster, key| {
+                cluster::check_log_is_vouched_for(&cluster, key).await?;
+                let draft = async |it: &Governance| {
+                    if !lower_quotas {
+                        it.check_quotas_are_chosen().await?;
+                    }
+                    Ok(it.upgrade())
+                };
+                governed.enact(cluster, key, output, draft).await
+            })
+        }
         Action::VouchForLog { through: Some(through), hearing: Some(hearing), governed } => {
-            governed.order(output, async |_, _| Ok(Order::VouchForLog { through: Offset(through), hearing }))
+            governed.order(output, async |_, _| {
+                Ok(Order::VouchForLog { through: Offset(through), hearing })
+            })
         }
         Action::VouchForLog { governed, .. } => governed.governor.act(async |cluster, key| {
             report::vouching(cluster::preview_vouching(&cluster, key).await?, output)
