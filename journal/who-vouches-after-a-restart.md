@@ -41,7 +41,7 @@ The store's word now counts only once more than half of the mediators have shown
 | All mediators | The same for two. With three, one dead mediator would hold up every restart |
 | **More than half** | Chosen |
 
-The rule holds from format 8 on, since a mediator of format 6 has no position to show at the upgrade. Nor does it hold while the log has nothing but the registry, as the mediators of a new ledger may never have run.
+The rule holds only under the build's own format, since at an upgrade a mediator may be late, and one of format 6 has no position to show. It first held from format 8 on, and the rehearsal of the next upgrade then halted. Nor does it hold while the log has nothing but the registry, as the mediators of a new ledger may never have run.
 We first exempted any log that had nothing for the mediators. The script of 2353 then forked, since its copies are from before the first trade.
 
 **What is left of 2353.** Most mediators come back and know no better: they were put back too, or were down, or the lost time is their last second.

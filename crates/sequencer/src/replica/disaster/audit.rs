@@ -27,7 +27,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use base::Fingerprint;
-use base::version::Feature;
 use shell::Alarm;
 use stream::{MemberId, Order, Policy, Position, Run};
 
@@ -353,12 +352,12 @@ impl Replica {
             || (!found.has_damaged_note && found.notes.iter().any(vouches))
     }
 
-    /// Whether the store's word would not be enough yet. A mediator from before format 7 has no position to show, and nor
-    /// may one of a ledger that is still being set up. A log that was resumed just now has the governors' word.
+    /// Whether the store's word would not be enough yet. Before an upgrade a mediator may have no link or no position to show,
+    /// and nor may one of a ledger that is still being set up. A log that was resumed just now has the governors' word.
     fn lacks_mediators(&self, hearing: &Hearing) -> bool {
         let history = &self.history;
         hearing.needs_witness
-            && history.protocol().allows(Feature::RevisedRules)
+            && history.protocol().is_current()
             && history.has_envelopes()
             && lineage::time_run_since(history.epochs(), &history.head, history.head.resumed.at)
                 > NOTE_LAG
