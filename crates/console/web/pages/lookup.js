@@ -59,19 +59,27 @@ export async function instructionOrNothing(api, party, coordinator, trade_id, si
   }
 }
 
-/** @type {typeof tradesById} The same for what a user has typed, which may also be the reference of an offer. */
+/**
+ * The same for what a user has typed, which may also be the reference of an offer.
+ *
+ * @type {(...call: Parameters<typeof tradesById>) => Promise<{offset: string, trades: Reference[], isUnsure: boolean}>}
+ */
 async function search(api, party, typed, signal) {
   const id = typed.trim();
   const { offset, trades = [] } = TRADE_ID.test(id)
     ? await tradesById(api, party, id, signal)
     : await api.call("offset", {}, signal);
-  const offers = (await withTypedReference(api, party, typed, signal)).map(({ reference, state }) => ({
+  // A node that hears nothing from the log does not say that an offer is unknown.
+  const found = await withTypedReference(api, party, typed, signal).catch((/** @type {Problem} */ problem) => {
+    if (problem.code !== "NOT_READY") throw problem;
+  });
+  const offers = (found ?? []).map(({ reference, state }) => ({
     submitter: "",
     trade_id: reference,
     status: state,
     isOffer: true,
   }));
-  return { offset, trades: [...trades, ...offers] };
+  return { offset, trades: [...trades, ...offers], isUnsure: !found };
 }
 
 /** @type {(trade: Reference) => string} */
@@ -105,13 +113,13 @@ export function Namesakes({ api, party, lag, id, opensOnlyOne }) {
     if (only) location.replace(only.isOffer ? link("offers", only.trade_id) : link(pageOf(only), only.submitter, only.trade_id));
   }, [only]);
 
-  /** @param {{offset: string, trades: Reference[]}} found */
-  const show = ({ offset, trades }) => {
+  /** @param {{offset: string, trades: Reference[], isUnsure: boolean}} found */
+  const show = ({ offset, trades, isUnsure }) => {
     if (trades.length)
       return html`<${Card} title="Under the id ${id}"><${References} trades=${trades} /><//>`;
     return html`
       <div class="card">
-        <${Empty} title=${lag.isBehind ? "Not known yet" : `${party} has no such trade`}>
+        <${Empty} title=${lag.isBehind || isUnsure ? "Not known yet" : `${party} has no such trade`}>
           Its node has read the log up to ${format.time(offset)}, and holds nothing for ${party}${" "}
           under this id, whoever entered it. This page keeps looking.
         <//>
