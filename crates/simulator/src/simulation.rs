@@ -199,8 +199,10 @@ impl Simulation<'_> {
         let (deadline, mut waived) = (self.calm_at + TIME_TO_END, Vec::new());
         // A request that is still undecided when the faults end may yet hold a node.
         let decided_by = self.calm_at + self.env.scenario.decision_timeout;
+        // So may a verdict that the log has just committed, and that a node which looks ready has yet to read.
+        let head = self.env.witness.log.head().offset;
         while self.env.now() < deadline
-            && (self.env.now() < decided_by || self.node_behind(Timestamp::ZERO).is_some())
+            && (self.env.now() < decided_by || self.node_behind(head).is_some())
         {
             let before = held(self);
             self.run_until(self.env.now() + TIME_TO_GET_LEGS)?;

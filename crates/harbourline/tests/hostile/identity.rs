@@ -127,7 +127,7 @@ async fn a_member_is_not_heard_as_a_replica() {
     // A run, three replicas and two passes. No crash is known, and there is no retirement, doubt or lapse.
     let sender = (1u64, 3u8, [u64::MAX; 2]);
     let standing = ((0u64, [0u64; 6], false), (0u64, 0u8, false), 0u8, none, [none; 2], none);
-    let header = (sender, standing, [u64::MAX; 2], false);
+    let header = (sender, standing, [u64::MAX; 3], false);
     // Raft's heartbeat from a leader of the last term.
     let call = (4u8, u64::MAX, none, "", (0u64, [no_time; 2]), [u64::MAX; 2]);
     let heartbeat = framed(&(header, 3u8, u64::MAX, call));
