@@ -39,11 +39,8 @@ where
     }
 }
 
-/// The status is the one that the client's own timer gives.
 fn has_passed<B: Default>() -> Response<B> {
-    let status = api::to_status(Problem::new(Code::Unavailable, "The call's deadline has passed"));
-    let (code, problem) = (tonic::Code::DeadlineExceeded, status.metadata().clone());
-    tonic::Status::with_metadata(code, status.message(), problem).into_http()
+    api::to_status(Problem::new(Code::Unavailable, "The call's deadline has passed")).into_http()
 }
 
 fn parse(text: &str) -> Option<Duration> {
@@ -73,7 +70,7 @@ mod tests {
         let request = Request::builder().header("grpc-timeout", "5m").body(()).unwrap();
         let answer = Deadlines(never).call(request).await.unwrap();
         let status = tonic::Status::from_header_map(answer.headers()).unwrap();
-        assert_eq!(status.code(), tonic::Code::DeadlineExceeded);
+        assert_eq!(status.code(), tonic::Code::Unavailable);
         assert_eq!(api::to_problem(&status).unwrap().code, Code::Unavailable);
     }
 }
