@@ -114,9 +114,9 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [4502: a description with a currency and a year is refused](4502-a-description-with-a-currency-and-a-year-is-refused.md)
 - [9302: a booking and an import's check did not wait for their node](9302-a-booking-did-not-wait-for-its-node.md)
 - [9303: claims were refused just after the record time](9303-claims-were-refused-just-after-the-record-time.md)
-- [10401: consent to an import gave none, and said that it was done](10401-consent-to-an-import-gave-none-and-said-done.md)
+- [10401: consent to an import gave none, and said that it was done](10401-consent-to-an-import-gave-none-and-said-done.md) **(open)**
 - [10701: a file in Windows-1252 was booked twice](10701-a-file-in-windows-1252-was-booked-twice.md)
-- [10703: a comma in the cash was booked as a note](10703-a-comma-in-the-cash-was-booked-as-a-note.md)
+- [10703: a comma in the cash was booked as a note](10703-a-comma-in-the-cash-was-booked-as-a-note.md) **(open)**
 - [10709: a column that was to be ignored was read](10709-a-column-that-was-to-be-ignored-was-read.md)
 - [10711: a calendar that opened at 9:00 was refused](10711-a-calendar-that-opened-at-9-00-was-refused.md)
 - [10807: a small CSV file took half a minute to refuse](10807-a-small-csv-file-took-half-a-minute-to-refuse.md)
@@ -211,11 +211,11 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12105: a token's quota kept holds out of the gateway's HTTPS](12105-a-tokens-quota-kept-holds-out-of-https.md)
 - [12106: holds were rejected at a token's renewal](12106-holds-were-rejected-at-a-tokens-renewal.md)
 - [12107: behind one address, the gateway and the feed lost events](12107-behind-one-address-the-connectors-lost-events.md)
-- [12109: a release that waited in the gateway lifted a later hold](12109-a-release-that-waited-lifted-a-later-hold.md)
+- [12109: a release that waited in the gateway lifted a later hold](12109-a-release-that-waited-lifted-a-later-hold.md) **(open)**
 - [12111: requests for statements kept holds in the inbox](12111-requests-for-statements-kept-holds-in-the-inbox.md)
 - [12390: a statement's order or a bad file held up the whole inbox](12390-a-statement-or-a-bad-file-held-up-the-inbox.md)
 
-## Old formats under new code (32)
+## Old formats under new code (33)
 
 - [1270: a verifier of format 4 refuses the keys that this release exports](1270-an-old-verifier-refuses-new-keys.md)
 - [1320: a hold was lost together with the upgrade](1320-a-hold-was-lost-with-the-upgrade.md)
@@ -249,6 +249,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10509: after `resume-log` had put format 7 in force, a small burst stayed too small](10509-a-resumed-log-left-a-small-burst-too-small.md)
 - [10510: the upgrade lowered a quota that was just given](10510-the-upgrade-lowered-a-quota-that-was-just-given.md)
 - [10513: members under `--previous` handed back no lost suspension](10513-members-under-previous-handed-back-nothing.md)
+- [12700: the upgrade vouched against a member that had crashed](12700-the-upgrade-vouched-against-a-member-that-had-crashed.md)
 
 ## Consent after a lost log (46)
 
@@ -263,7 +264,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [701: a revocation could reach the store and never the journal](701-a-revocation-was-stored-before-it-was-journalled.md)
 - [760: a node that had restarted showed a revocation before it had been kept](760-a-restarted-node-showed-a-revocation-too-soon.md)
 - [917: a lost claim of keys was not made again once its offset had been passed](917-a-lost-claim-whose-offset-was-passed.md)
-- [2001: what was taken back is lost with every copy](2001-what-was-taken-back-is-lost-with-every-copy.md)
+- [2001: what was taken back is lost with every copy](2001-what-was-taken-back-is-lost-with-every-copy.md) **(open)**
 - [2355: a hold became a cancellation after `resume-log`](2355-a-hold-becomes-a-cancellation-after-resume-log.md)
 - [2358: the ledger waited for ever for a wiped twin's word](2358-the-ledger-waited-for-a-wiped-twin.md)
 - [2650: a twin that was busy repeating was taken for absent](2650-a-busy-twin-was-taken-for-absent.md)
@@ -287,7 +288,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [3947: a cancelled trade was a fail after a second `resume-log`](3947-a-cancelled-trade-is-a-fail-after-a-second-resume-log.md)
 - [4043: a released member was lost to a full disk](4043-a-released-member-was-lost-to-a-full-disk.md)
 - [4103: a closed statement depended on the journal of retractions](4103-a-closed-statement-depended-on-the-journal-of-retractions.md)
-- [4495: a released member that outgrows the spare room is lost](4495-a-released-member-that-outgrows-the-spare-room-is-lost.md)
+- [4495: a released member that outgrows the spare room is lost](4495-a-released-member-that-outgrows-the-spare-room-is-lost.md) **(open)**
 - [5004: cancellations made a member with a slow disk silent](5004-cancellations-made-a-member-with-a-slow-disk-silent.md)
 - [7200: a request to cancel outlasted its lost withdrawal](7200-a-request-to-cancel-outlasted-its-lost-withdrawal.md)
 - [7201: an attempt that met a frozen side was called contended](7201-an-attempt-that-met-a-frozen-side-was-called-contended.md)
@@ -414,7 +415,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [986: a cold start waits for every sequencer](986-a-cold-start-waits-for-every-sequencer.md)
 - [1190: two uncommitted tails beside a retired replica halt the log](1190-deposed-tails-beside-a-retired-replica.md)
 - [1192: an old copy of a deposed leader's disk is turned away](1192-an-old-copy-of-a-deposed-leader.md)
-- [1330: a snapshot misled an empty disk](1330-a-snapshot-misled-an-empty-disk.md)
+- [1330: a snapshot misled an empty disk](1330-a-snapshot-misled-an-empty-disk.md) **(open)**
 - [1332: a refill made the leader give way](1332-a-refill-made-the-leader-give-way.md)
 - [1381: a tail was passed over, and then committed](1381-a-tail-was-passed-over-and-then-committed.md)
 - [1465: a late append ended a replica that was being refilled](1465-a-late-append-ended-a-refill.md)
@@ -425,7 +426,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [1532: a participant on an old disk deleted its anchor](1532-an-old-disk-deleted-its-anchor.md)
 - [2090: copies from before a restart went unnoticed](2090-copies-from-before-a-restart-went-unnoticed.md)
 - [2352: damage passed for a torn write](2352-damage-passed-for-a-torn-write.md)
-- [2353: a store that was away vouches for old disks](2353-a-store-that-was-away-vouches-for-old-disks.md)
+- [2353: a store that was away vouches for old disks](2353-a-store-that-was-away-vouches-for-old-disks.md) **(open)**
 - [3340: damage to the last write before a loss of power passed for a torn one](3340-damage-to-the-last-write-before-a-loss-of-power.md)
 - [3341: copies from before a ledger's first start went unnoticed](3341-copies-from-before-the-first-start-go-unnoticed.md)
 - [3342: a restart waits for a node that has lost its disk](3342-a-restart-waits-for-a-wiped-node.md)
@@ -518,7 +519,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [3900: a mismatched coordination blocked its correction at twins](3900-a-mismatched-coordination-blocked-its-correction.md)
 - [3921: a move during a halt could not be announced while another sequencer was away](3921-a-move-during-a-halt-could-not-be-announced.md)
 - [4040: `status` on a bundle lost a moved sequencer](4040-status-on-a-bundle-lost-a-moved-sequencer.md)
-- [4044: a thief's copy has the log pruned past the real node](4044-a-thiefs-copy-has-the-log-pruned-past-the-real-node.md)
+- [4044: a thief's copy has the log pruned past the real node](4044-a-thiefs-copy-has-the-log-pruned-past-the-real-node.md) **(open)**
 - [4045: machines that wrapped their keys at once could not open them](4045-twins-that-wrap-together-make-two-keys-of-one-label.md)
 - [4048: a mediator finds no moved sequencer](4048-a-mediator-finds-no-moved-sequencer.md)
 - [4221: a second move to one host stopped the first replica](4221-a-second-move-to-one-host-stopped-the-first.md)
@@ -594,7 +595,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [832: a deletion that lands late takes the anchor](832-a-late-deletion-takes-the-anchor.md)
 - [833: a restart kept a full store full](833-a-restart-kept-a-full-store-full.md)
 - [850: a pruning that must delete before its marker looks like a gap](850-deleting-before-the-marker-looks-like-a-gap.md)
-- [891: the sequencer and the object store can tell that a member revokes or cancels](891-a-revocation-can-be-told-from-other-notices.md)
+- [891: the sequencer and the object store can tell that a member revokes or cancels](891-a-revocation-can-be-told-from-other-notices.md) **(open)**
 - [925: an anchor whose catalog was missing at a start was not reported](925-a-missing-anchor-is-not-reported-after-a-start.md)
 - [926: a deletion that lands late takes a part that has been stored again](926-a-late-deletion-takes-a-part-that-was-stored-again.md)
 - [928: a missing anchor that no catalog recorded was not reported after a start](928-an-anchor-that-no-catalog-records.md)
@@ -628,7 +629,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [9100: damage stayed unseen until the backups were lost](9100-damage-stayed-unseen-until-the-backups-were-lost.md)
 - [9404: the scrub of a growing backup never came round](9404-the-scrub-never-came-round.md)
 - [9800: pruning failed another replica's job, which raised `ARCHIVE_FAILING`](9800-pruning-failed-another-replicas-job.md)
-- [9801: an object that was deleted from `kept/` raised no alarm](9801-a-deleted-kept-object-raised-no-alarm.md)
+- [9801: an object that was deleted from `kept/` raised no alarm](9801-a-deleted-kept-object-raised-no-alarm.md) **(open)**
 - [10101: the archive's budget turned an outage of the store into a lasting halt](10101-the-budget-turned-an-outage-into-a-halt.md)
 - [10102: full sequencer disks stayed full after restarts](10102-full-disks-stayed-full-after-restarts.md)
 - [10506: `status` said that trades settle while all were refused](10506-status-said-that-trades-settle.md)
@@ -692,7 +693,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [4102: a match in flight over the close was missing from the buyer's fails](4102-a-match-in-flight-over-the-close-was-missing-from-the-buyers-fails.md)
 - [4104: an expiry that a node passes on late is a fail of two days](4104-an-expiry-that-a-node-passes-on-late-is-a-fail-of-two-days.md)
 - [4321: a halt over the close makes a fail of two days](4321-a-halt-over-the-close-makes-a-fail-of-two-days.md)
-- [4401: a match just before the close was a fail of the seller alone](4401-a-match-just-before-the-close-was-a-fail-of-the-seller-alone.md)
+- [4401: a match just before the close was a fail of the seller alone](4401-a-match-just-before-the-close-was-a-fail-of-the-seller-alone.md) **(open)**
 - [4494: a cancelled trade is a fail at a replica without its record](4494-a-cancelled-trade-is-a-fail-at-a-replica-without-its-record.md)
 - [5000: moving a day stalled a member with a large book](5000-moving-a-day-stalled-a-member-with-a-large-book.md) **(open)**
 - [5101: a late holiday gave a payment two value dates](5101-a-late-holiday-gave-a-payment-two-value-dates.md)
@@ -707,7 +708,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10003: a trade settled before its settlement date](10003-a-trade-settled-before-its-date.md)
 - [10004: an extended day ended the trade of a node that went down](10004-an-extended-day-ended-a-trade.md)
 - [10302 to 10304: claims left out trades, differed between the sides, or guessed](10302-claims-left-out-trades-or-guessed.md)
-- [10390: a coupon that no leg holds stayed due, and a payment ended after `ID.255`](10390-a-coupon-that-no-leg-holds-stayed-due.md)
+- [10390: a coupon that no leg holds stayed due, and a payment ended after `ID.255`](10390-a-coupon-that-no-leg-holds-stayed-due.md) **(open)**
 - [10391: returning one unit stranded the rest of a matured holding](10391-returning-one-unit-stranded-the-rest-of-a-holding.md)
 
 ## Priorities and netting (49)
@@ -748,7 +749,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [4303: a low payment overtakes while a high one is in flight](4303-a-low-payment-overtakes-while-a-high-one-is-in-flight.md)
 - [5103: a restored trade was never netted](5103-a-restored-trade-is-never-netted.md)
 - [8401: rings stayed open for minutes after links had failed](8401-rings-stayed-open-after-links-had-failed.md)
-- [9901: the end of a suspension walked all high priorities](9901-the-end-of-a-suspension-walks-all-high-priorities.md) **(open)**
+- [9901: the end of a suspension walked all high priorities](9901-the-end-of-a-suspension-walks-all-high-priorities.md)
 - [10000: a low payment overtook a high one when an account opened](10000-a-low-payment-overtook-a-high-one-when-an-account-opened.md)
 - [10001: a low purchase took a normal one's cash after a part](10001-a-low-purchase-took-a-normal-ones-cash-after-a-part.md)
 - [10009: a ring through a party's own accounts was never netted](10009-a-ring-through-own-accounts-was-never-netted.md)
@@ -759,7 +760,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10606: one freeze stalled a node that was being restored](10606-one-freeze-stalled-a-node-that-was-being-restored.md)
 - [10610: high priorities that were not all funded halted their node](10610-high-priorities-that-were-not-all-funded-halted-their-node.md)
 - [10611: a book that was not all funded settled ever more slowly](10611-a-book-that-was-not-all-funded-settled-ever-more-slowly.md)
-- [10612: an opening silences a seller whose offers allow parts](10612-an-opening-silences-a-seller-whose-offers-allow-parts.md)
+- [10612: an opening silences a seller whose offers allow parts](10612-an-opening-silences-a-seller-whose-offers-allow-parts.md) **(open)**
 - [12003: a later delivery took the bonds when a node was back](12003-a-later-delivery-took-the-bonds-when-a-node-was-back.md)
 
 ## Repeats and changes (85)
@@ -845,10 +846,10 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [7300: a cancelled coordination was told of a mismatch](7300-a-cancelled-coordination-was-told-of-a-mismatch.md)
 - [9200: a coordination that had ended its id was told of a conflict](9200-a-coordination-that-had-ended-its-id-was-told-of-a-conflict.md)
 - [9300: each try of an account's setting cost quota](9300-each-try-of-a-setting-cost-quota.md)
-- [10005: a stale amendment undid a later instruction's deadline or priority](10005-a-stale-amendment-undid-a-second-role.md)
+- [10005: a stale amendment undid a later instruction's deadline or priority](10005-a-stale-amendment-undid-a-second-role.md) **(open)**
 - [10007: a stale hold with a priority undid a later priority](10007-a-stale-hold-undid-a-later-priority.md)
 - [12100: Python's `exchange` filed a withdrawn cancellation again](12100-pythons-exchange-filed-a-withdrawn-cancellation-again.md)
-- [12110: a grant or a release that waited for its line undid a later revocation or hold](12110-a-grant-that-waited-for-its-line-undid-a-revocation.md)
+- [12110: a grant or a release that waited for its line undid a later revocation or hold](12110-a-grant-that-waited-for-its-line-undid-a-revocation.md) **(open)**
 
 ## What sides tell each other (94)
 
@@ -868,7 +869,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [666: `REFUSED` could still be followed by `ABORTED` when many instructions ended together](666-refused-and-aborted-behind-many-expiries.md)
 - [743: the room for cancellations went beyond a member's quota](743-the-overdraft-went-beyond-the-quota.md)
 - [927: a part that had been deleted could be needed again](927-a-deleted-part-can-still-be-needed-again.md)
-- [941: on a starved machine, trades that an overload has held up are told that they expired](941-expiry-is-said-on-a-starved-machine.md)
+- [941: on a starved machine, trades that an overload has held up are told that they expired](941-expiry-is-said-on-a-starved-machine.md) **(open)**
 - [952: a changed deadline was accepted and ignored](952-a-changed-deadline-was-ignored.md)
 - [955: a cancelled instruction "may have settled, or may yet"](955-a-cancelled-instruction-may-have-settled.md)
 - [957: a funded, matched instruction was never tried, and expired](957-a-funded-instruction-was-never-tried.md)
@@ -891,7 +892,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [2207: a coordinator never fetched a dropped allegement](2207-a-coordinator-never-fetches-a-dropped-allegement-so-a-ring-never-nets.md)
 - [2208: an offer failed because its node was down](2208-an-offer-fails-because-its-node-was-down.md)
 - [2212: an extended offer never matched after the buyer's node was down](2212-an-extended-offer-can-never-match-after-the-buyers-node-was-down.md)
-- [2304: an instruction outlived its coordinator's time](2304-an-instruction-outlives-its-coordinators-time.md)
+- [2304: an instruction outlived its coordinator's time](2304-an-instruction-outlives-its-coordinators-time.md) **(open)**
 - [2305: a cancellation that came after an expiry was not kept](2305-a-cancellation-after-an-expiry-was-not-kept.md)
 - [2307: offers that both sides had extended expired at the old time](2307-offers-that-both-extended-expire-at-the-old-time.md)
 - [2308: no allegement went out while an issuer was down](2308-no-allegement-went-out-while-an-issuer-was-down.md)
@@ -935,11 +936,11 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [5102: a side missed its counterparty's expiry](5102-a-side-misses-its-counterpartys-expiry.md)
 - [7400: a direct upgrade lost a confirmed cancellation](7400-a-direct-upgrade-lost-a-confirmed-cancellation.md)
 - [7401: a moved day showed its old opening again](7401-a-moved-day-showed-its-old-opening-again.md)
-- [9804: a cancellation from before the coordination was not passed on](9804-a-cancellation-before-the-coordination-was-not-passed-on.md)
+- [9804: a cancellation from before the coordination was not passed on](9804-a-cancellation-before-the-coordination-was-not-passed-on.md) **(open)**
 - [10002: the deadline of a later coordination was not told](10002-a-later-coordinations-deadline-was-not-told.md)
 - [10006: a cancellation that crossed its own coordination was not told](10006-a-cancellation-crossed-its-own-coordination.md)
 - [10008: a seller's offer that had expired unmatched ended the buyer's](10008-a-sellers-expired-offer-ended-the-buyers.md)
-- [10300: a lost seed stranded a coupon, or a bond's principal](10300-a-lost-seed-stranded-a-coupon.md)
+- [10300: a lost seed stranded a coupon, or a bond's principal](10300-a-lost-seed-stranded-a-coupon.md) **(open)**
 - [10301: after a lost seed, a member's events and freezes stayed wrong](10301-a-lost-seed-left-events-and-freezes-wrong.md)
 - [10307: a lot told a counterparty of a freeze](10307-a-lot-told-a-counterparty-of-a-freeze.md)
 - [10309: the manual's remedy for a lost seed did nothing](10309-the-remedy-for-a-lost-seed-did-nothing.md)
@@ -1100,7 +1101,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [1451: a veto of a leap wore off](1451-a-veto-of-a-leap-wore-off.md)
 - [2030: the dependencies had had no full audit](2030-dependencies-have-had-no-full-audit.md)
 - [2031: a renumbered name made an honest trade malformed](2031-a-renumbered-name-made-an-honest-trade-malformed.md)
-- [2032: one member or caller could slow others](2032-one-member-can-slow-others.md)
+- [2032: one member or caller could slow others](2032-one-member-can-slow-others.md) **(open)**
 - [2033: a header that opens in two ways](2033-a-header-that-opens-in-two-ways.md)
 - [2302: a trade in flight was not listed](2302-a-trade-in-flight-was-not-listed.md)
 - [2303: an exact read listed a later account](2303-an-exact-read-listed-a-later-account.md)
