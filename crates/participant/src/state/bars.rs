@@ -1,10 +1,10 @@
 //! Which [bars](crate::core::bars) stand behind an instruction's obstacles.
 
-use ledger::{EventKey, Obstacle};
+use ledger::{EventKey, Obstacle, PaymentId};
 use store::{Read, StoreError};
 
 use crate::Context;
-use crate::state::schema::{Bar, InstructionKey};
+use crate::state::schema::{Bar, EVENT_PAYMENTS, InstructionKey};
 
 /// Whether a bar may be behind it.
 pub fn is_stop(obstacle: &Obstacle) -> bool {
@@ -39,7 +39,9 @@ pub fn behind<'a>(
                 }
             }
             Obstacle::Frozen => {
-                if let Some(payment) = crate::events::payment(db, case)? {
+                if PaymentId::is(&case.1.id)
+                    && let Some(payment) = EVENT_PAYMENTS.get(db, case)?
+                {
                     add(Bar::ResumedEvent(EventKey { issuer: case.0.clone(), id: payment.event }));
                 }
             }
