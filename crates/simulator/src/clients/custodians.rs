@@ -63,6 +63,10 @@ impl Keeper {
     }
 }
 
+/// After the last fault. The pause before a cancellation runs from its announcement's answer, which an outage may
+/// have put off for so long that the run would be over before the call is made.
+const LAST_CANCELLATION: Duration = millis(20_000);
+
 /// What a call about an event may meet.
 const EVENT_CODES: [Code; 7] = [
     Code::TooLate,
@@ -204,6 +208,10 @@ impl Custodians {
                 answer => {
                     narrate!(env, "{party}'s {task:?} is answered with {answer:?}");
                     (patience, script.as_of) = (pause, None);
+                    if let Task::Event(_) = task {
+                        let last_call = env.scenario.calm_at + LAST_CANCELLATION;
+                        patience = patience.min(last_call.saturating_sub(env.now()));
+                    }
                     script.tasks.pop_front();
                     let keeper = script.keeper;
                     self.on_answer(env, keeper, task, answer.map(Option::unwrap_or_default))?;
