@@ -155,7 +155,7 @@ pub fn awaits_issuer(
 }
 
 /// Whether a resumption has frozen a holding whose issuer is elsewhere, and has yet to say that it has opened that.
-/// Issuers say so only from format 8, so an earlier resumption does not count.
+/// Issuers say so only from format 8, so an earlier resumption does not count. One that puts format 8 in force does.
 pub fn awaits_word_of_issuer(
     db: &dyn Read,
     context: &Context,
@@ -163,9 +163,10 @@ pub fn awaits_word_of_issuer(
 ) -> Result<bool, StoreError> {
     let issuer = context.ticket().and_then(|_| context.directory.issuer(&holding.instrument).ok());
     let Some(issuer) = issuer.filter(|it| !context.hosts(it)) else { return Ok(false) };
+    let resumed_at = context.keyring.roster().last_resumption.map(|it| it.at);
     let is_stale = |at: Option<Offset>| context.was_resumed_after(at.unwrap_or_default());
     Ok(awaits_party(db, context, &issuer)?
-        && REVISED_AT.get(db, &())?.is_some_and(|it| context.was_resumed_after(it))
+        && REVISED_AT.get(db, &())?.is_some_and(|it| resumed_at.is_some_and(|at| it <= at))
         && is_stale(INSTRUMENTS_REOPENED.get(db, &holding.instrument)?)
         && is_stale(HOLDING_STATES.get(db, holding)?.map(|it| it.set_at)))
 }
