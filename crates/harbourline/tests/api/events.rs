@@ -234,9 +234,8 @@ async fn a_token_that_may_only_act_learns_nothing_of_the_register_or_the_paying_
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn both_ends_claim_for_an_undated_sale_whose_third_side_has_yet_to_instruct() {
-    let test = TestCluster::start().await;
+/// bank-b sells bank-a 40 in a trade that waits for a third side, and then the coupon `C1` pays 2 for each.
+async fn pay_a_coupon_during_a_sale(test: TestCluster) -> TestCluster {
     let sale =
         json!({ "sender": "bank-b", "receiver": "bank-a", "instrument": "XS0001", "amount": 40 });
     let fee =
@@ -264,8 +263,43 @@ async fn both_ends_claim_for_an_undated_sale_whose_third_side_has_yet_to_instruc
     run(&test, &format!("events coupon C1 XS0001 {terms} --as registrar"));
     for side in ["bank-a", "bank-b"] {
         once(&test, (side, "C1"), |it| heard_at <= it.offset).await;
-        let claims = &run(&test, &format!("events claims C1 --as {side}"))["claims"];
+    }
+    test
+}
+
+fn assert_both_ends_claim(test: &TestCluster) {
+    for side in ["bank-a", "bank-b"] {
+        let claims = &run(test, &format!("events claims C1 --as {side}"))["claims"];
         let line = columns(claims, &["seller", "buyer", "quantity", "cash"]);
         assert_eq!(line, json!([["bank-b", "bank-a", 40, 80]]), "{side}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn both_ends_claim_for_an_undated_sale_whose_third_side_has_yet_to_instruct() {
+    assert_both_ends_claim(&pay_a_coupon_during_a_sale(TestCluster::start().await).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_claim_on_a_seller_that_was_paid_outlasts_the_events_cancellation() {
+    let test = TestCluster::start().await;
+    // The issuer has cash only for the seller.
+    fund(test.cluster(), "bank-b", "XS0001", 40).await;
+    fund(test.cluster(), "bank-a", "XS0001", 1000).await;
+    fund(test.cluster(), "registrar", "EUR", 80).await;
+    let test = pay_a_coupon_during_a_sale(test).await;
+    once(&test, ("bank-b", "C1"), |it| it.sums.paid == 80).await;
+    let mut rotation = crate::support::harbourline();
+    rotation.args(["govern", "rotate-keys", "registrar", "--dir"]).arg(test.dir());
+    let rotated = rotation.output().unwrap();
+    assert!(rotated.status.success(), "{rotated:?}");
+    let cancel = async || {
+        let ended = command(&test, "events cancel C1 --as registrar").output().unwrap();
+        ended.status.success().then_some(())
+    };
+    eventually("the issuer's node is back under its new keys", cancel).await;
+    for side in ["bank-a", "bank-b"] {
+        once(&test, (side, "C1"), |it| it.cancelled_at.is_some()).await;
+    }
+    assert_both_ends_claim(&test);
 }

@@ -37,9 +37,10 @@ pub async fn report(
         client.resume_from(record_at);
         status = client.event(party, &status.event.key).await?;
     }
-    let EventStatus { event, offset, cancelled_at, .. } = status;
+    let EventStatus { event, offset, cancelled_at, sums, .. } = status;
     let Event { key, instrument, payout, .. } = &event;
-    if cancelled_at.is_some() {
+    // An event that is cancelled later may have paid some holders.
+    if cancelled_at.is_some_and(|it| it < payout.pay_from) {
         let message =
             format!("The event {} has been cancelled, so nothing can be claimed.", key.id);
         return Err(Problem { message, ..Code::Cancelled.into() }.into());
@@ -55,8 +56,11 @@ pub async fn report(
     let mut rows =
         table(["coordinator", "trade", "reference", "seller", "buyer", "quantity", "cash"]);
     let mut claims = Vec::new();
+    // A buyer's node is not told what its seller was paid.
+    let is_never_paid = |it: &Leg| cancelled_at.is_some() && it.sender == *party && sums.paid == 0;
     for (status, obstacles) in unsettled(connection, &event).await? {
-        let is_claim = |it: &&Leg| is_sale(it, &event) && is_matched(it, &obstacles);
+        let is_claim =
+            |it: &&Leg| is_sale(it, &event) && is_matched(it, &obstacles) && !is_never_paid(it);
         let mut legs = Vec::from_iter(status.instructed_legs().iter().filter(is_claim));
         legs.sort();
         for leg in legs {
@@ -78,15 +82,19 @@ pub async fn report(
             }));
         }
     }
+    let sellers = match cancelled_at {
+        Some(_) => "The event has since been cancelled. Each seller that it had paid",
+        None => "Each seller",
+    };
     let text = format!(
-        "{}\nClaims: {}. Each seller owes that much {}, which it pays by an ordinary instruction.",
+        "{}\nClaims: {}. {sellers} owes that much {}, which it pays by an ordinary instruction.",
         align_right(rows, [5, 6]),
         claims.len(),
         payout.currency
     );
     let json = json!({
         "issuer": key.issuer, "event_id": key.id, "instrument": instrument, "currency": payout.currency,
-        "record_at": payout.record_at, "claims": claims,
+        "record_at": payout.record_at, "is_cancelled": cancelled_at.is_some(), "claims": claims,
     });
     output.print(text, json)
 }
