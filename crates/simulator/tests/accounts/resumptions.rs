@@ -166,3 +166,19 @@ fn nothing_waits_for_a_party_that_reopened_before_it_became_an_issuer() {
     agree(&mut stage, "a/t", "a pays b 1 NOTE", Controls::default());
     assert_eq!(state(&stage, "a/t"), InstructionState::Settled);
 }
+
+#[test]
+fn an_issuers_last_reopening_does_not_wait_for_a_round_for_each_earlier_one() {
+    let mut stage = custodians();
+    let bonds = Vec::from_iter((0..300).map(|it| format!("B{it}")));
+    bonds.iter().for_each(|it| stage.list_bond(it, "registrar"));
+    resume(&mut stage);
+    ["a opens *", "b opens *", "mint opens *"].into_iter().for_each(|it| set(&mut stage, it));
+    stage.have_no_room_for(&["a"]);
+    bonds.iter().for_each(|it| set(&mut stage, &format!("registrar opens * in {it}")));
+    set(&mut stage, "registrar opens *");
+    stage.have_no_room_for(&[]);
+    agree(&mut stage, "a/t", "a/c1 pays b 1 BOND", Controls::default());
+    pass(&mut stage);
+    assert_eq!(state(&stage, "a/t"), InstructionState::Settled);
+}

@@ -22,6 +22,8 @@ use crate::state::schema::{
 
 /// Accounts and lots that one page reads, whether or not they are owed anything. The core files a page in one step.
 const PAGE: Bound = Bound::window(256, 1);
+/// A notice ends with the row that gives it this many. Its reader notes them in one step.
+const REOPENINGS: usize = 256;
 
 impl LedgerSnapshot<'_> {
     /// Whether the event is as the call asks. It fails as the core would now refuse the call.
@@ -80,20 +82,29 @@ impl LedgerSnapshot<'_> {
         let mut submissions = Vec::new();
         for (member, told) in self.untold_of_events(last)? {
             let (first, mut events) = (Offset(told.0 + 1), Vec::new());
-            // A notice ends with the first row of reopenings, which may be long.
-            let mut reopened = OWN_REOPENINGS.between(self.db, &first, &last).next().transpose()?;
-            let mut through = reopened.as_ref().map_or(last, |(at, _)| *at);
+            let (mut through, mut reopened) = (last, Vec::new());
+            for row in OWN_REOPENINGS.between(self.db, &first, &last) {
+                let (at, row) = row?;
+                reopened.extend(row);
+                if reopened.len() >= REOPENINGS {
+                    through = at;
+                    break;
+                }
+            }
             for row in OWN_EVENT_CHANGES.between(self.db, &first, &through) {
                 let (at, key) = row?;
                 let record = self.own_event(&key)?.0;
                 events.push((record.event, record.cancelled_at.is_some()));
                 if events.len() == EventNotice::MAX_ANNOUNCED {
-                    (through, reopened) = (at, None);
+                    through = at;
+                    reopened.retain(|it| it.at <= at);
                     break;
                 }
             }
             let mut notices = vec![(member, EventNotice::Announced(events).into())];
-            notices.extend(reopened.map(|(_, it)| (member, EventNotice::Reopened(it).into())));
+            if !reopened.is_empty() {
+                notices.push((member, EventNotice::Reopened(reopened).into()));
+            }
             notices.push((self.context.me(), EventNotice::Told { member, through }.into()));
             submissions.push(self.notices(notices, &("events", member, through), Offset::MAX)?);
         }
