@@ -17,7 +17,7 @@
 **The fix.** Under format 8, a history from before format 7 that the member never closed counts as its last resumption. No ticket is needed, no account is frozen, and no other member's rows change. Requests to cancel do not lapse, since the other side would not know.
 It needs no new row, as the accounts have not changed since format 6.
 
-**What it cost.** A mandate's row has no offset, so all mandates of such a member are frozen, even those granted since. That includes a member that was admitted under format 7 to a ledger that had been resumed under an earlier one. A ledger that was never resumed reads nothing more.
+**What it cost.** A mandate's row has no offset, so all mandates of such a member are frozen, even those granted since. That included a member that was admitted after the resumption, until [12701](12701-the-upgrade-froze-the-mandates-of-a-later-member.md). A ledger that was never resumed reads nothing more.
 
 **Which tests show it.** Its script, `a_mandate_of_a_member_that_missed_a_resumption_allows_nothing_until_it_is_granted_again` and `an_instruction_of_a_member_that_missed_a_resumption_waits_until_it_is_given_again`.
 The script's module looked for the words "Format version 7 is in force". Under format 8 it would have taken the upgrade for refused and passed without trying, so it now demands that the upgrade succeeds.

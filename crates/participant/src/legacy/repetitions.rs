@@ -13,7 +13,7 @@ use stream::Delivery;
 use crate::core::Step;
 use crate::core::offer::life_cycle::offer_key;
 use crate::state::schema::{
-    CHANGE_COUNTS, CHANGES, DEFERRALS, Deferral, INSTRUCTION_RECORDS, InstructionKey,
+    CHANGE_COUNTS, CHANGES, DEFERRALS, Deferral, ERAS, INSTRUCTION_RECORDS, InstructionKey,
     LOST_HISTORIES, OFFER_CHANGES, OFFER_COUNTS, OFFERS, UPGRADED_AT,
 };
 use crate::state::table::{Row, Table};
@@ -25,7 +25,7 @@ const MAX_HISTORIES_AT_ONCE: usize = 64;
 type Found<T> = Result<Option<((Party, u64), T)>, StoreError>;
 
 impl Context {
-    /// The end of the last history that was abandoned before format 7 and that this member never closed, or zero.
+    /// The end of the last history that was abandoned before format 7 and after this member's admission, and that it never closed, or zero.
     /// It may hold retractions that nobody will make again. Only a later resumption can change that list of histories.
     pub(crate) fn unaccounted_loss(&self, db: &dyn Read) -> Result<Offset, StoreError> {
         if self.abandoned.is_empty() || !self.is_revised() {
@@ -34,10 +34,20 @@ impl Context {
         let upgraded_at = UPGRADED_AT.get(db, &())?.unwrap_or_default();
         for end in self.abandoned.iter().rev().map(|it| it.before).filter(|it| *it <= upgraded_at) {
             if !LOST_HISTORIES.get(db, &end)?.is_some_and(|it| it.is_closed) {
-                return Ok(end);
+                return Ok(if self.was_admitted_by(db, end)? { end } else { Offset::ZERO });
             }
         }
         Ok(Offset::ZERO)
+    }
+
+    /// A later member has given nothing on this log that it could have taken back before that offset.
+    fn was_admitted_by(&self, db: &dyn Read, offset: Offset) -> Result<bool, StoreError> {
+        for row in ERAS.between(db, &Offset::ZERO, &offset) {
+            if row?.1.signing_keys.contains_key(&self.me()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

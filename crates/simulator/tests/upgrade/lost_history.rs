@@ -53,3 +53,12 @@ fn an_instruction_of_a_member_that_missed_a_resumption_waits_until_it_is_given_a
         assert_eq!(stage.instruction("b", "c/t").unwrap().state, Settled);
     }
 }
+
+#[test]
+fn a_history_that_ended_before_a_members_admission_freezes_none_of_its_mandates() {
+    let mut stage = recorded("funded", 6);
+    stage.abandon(Abandoned::between(ledger::Offset(1), ledger::Offset(9)));
+    stage.upgrade();
+    stage.submit(&trade("a/first", "a pays b 1 EUR")).unwrap();
+    assert_eq!(stage.outcome("a", "a/first"), Some(Outcome::Committed));
+}
