@@ -537,7 +537,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12206: a moved sequencer ignored later moves in its own file](12206-a-moved-sequencer-ignored-later-moves-in-its-file.md)
 - [12207: a twin that took the wrapped seed ended at the rotation](12207-a-twin-that-took-the-wrapped-seed-ended-at-the-rotation.md)
 
-## Backups, the archive and the object store (95)
+## Backups, the archive and the object store (96)
 
 - [105: an altered archive made a party show a committed trade as aborted](105-altered-archive-splits-a-trade.md)
 - [111: a backup's object that could not be read was never replaced](111-an-unreadable-part-is-never-replaced.md)
@@ -633,6 +633,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10101: the archive's budget turned an outage of the store into a lasting halt](10101-the-budget-turned-an-outage-into-a-halt.md)
 - [10102: full sequencer disks stayed full after restarts](10102-full-disks-stayed-full-after-restarts.md)
 - [10506: `status` said that trades settle while all were refused](10506-status-said-that-trades-settle.md)
+- [10608: a coupon that pays later stops all pruning](10608-a-coupon-that-pays-later-stops-all-pruning.md) **(open)**
 - [12480: a full object server was reported as a lack of privileges](12480-a-full-object-server-spoke-of-privileges.md)
 
 ## Dates, deadlines and statements (73)
@@ -948,7 +949,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12002: a cancellation waited a minute behind cancelled offers](12002-a-cancellation-waited-behind-cancelled-offers.md)
 - [12301: a lost seed hid an extension](12301-a-lost-seed-hid-an-extension.md)
 
-## Overload and quotas (38)
+## Overload and quotas (40)
 
 - [275: a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
 - [293: a slow leader on a calm ledger passed for overload](293-a-slow-leader-passed-for-overload.md)
@@ -984,12 +985,14 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [9600: a delivery was given a turn for funds that an attempt had taken](9600-a-delivery-was-given-funds-that-an-attempt-had-taken.md)
 - [10103 and 10505, the node's share: an overload kept reads from catching up](10103-an-overload-kept-reads-from-catching-up.md)
 - [10201: overload was blamed for a trade outside its hours](10201-overload-was-blamed-for-a-trade-outside-its-hours.md)
+- [10393: an issuer's coupons use up a holder's quota](10393-an-issuers-coupons-use-up-a-holders-quota.md) **(open)**
 - [10600: an offer without an instruction never named overload](10600-offers-never-named-overload.md)
 - [10601: expiries for a member that was down shut out new instructions](10601-expiries-for-a-silent-member-shut-out-instructions.md)
+- [10605: grants side by side get payments to the member refused](10605-grants-side-by-side-get-payments-refused.md) **(open)**
 - [10609: a side without a settle-by time never named overload](10609-a-side-without-a-settle-by-time-never-named-overload.md)
 - [12112: unread answers over HTTP/1.1 did not count against a token's quota](12112-unread-json-answers-did-not-count.md)
 
-## Elections, time and links (54)
+## Elections, time and links (55)
 
 - [104: time stayed behind after an outage](104-time-stayed-behind-after-an-outage.md)
 - [113: a short stop destroyed a replica's longer history](113-a-restart-loses-the-longer-history.md)
@@ -1045,8 +1048,9 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10104: a leader that the mediators could not reach kept the lead](10104-a-leader-that-the-mediators-could-not-reach-kept-the-lead.md)
 - [10205, 10206, and the node's share of 10901 and 10902: a cut-off replica passed on what it had last heard](10205-a-cut-off-replica-passed-on-what-it-had-last-heard.md)
 - [10900, 10904, and the libraries' share of 10901 and 10902: clients went back to a cut-off replica](10900-clients-went-back-to-a-cut-off-replica.md)
+- [10903: a slower line makes a site's members silent](10903-a-slower-line-makes-a-sites-members-silent.md) **(open)**
 
-## Calls, reads and the operator's tools (91)
+## Calls, reads and the operator's tools (93)
 
 - [101: a head was taken for a commit](101-a-head-taken-for-a-commit.md)
 - [118: new folders were synced without their parent](118-folders-synced-without-their-parent.md)
@@ -1135,6 +1139,8 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [8200: an opened account was unknown at a busy twin](8200-an-opened-account-was-unknown-at-a-busy-twin.md)
 - [8900: a coordination that had gone out was told `NOT_READY`](8900-a-coordination-that-had-gone-out-was-told-not-ready.md)
 - [9900: a hedged stream read again what its twin had brought](9900-a-hedged-stream-read-again-what-its-twin-had-brought.md)
+- [10412: a statement never ends under a token's quota](10412-a-statement-never-ends-under-a-tokens-quota.md) **(open)**
+- [10607: whole listings use up a node's memory](10607-whole-listings-use-up-a-nodes-memory.md) **(open)**
 - [10800: a token that may only act read the register through a coupon](10800-a-token-that-may-only-act-read-the-register.md)
 - [12101: Python took a proxy's JSON error for the node's refusal](12101-python-took-a-proxys-error-for-the-nodes.md)
 - [12108: a gRPC deadline was answered `CANCELLED`, and the trade committed](12108-a-grpc-deadline-was-answered-cancelled.md)
