@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A robbed node that is stopped until the rotation catches up by the log, while the archive still has that.
+"""A robbed node that is stopped until the rotation catches up by the log.
 
 As the first script of 4044, but `retention.archive_ms` has its default, and the real node is stopped for 100 s. With CONTROL=1 the copy is never started.
 
-Cause: the archive was pruned a minute behind whatever backups the thief's copy reported. This case is fixed."""
+Cause: the archive is pruned a minute behind whatever backups the thief's copy reports."""
 from harness import Broken, run
 from robbed import back_after_a_theft
 

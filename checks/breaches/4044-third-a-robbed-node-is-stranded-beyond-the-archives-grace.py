@@ -3,7 +3,7 @@
 
 As the second script of 4044, but the archive has a budget, and the log of the stop exceeds a quarter of that. With CONTROL=1 the copy is never started.
 
-Cause: beyond its grace (sequencer/src/replica/archiving/grace.rs) the archive is pruned behind the backups that the thief's copy reports."""
+Cause: the archive is pruned behind the backups that the thief's copy reports. No grace within the budget could mend this case."""
 from harness import Broken, run
 from robbed import back_after_a_theft
 

@@ -22,3 +22,5 @@ An order without a quorum is refused up to 6 s later. The succession is a new su
 
 **Which tests show it.** Its script, `the_governors_that_a_lost_change_has_appointed_resume_the_log_and_the_removed_one_cannot`, and `a_successors_order_renews_only_if_the_governors_had_appointed_it`.
 Three tests of `recovery/lost_changes.rs` had one governor resume a log that had lost a rise of the threshold to two. They now assert that it is refused, and have both sign.
+One of those then failed now and then, by a fault of its own. It renamed the first file of the governor's folder, which was the link's attested copy whenever a random digest sorted before the offsets. Only attested changes count for the succession, so one signature was enough. It now picks among the `.made` files, as it meant to.
+The order for a log that nobody vouches for had been missed: see [12854](12854-the-present-governors-could-not-resume-an-unvouched-log.md).

@@ -46,7 +46,7 @@ A node counts as away after 6 s, and the ticket is public. So keys that a lost r
 | Take changes back late | The order's renewal has lapsed by then, and a thief's trade may already be in the log before them |
 | **A mediator that has a change which the log lacks decides nothing** | Chosen. No trade commits without a mediator, and they read every change |
 
-**The fix** (`misses_a_change` in `mediator/src/node.rs`). A mediator looks whether it keeps a successor of the registry's last change from before the last resumption. If so it sends no verdict, and is not ready, until governance has made a change. So missing the 6 s no longer opens the ledger.
+**The fix** (`misses_a_change` in `mediator/src/node.rs`). A mediator looks whether it keeps a successor of the registry's last change from before the last resumption. If so it sends no verdict, and is not ready, until governance has made a change. So missing the 6 s no longer opens the ledger. At first it also [waited for an upgrade that was in force](12855-the-mediators-waited-for-an-upgrade-that-was-in-force.md).
 
 **What is left.** One mediator that had not read the change, or has lost its disk, decides trades as before. Any change ends the hold, so of several lost ones only the first is enforced, and the manual has rotations repeated first. A removed quorum can make that change itself. A member's copy that comes late is not used.
 

@@ -1,6 +1,6 @@
 # 4044: a thief's copy has the log pruned past the real node
 
-**It is narrowed from a minute to a day, and [some bound must exist](../what-a-member-cannot-get-back.md).** An independent, model-run test of the operator's tools found it.
+**It is open. An attempt to narrow it from a minute to a day was undone, and [some bound must exist](../what-a-member-cannot-get-back.md).** An independent, model-run test of the operator's tools found it.
 
 **How it shows.** A copy of a node runs with its stolen keys. The real node is stopped, and started again after a rotation. Its sound store is older than the log, and only the thief's backup reaches that.
 
@@ -25,12 +25,17 @@ The proof shows that there is a bound, and not that it is a minute, which no quo
 | Hold a member's last promise when a node comes back with less than it had synced | The thief names its own position. A copy of the whole disk comes back with just as much |
 | Keep each member's envelopes in `kept/` for days | It copies the whole log once more, and takes as much room as the segments |
 | A node that is stopped leaves a hold, which only a secret on its disk lifts | It costs ordinary restarts nothing, and no flood defeats it. It needs a stored hold and a new message, and does nothing for a crash. Not built |
-| **Keep whole segments while room is cheap** | Chosen. Nothing is copied, and nothing new is stored |
+| Keep whole segments while room is cheap | Built in `1a8ac256`, and undone |
 
-**The fix** (`replica/archiving/grace.rs`). The archive keeps the last day, as far as that fits into a quarter of its budget, or into 1 GiB without one. It gives that up while the budget is half used or the store takes no segment, and if the operator has lowered `archive_ms`.
+**The attempt that failed.** The archive kept the last day, as far as that fitted into a quarter of its budget, or into 1 GiB without one. It gave that up while the budget was half used or the store took no segment. Nothing was copied, nothing new was stored, and the second script held.
+It rested on the guess that old segments cost only room in the store. An independent test refuted that with no thief, and the first case with default retention too:
 
-**What is left.** The room is 1 GiB of everybody's log. At the peak of 55 MB/s, with the budget of 50 GB that the manual gives, that is four minutes. A thief who floods at its quota of 2 MiB/s uses 1 GiB up in nine. The first script still shows the bound, with a small `archive_ms`.
+| counter-example | what the grace did |
+| --- | --- |
+| [12850](12850-a-day-of-grace-stranded-an-absent-member.md) | Sequencers refill an absent member's spare copies from the archive's beginning. A day of old envelopes left no room for those that it lacked, and it was stranded |
+| [12851](12851-a-restart-filled-the-spare-room.md) | After a plain restart the same raised `SPARE_FULL`, and stopped that member's senders |
 
-**What it costs.** That room, one more listing in each review, and listings of up to 2,880 segments. `PRUNING_HELD` comes only once a member holds something older than that. Speed was not measured.
+It also suspected that the grace fills a disk which the store shares with the sequencers. That case held in five runs of five.
+Those two are worse than this bug, which takes stolen keys. The grace would not have closed it either: 1 GiB is nine minutes of a thief's quota.
 
-**Which tests show it.** The second script, and `a_stopped_node_catches_up_whatever_its_copy_has_promised_while_that_takes_little_room`.
+**Which tests show it.** The second and third scripts, which are expected to fail.

@@ -26,4 +26,4 @@ The simulator's check of every pruned envelope asks for the suspension too.
 | Prune a released member's envelopes only while the budget is tight | That is the only time at which governors release one |
 | Restore it from the issuers' books | Balances would come back. Its instructions, mandates and ids are known to nobody else, and it takes a new protocol between members |
 
-The last is the only one without a counter-example. The archive's [day of grace](4044-a-thiefs-copy-has-the-log-pruned-past-the-real-node.md) helps a member that was released by mistake, while there is room.
+The last is the only one without a counter-example.

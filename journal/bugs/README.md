@@ -3,7 +3,7 @@
 `scripts/journal-index` writes this page. A bug's mechanism is in [mechanisms.toml](mechanisms.toml), where a model has sorted the titles by their words, so some could as well stand elsewhere.
 Those that are marked as open are among the [known issues](../../README.md#known-issues).
 
-## The tests and the simulator (40)
+## The tests and the simulator (41)
 
 - [294: a replay metered a process that had ended](294-replay-meters-a-process-that-has-ended.md)
 - [501: the simulator judged only what a replica had applied](501-the-simulator-judges-the-commit-index.md)
@@ -45,6 +45,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [8602: a test believed a leader that had been deposed](8602-a-test-believed-a-deposed-leader.md)
 - [9401: the witness forgot a high offer beside a frozen one](9401-the-witness-forgot-a-high-offer-beside-a-frozen-one.md)
 - [9403: the witness let a frozen instruction collect](9403-the-witness-let-a-frozen-instruction-collect.md)
+- [12890: a simulated issuer was to cancel after the run had ended](12890-a-simulated-issuer-was-to-cancel-after-the-run-had-ended.md)
 
 ## The console (24)
 
@@ -251,7 +252,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10513: members under `--previous` handed back no lost suspension](10513-members-under-previous-handed-back-nothing.md)
 - [12700: the upgrade vouched against a member that had crashed](12700-the-upgrade-vouched-against-a-member-that-had-crashed.md)
 
-## Consent after a lost log (46)
+## Consent after a lost log (49)
 
 - [216: a rotation that was made again after `resume-log` aborted a sound trade](216-a-rotation-made-again.md)
 - [260: a change of mandates that was made again started a total afresh twice](260-a-total-started-afresh-twice.md)
@@ -299,8 +300,11 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10511: a lost freeze was on no list](10511-a-lost-freeze-was-on-no-list.md)
 - [12000: trades expired for good while an issuer had yet to reopen](12000-trades-expired-while-an-issuer-had-yet-to-reopen.md)
 - [12004: a repeat that was refused had thawed its offer](12004-a-refused-repeat-had-thawed-its-offer.md)
+- [12701: the upgrade froze the mandates of a member that had joined after an old resumption](12701-the-upgrade-froze-the-mandates-of-a-later-member.md)
+- [12800: trades expired while an issuer had yet to reopen, if `resume-log` was the upgrade](12800-trades-expired-when-resume-log-was-the-upgrade.md)
+- [12802: an issuer's reopenings reached the owners one at a time](12802-reopenings-reached-the-owners-one-at-a-time.md)
 
-## Resuming a lost log (75)
+## Resuming a lost log (77)
 
 - [106: `resume-log` lost commits from before the offset that it named](106-resume-log-names-the-wrong-offset.md)
 - [107: `resume-log` passed over the archive](107-resume-log-passes-over-the-archive.md)
@@ -377,6 +381,8 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10310: one sub-account ended every stream with accounts at a resumed log](10310-one-sub-account-ended-streams-at-a-resumption.md)
 - [10512: for 30 s after a resumption, the archive was the only copy](10512-the-archive-was-the-only-copy-after-a-resumption.md)
 - [12201: the present governors could not resume the log, and a removed key could](12201-the-present-governors-could-not-resume-the-log.md)
+- [12854: the present governors could not resume a log that nobody vouched for](12854-the-present-governors-could-not-resume-an-unvouched-log.md)
+- [12855: the mediators waited for an upgrade that could not be repeated](12855-the-mediators-waited-for-an-upgrade-that-was-in-force.md)
 
 ## Sequencers' old disks and snapshots (60)
 
@@ -537,7 +543,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12206: a moved sequencer ignored later moves in its own file](12206-a-moved-sequencer-ignored-later-moves-in-its-file.md)
 - [12207: a twin that took the wrapped seed ended at the rotation](12207-a-twin-that-took-the-wrapped-seed-ended-at-the-rotation.md)
 
-## Backups, the archive and the object store (96)
+## Backups, the archive and the object store (100)
 
 - [105: an altered archive made a party show a committed trade as aborted](105-altered-archive-splits-a-trade.md)
 - [111: a backup's object that could not be read was never replaced](111-an-unreadable-part-is-never-replaced.md)
@@ -635,8 +641,12 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10506: `status` said that trades settle while all were refused](10506-status-said-that-trades-settle.md)
 - [10608: a coupon that pays later stops all pruning](10608-a-coupon-that-pays-later-stops-all-pruning.md) **(open)**
 - [12480: a full object server was reported as a lack of privileges](12480-a-full-object-server-spoke-of-privileges.md)
+- [12850: a day of grace filled the spare room, and stranded an absent member](12850-a-day-of-grace-stranded-an-absent-member.md)
+- [12851: a restart filled the spare room with what an absent member had](12851-a-restart-filled-the-spare-room.md)
+- [12852: a new leader refused every trade below the budget's mark](12852-a-new-leader-refused-every-trade-below-the-mark.md)
+- [12856: two full disks that lag never free themselves](12856-two-full-disks-that-lag-never-free-themselves.md) **(open)**
 
-## Dates, deadlines and statements (73)
+## Dates, deadlines and statements (74)
 
 - [781: a candidate's questions made each of its elections fail](781-a-candidate-voided-its-own-canvass.md)
 - [871: `--settle-by` passed over a time's zone](871-a-time-zone-was-passed-over.md)
@@ -711,6 +721,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10302 to 10304: claims left out trades, differed between the sides, or guessed](10302-claims-left-out-trades-or-guessed.md)
 - [10390: a coupon that no leg holds stayed due, and a payment ended after `ID.255`](10390-a-coupon-that-no-leg-holds-stayed-due.md) **(open)**
 - [10391: returning one unit stranded the rest of a matured holding](10391-returning-one-unit-stranded-the-rest-of-a-holding.md)
+- [12801: a late cancellation denied the claim on a coupon that was paid](12801-a-late-cancellation-denied-the-claim-on-a-paid-coupon.md)
 
 ## Priorities and netting (49)
 

@@ -287,6 +287,17 @@ impl Roster {
         Some(next)
     }
 
+    /// Whether the registry would say just the same after that change.
+    pub fn is_unchanged_by(&self, change: &Amendment) -> bool {
+        self.after(change, Timestamp::ZERO).is_ok_and(|Amended { roster, directory }| {
+            let Self { charter, edition, .. } = self.clone();
+            directory.is_none()
+                && roster.charter.council == charter.council
+                && roster.protocol() == self.protocol()
+                && Self { charter, edition, ..roster } == *self
+        })
+    }
+
     /// For a change that is known to count. A body that makes no sense changes only the charter, as
     /// it does at the sequencer.
     pub fn after(&self, change: &Amendment, at: Timestamp) -> Result<Amended, Mismatch> {
@@ -395,6 +406,28 @@ mod tests {
         assert!(admits(GOVERNOR, 150));
         assert!(!admits(SUCCESSOR, 150), "it has appointed itself");
         assert!(!admits(GOVERNOR, 99), "that had lapsed before the log was lost");
+    }
+
+    #[test]
+    fn an_upgrade_that_is_in_force_leaves_nothing_to_repeat_and_other_changes_do() {
+        let mut roster = Roster::default();
+        roster.charter.protocol = Protocol::of(version::Version::CURRENT);
+        let is_moot = |later: &Roster, directory, council| {
+            let delta = later.changes_since(&roster, Duration::ZERO).0;
+            let content = Body { roster: Some(delta), directory }.encode_with(None);
+            let body = version::Version::CURRENT.marked(&content).into();
+            let (previous, parts, approval) = Default::default();
+            roster.is_unchanged_by(&Amendment { previous, council, parts, body, approval })
+        };
+        assert!(is_moot(&roster, None, None));
+        assert!(!is_moot(&roster, Some("a suspension".into()), None));
+        assert!(!is_moot(
+            &roster,
+            None,
+            Some(Council::of_founder(Signer::new(&GOVERNOR).public()))
+        ));
+        let slower = Roster { decision_timeout: Duration::from_secs(99), ..roster.clone() };
+        assert!(!is_moot(&slower, None, None));
     }
 
     /// Bug 8203.

@@ -179,7 +179,6 @@ pub mod archive_objects {
         let member = MEMBER;
         let read = Task::Read { connection: ConnectionId(0), member, from: Timestamp::ZERO };
         let pruning = Pruning {
-            grace: None,
             archived_through: Timestamp::MAX,
             replacement: None,
             backups: [(member, Timestamp::MAX)].into(),

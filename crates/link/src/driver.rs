@@ -18,7 +18,8 @@ use stream::fail_slow::SAMPLE_AFTER_MS;
 use stream::route::MAX_TICK;
 use stream::wire::Reply;
 use stream::{
-    Batch, EpochHistory, Event, KeptChanges, Sample, Start, Subscription, TICK, Timestamp,
+    Amendment, Batch, EpochHistory, Event, KeptChanges, Sample, Start, Subscription, TICK,
+    Timestamp,
 };
 use tokio::task::{JoinSet, coop};
 use tokio::time::{Sleep, sleep_until};
@@ -90,6 +91,11 @@ impl Driver {
     /// Where a log had the change that followed the one with this digest, if it keeps that.
     pub fn offset_of_change_after(&self, previous: Fingerprint) -> Option<Timestamp> {
         self.changes.as_ref()?.offset_of(previous)
+    }
+
+    /// That change, read from the disk.
+    pub fn change_after(&self, previous: Fingerprint) -> Option<Amendment> {
+        Amendment::decode(&self.changes.as_ref()?.load(previous)?.submission.common)
     }
 
     /// Hangs up on the replica that it reads from. The next [`Self::poll_event`] dials again.

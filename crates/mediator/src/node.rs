@@ -5,13 +5,13 @@ use std::path::PathBuf;
 use std::task::{Context, Poll};
 use std::thread::available_parallelism;
 
-use base::NodeError;
+use base::{Fingerprint, NodeError};
 use commit::{Lost, MissingKey};
 use envelope::PublicKeys;
 use link::{Driver, Sender};
 use serde::{Deserialize, Serialize};
 use shell::{Health, TlsFiles};
-use stream::{Batch, EpochHistory, Event, Premise, Start, StreamError, Submission};
+use stream::{Batch, EpochHistory, Event, Premise, Start, StreamError, Submission, Timestamp};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -111,6 +111,8 @@ struct Node<'a> {
     epochs: EpochHistory,
     is_connected: bool,
     has_caught_up: bool,
+    /// The answer of [`Self::misses_a_change`], which reads the disk, for that last change and that resumption.
+    missed: Option<((Fingerprint, Timestamp), bool)>,
     vitals: Vitals,
 }
 
@@ -146,6 +148,7 @@ impl<'a> Node<'a> {
             epochs,
             is_connected: false,
             has_caught_up: false,
+            missed: None,
             vitals,
         })
     }
@@ -174,13 +177,25 @@ impl<'a> Node<'a> {
     }
 
     /// Whether it has read a change of governance that the log has lost since, and has neither got back nor replaced. Keys that
-    /// it retired would count again, so nothing is decided until the governors have made a change.
-    fn misses_a_change(&self) -> bool {
+    /// it retired would count again, so nothing is decided until the governors have made a change. One that leaves nothing to
+    /// repeat is passed over, as is an upgrade that the resumption has put in force.
+    fn misses_a_change(&mut self) -> bool {
         let roster = self.core.roster();
-        roster.last_resumption.is_some_and(|resumption| {
-            let lost = self.driver.offset_of_change_after(roster.charter.last);
-            lost.is_some_and(|offset| offset < resumption.at)
-        })
+        let Some(resumption) = roster.last_resumption else { return false };
+        let asked = (roster.charter.last, resumption.at);
+        self.missed.take_if(|(of, _)| *of != asked);
+        let (_, misses) = self.missed.get_or_insert_with(|| {
+            let mut previous = roster.charter.last;
+            while self.driver.offset_of_change_after(previous).is_some_and(|it| it < resumption.at)
+            {
+                match self.driver.change_after(previous).filter(|it| roster.is_unchanged_by(it)) {
+                    Some(change) => previous = change.digest(),
+                    None => return (asked, true),
+                }
+            }
+            (asked, false)
+        });
+        *misses
     }
 
     fn on_batch(&mut self, batch: &Batch, context: &mut Context) -> Result<(), NodeError> {
@@ -249,9 +264,9 @@ impl<'a> Node<'a> {
         let waiting_for = match (self.is_connected, self.has_caught_up) {
             (false, _) => Some("a sequencer"),
             (true, false) => Some("the head of the log"),
-            (true, true) if self.misses_a_change() => {
-                Some("the governors to repeat a change that the resumed log has lost")
-            }
+            (true, true) if self.misses_a_change() => Some(
+                "the governors to repeat a change that the resumed log has lost, or to make another",
+            ),
             (true, true) if !self.sender.reaches_leader() => Some("the sequencer's leader"),
             (true, true) => None,
         };

@@ -63,7 +63,6 @@ pub struct Retention {
     pub backlog_bytes: usize,
     /// The archive keeps this much before its own end whatever backups cover, for [`stream::Start::Recent`]
     /// and for a log that is resumed from there. It must be longer than a starting mediator looks back.
-    /// Unless it is lowered, the archive keeps up to a day while that takes little room.
     pub archive_ms: u64,
     /// How much of the object store the archive may take up, in bytes as stored. New work is refused shortly before that.
     pub archive_bytes: Option<NonZero<u64>>,

@@ -130,7 +130,9 @@ async fn a_change_whose_command_was_cut_short_comes_back_with_those_that_followe
     begin_a_loss_that_no_member_can_make_good(&test).await;
     take_the_archive_away(&test);
     let before = make_changes(&test).await;
-    let first = files(&test.dir().join("governance/changes")).into_iter().min().unwrap();
+    // The link's attested copies are in the same folder, under names that begin with a random digest.
+    let copies = files(&test.dir().join("governance/changes")).into_iter();
+    let first = copies.filter(|it| it.extension().is_some_and(|it| it == "made")).min().unwrap();
     let digest = first.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap().1;
     std::fs::rename(&first, first.with_file_name(format!("{digest}.sent"))).unwrap();
     lose_two_disks(&test).await;

@@ -49,8 +49,6 @@ pub struct Pruning {
     pub anchors: Backups,
     /// The archive keeps whatever is not, however well backups cover it.
     pub older_than: Timestamp,
-    /// It also keeps the segments that end after this time, or the newest of those that take up so many bytes.
-    pub grace: Option<(Timestamp, u64)>,
     /// Whoever keeps a segment that is older than this from being pruned is named.
     pub overdue_before: Timestamp,
     /// A segment that is older than this waits for no backup. What is still needed of it is kept apart.
@@ -123,7 +121,6 @@ impl Archive<'_> {
     /// Deletes from the oldest on, and stops at the first segment that it must wait for a backup of.
     /// What only a backup beyond the archive's end covers is [kept apart](super::kept).
     pub(super) async fn prune(&self, pruning: &Pruning) -> Result<Findings, Error> {
-        let pruning = &Pruning { older_than: self.kept_from(pruning).await?, ..pruning.clone() };
         let Pruning { backups, anchors, overdue_before, .. } = pruning;
         let (marked, kept) = (self.pruned().await?, self.list_kept().await?);
         let mut pruned = marked.clone();
@@ -175,19 +172,6 @@ impl Archive<'_> {
     pub(super) async fn size_bytes(&self) -> Result<u64, Error> {
         let kept: u64 = self.list_kept().await?.iter().map(|it| it.bytes).sum();
         Ok(kept + self.sizes(SEGMENTS).await?.values().sum::<u64>())
-    }
-
-    /// No segment that ends here or later may go.
-    async fn kept_from(&self, pruning: &Pruning) -> Result<Timestamp, Error> {
-        let Some((since, mut room)) = pruning.grace else { return Ok(pruning.older_than) };
-        let mut kept_from = pruning.older_than;
-        for (after, bytes) in self.sizes(SEGMENTS).await?.into_iter().rev() {
-            if bytes > room {
-                break;
-            }
-            (kept_from, room) = (kept_from.min(since.max(Timestamp(after.0 + 1))), room - bytes);
-        }
-        Ok(kept_from)
     }
 
     /// The marker goes first, or a leader that takes over could not tell pruning from a loss. Only a store that

@@ -47,14 +47,12 @@ impl ArchiveBudget {
         Some(Task::Measure)
     }
 
-    pub fn measured(&mut self, now: Duration, bytes: Result<u64, String>, is_leader: bool) {
+    pub fn measured(&mut self, now: Duration, bytes: Result<u64, String>) {
         self.measure_at = Some(now + MEASURE_EVERY);
         let Ok(bytes) = bytes else { return };
-        // The last leader may have seen a peak that this replica has not, so the next one begins by the lower mark.
-        let was_refusing =
-            self.used_bytes.replace(bytes).is_none() || !is_leader || self.is_refusing;
+        self.used_bytes = Some(bytes);
         self.is_refusing =
-            self.has_used(if was_refusing { TAKEN_AGAIN_BELOW } else { REFUSED_FROM });
+            self.has_used(if self.is_refusing { TAKEN_AGAIN_BELOW } else { REFUSED_FROM });
         self.unmeasured_bytes.0 = self.unmeasured_bytes.1;
         self.full_since = self.has_used(FULL_FROM).then(|| self.full_since.unwrap_or(now));
     }

@@ -8,8 +8,6 @@
 //! cover yet. If the object store is then lost, it uploads them again to the one that replaces it.
 //! Beyond that it keeps only the envelopes that are still needed: see [`crate::hinted_handoff`].
 
-mod grace;
-
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -651,7 +649,7 @@ impl Archiving {
             let missing = self.findings.as_ref().ok().and_then(|it| it.missing);
             let own = history.closed.iter().find(|it| Some(it.after().offset()) == missing);
             let replacement = own.filter(|it| history.has_whole(it)).cloned();
-            let pruning = Pruning {
+            Pruning {
                 backups,
                 anchors,
                 older_than,
@@ -659,11 +657,6 @@ impl Archiving {
                 apart_before,
                 archived_through: self.archived_through,
                 replacement,
-                grace: None,
-            };
-            match self.budget.is_tight() || self.is_store_full() {
-                true => pruning,
-                false => pruning.with_grace(self.retention, history.offset()),
             }
         });
         Some(Task::Review { serial: self.serial, pruning })

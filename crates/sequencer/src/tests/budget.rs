@@ -75,32 +75,34 @@ fn new_work_is_refused_after_an_alarm_and_before_the_budget_is_used_up_until_a_b
 }
 
 #[test]
-fn a_new_leader_goes_on_refusing_until_the_archive_is_below_the_lower_mark() {
-    for restarts_all in [false, true] {
-        let mut world = with_a_member_down();
-        assert!((0..60).any(|_| one_second(&mut world, &[2, 3]) == 0));
-        // Some room is made, but not enough.
-        let percent = |world: &mut World| -> u64 {
-            let said = alarm(world, "ARCHIVE_FILLING").unwrap();
-            said.split([' ', '%']).find_map(|it| it.parse().ok()).unwrap()
-        };
-        (0..3).for_each(|_| _ = one_second(&mut world, &[2]));
-        delete(&world, names(&world, "kept").into_iter().nth_back(1).as_slice());
-        (0..3).for_each(|_| _ = one_second(&mut world, &[2]));
-        let left = percent(&mut world);
-        assert!((80..90).contains(&left), "{left}");
-        let ordered = |world: &World| {
-            world.members[0].read.iter().filter(|it| it.common.len() == 2500).count()
-        };
-        let (leader, before) = (world.leader(), ordered(&world));
+fn between_the_marks_a_leader_goes_on_refusing_but_none_begins_to() {
+    let mut world = with_a_member_down();
+    assert!((0..60).any(|_| one_second(&mut world, &[2, 3]) == 0));
+    (0..3).for_each(|_| _ = one_second(&mut world, &[2]));
+    // Some room is made, but not enough.
+    delete(&world, names(&world, "kept").into_iter().nth_back(1).as_slice());
+    (0..3).for_each(|_| _ = one_second(&mut world, &[2]));
+    let is_refusing = |world: &mut World| {
+        let said = alarm(world, "ARCHIVE_FILLING").unwrap();
+        let percent: u64 = said.split([' ', '%']).find_map(|it| it.parse().ok()).unwrap();
+        assert!((80..90).contains(&percent), "{said}");
+        said.contains("new work is refused")
+    };
+    assert!(is_refusing(&mut world));
+
+    // After the first restart no replica has seen the upper mark.
+    world.members[0].is_frozen = true;
+    for restarts_all in [true, false] {
+        let leader = world.leader();
         for replica in (0..3).filter(|it| restarts_all || *it == leader) {
             world.restart(replica, |_, _| {});
         }
+        let other = world.join_from_the_beginning(4, 0);
+        world.send(other, submission(Class::NewWork, "taken", &[4]));
         world.leader();
         world.run_ms(3000);
-        assert!(alarm(&mut world, "ARCHIVE_FILLING").unwrap().contains("new work is refused"));
-        (0..5).for_each(|_| _ = one_second(&mut world, &[2]));
-        assert_eq!(ordered(&world), before, "at {left}%, and then {}%", percent(&mut world));
+        assert!(!is_refusing(&mut world));
+        world.until("its outbox is empty", |it| it.members[other].outbox.is_empty());
     }
 }
 

@@ -1,6 +1,5 @@
 //! What the archive keeps for a disaster, for a member that stays down, and when it is full.
 
-use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -80,32 +79,20 @@ fn once_an_order_has_succeeded_a_member_that_was_down_needs_the_store_no_more() 
     }
 }
 
-/// Member 3 has stopped after its backup, and a thief's copy of it reports later ones.
+/// A replica that refills reads all that the archive has for an absent member, and the store may share its disk.
 #[test]
-fn a_stopped_node_catches_up_whatever_its_copy_has_promised_while_that_takes_little_room() {
-    const BUDGET_BYTES: u64 = 2 << 20;
-    let (archive_ms, archive_bytes) = (Retention::default().archive_ms, NonZero::new(BUDGET_BYTES));
-    let mut world = World::new(3, Retention { archive_ms, archive_bytes, ..SMALL }, 0);
-    let [active, thief] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
-    let pass = |world: &mut World, seconds: u64| {
-        for _ in 0..seconds {
-            world.send(active, submission(Class::NewWork, vec![0; 3 << 10], &[2, 3]));
-            world.run_ms(1000);
-            for member in [active, thief] {
-                let member = &mut world.members[member];
-                member.outbox.backed_up(member.position.offset);
-            }
-        }
-    };
-    world.say(active, "missed");
-    pass(&mut world, 100);
-    let real = reads_from_the_beginning(&mut world, 3, "missed");
-    world.members[real].is_frozen = true;
-
-    pass(&mut world, 200);
-    assert!(pruned_through(&world) > Timestamp::ZERO);
-    let bytes = stored_bytes(&world);
-    assert!((BUDGET_BYTES / 5..BUDGET_BYTES / 3).contains(&bytes), "{bytes}");
+fn by_default_the_archive_keeps_only_a_minute_of_what_backups_cover() {
+    let archive_ms = Retention::default().archive_ms;
+    let mut world = World::new(3, Retention { archive_ms, ..SMALL }, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    for _ in 0..100 {
+        world.send(active, submission(Class::NewWork, vec![0; 3 << 10], &[2]));
+        world.run_ms(1000);
+        let member = &mut world.members[active];
+        member.outbox.backed_up(member.position.offset);
+    }
+    let kept = world.members[active].position.offset.since(pruned_through(&world));
+    assert!((60..80).contains(&kept.as_secs()), "{kept:?}");
 }
 
 #[test]

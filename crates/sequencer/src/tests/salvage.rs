@@ -13,6 +13,7 @@ use stream::{
 };
 
 use super::lost_disks::{running, stays_halted};
+use super::old_disks::{copy_disks, roll_back};
 use super::world::World;
 use crate::Retention;
 
@@ -158,6 +159,29 @@ fn the_governors_that_a_lost_change_has_appointed_resume_the_log_and_the_removed
     });
     // Their signatures have lapsed, so this shows that the new governor's order renews them.
     assert_eq!(resume_as(&mut world, 2, BTreeMap::new()).1, ["kept", "rotation", "succession"]);
+}
+
+#[test]
+fn they_also_resume_a_log_that_nobody_vouches_for() {
+    let (mut world, kept) = governed();
+    world.store_is_away = true;
+    world.run_ms(4000);
+    let disks = copy_disks(&world);
+    make(&mut world, kept, "succession");
+    world.members.iter_mut().for_each(|it| it.is_frozen = true);
+    roll_back(&mut world, &disks, 0..3);
+    world.store_is_away = false;
+    world.run_ms(10_000);
+    let proposal = (0..3).find_map(|at| match world.answer_to_resume(at, None) {
+        Resumption::Proposed { lost_after, .. } => Some((at, lost_after)),
+        _ => None,
+    });
+    let (leader, lost_after) = proposal.unwrap();
+    let governor = world.join_from_the_beginning(MemberId::GOVERNANCE.0, leader);
+    world.members[governor].changes = world.members[HONEST].changes.clone();
+    let subject = Order::ResumeLog { lost_after }.digest(LEDGER);
+    world.approval = signed_by(2, subject, Timestamp::MAX);
+    assert_eq!(world.resume_log(), lost_after);
 }
 
 #[test]

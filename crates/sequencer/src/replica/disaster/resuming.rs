@@ -32,6 +32,7 @@ use crate::entry::{Base, LogId, Resumed, Stamp};
 use crate::lineage::{self, Epoch, Placement};
 use crate::replica::Replica;
 use crate::replica::disaster::rivals::Chosen;
+use crate::replica::disaster::salvage::Salvage;
 use crate::replica::ordering::leader::MAX_ENTRIES_IN_FLIGHT;
 
 /// The command repeats its request sooner than this, even if it waits in vain for a retired replica in between.
@@ -144,8 +145,7 @@ impl Replica {
         }
         // Those may say who the governors are.
         if let Err(afresh) = self.check_salvage(now.monotonic, lost_after, (kept, archived)) {
-            self.salvage = afresh.or(self.salvage.take());
-            return waiting("the members to hand in any later changes of governance");
+            return self.await_salvage(afresh);
         }
         if let Err(refusal) = self.authorise(now, Order::ResumeLog { lost_after }, approval) {
             return *refusal;
@@ -183,6 +183,11 @@ impl Replica {
     pub(crate) fn prolong_inquiry(&mut self, now: Duration) {
         self.inquiry.take_if(|it| now >= it.repeated_at + INQUIRY_LAPSES_AFTER);
         self.inquiry.iter_mut().for_each(|it| it.repeated_at = now);
+    }
+
+    fn await_salvage(&mut self, afresh: Option<Box<Salvage>>) -> Reply {
+        self.salvage = afresh.or(self.salvage.take());
+        waiting("the members to hand in any later changes of governance")
     }
 
     fn look_for(&mut self, inquiry: Inquiry) -> Reply {
@@ -239,10 +244,16 @@ impl Replica {
                 kept_through,
                 from_archive: false,
             });
-        } else if let Err(refusal) = self.authorise(now, Order::ResumeLog { lost_after }, approval)
-        {
+        }
+        let (last, _) = self.consensus.stamped_at(u64::MAX);
+        if let Err(afresh) = self.check_salvage(now.monotonic, lost_after, (last, None)) {
+            return self.await_salvage(afresh);
+        }
+        if let Err(refusal) = self.authorise(now, Order::ResumeLog { lost_after }, approval) {
             return *refusal;
         }
+        // A reader that had subscribed already is asked only once the halt has sent it away.
+        self.salvage = None;
         self.consensus.declare_loss(now.monotonic, Loss::ordered(kept_through));
         waiting("every replica to confirm that it has stopped")
     }

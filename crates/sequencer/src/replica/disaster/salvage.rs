@@ -172,7 +172,7 @@ impl Replica {
 
     /// Returns false if it wants none from this reader, which is then dealt with as usual.
     pub(crate) fn ask_for_changes(&mut self, connection: ConnectionId) -> bool {
-        self.salvage.take_if(|_| self.consensus.halt().is_none());
+        self.salvage.take_if(|_| self.consensus.halt().is_none() && !self.audit.lacks_witness());
         let Some(salvage) = &self.salvage else { return false };
         if self.connections.has_room(connection) {
             self.connections.send(connection, Reply::WantsChanges(salvage.wanted()));
