@@ -119,6 +119,8 @@ fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
     let limit = limit.or(total_limit).expect("the parser requires one of them");
     caller.call(async |connection| {
         let (client, grantor) = (&connection.client, connection.party()?);
+        // This comes before any other read, or the grant could undo a revocation that came while that one waited.
+        let as_of = client.offset_for_changes().await?;
         let chosen = match lasts {
             Some(span) => Some(client.now().await?.plus(span)),
             None => expires_at.map(|it| Offset(it.max(1))),
@@ -126,10 +128,8 @@ fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
         let (rights, expires_at) = (rights.into_iter().collect(), chosen.unwrap_or_default());
         let terms = MandateTerms { rights, limit, total_limit, expires_at };
         let mandate = [Mandate { grantee, instruments, terms }];
-        let offset = match renew {
-            true => client.renew_mandates(grantor, &mandate).await?,
-            false => client.set_mandates(grantor, &mandate, &[]).await?,
-        };
+        let revoked = Vec::from_iter(renew.then(|| mandate[0].revocation()));
+        let offset = client.set_mandates_as_of(Some(as_of), grantor, &mandate, &revoked).await?;
 
         let filed = on_file(client, grantor, &mandate[0]).await;
         let expiries = BTreeSet::from_iter(filed.iter().map(|it| it.mandate.terms.expires_at));
