@@ -83,8 +83,9 @@ CHANGES = {
     "/v1/announce-event",
     "/v1/cancel-event",
 }
-# Without a `change_id`, each try of these would be a new change.
+# Without a `change_id`, each try of these would be a new change. The node takes a name in either spelling.
 TAKE_AN_ID = {"amend_instruction", "amend_offer", "cancel_offer", "set_mandates", "set_account"}
+TAKE_AN_ID |= {"amendInstruction", "amendOffer", "cancelOffer", "setMandates", "setAccount"}
 # An answer may have been this long on its way, which makes the call seem older than it is.
 WAY_BACK_SECONDS = 0.5
 Batch = TypeVar("Batch", UpdateBatch, AllUpdatesBatch)
@@ -842,7 +843,7 @@ def _given(**fields: Any) -> Json:
 def _with_id(name: str, request: Any) -> Any:
     if name not in TAKE_AN_ID or not isinstance(request, dict) or request.get("change_id") or request.get("changeId"):
         return request
-    return request | {"change_id": uuid.uuid4().hex}
+    return {key: value for key, value in request.items() if key != "changeId"} | {"change_id": uuid.uuid4().hex}
 
 
 def _floor_of(request: Json) -> object:

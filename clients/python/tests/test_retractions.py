@@ -112,7 +112,12 @@ class RetractionsTest(unittest.TestCase):
                     raise Problem("UNAVAILABLE", "", retryable=True)
                 yield line
 
-        for send in lambda: job.exchange([{"amend_offer": hold}]), lambda: job.call("/v1/amend-offer", **hold):
+        for send in (
+            lambda: job.exchange([{"amend_offer": hold}]),
+            lambda: job.exchange([{"amendOffer": hold}]),
+            lambda: job.call("/v1/amend-offer", **hold),
+            lambda: job.call("/v1/amend-offer", **hold, changeId=""),
+        ):
             losses.append(1)
             with mock.patch.object(Transport, "lines", lossy):
                 send()
