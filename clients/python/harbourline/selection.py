@@ -6,17 +6,33 @@ another is much quicker. It hangs up on a replica that is stuck, so that the cal
 
 import random
 import socket
+import ssl
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from typing import Any
 
-from .probes import Answer, Probes, look
+from .probes import STUCK_AFTER_SECONDS, Answer, Probes, look
 
 # A probe fails if it has not been answered by then.
 SLOWEST_SECONDS = 0.25
 # Probing stops this long after the client last waited for a node.
 IDLE_AFTER_SECONDS = 2
+
+
+class Connection(ssl.SSLSocket):
+    """Notes when it last received anything. Probes can queue behind a download, and its replica then only seems stuck."""
+
+    _received_at = float("-inf")
+
+    def recv_into(self, *arguments: Any, **options: Any) -> int:
+        count = super().recv_into(*arguments, **options)
+        self._received_at = time.monotonic()
+        return count
+
+    def is_receiving(self) -> bool:
+        return time.monotonic() - self._received_at < STUCK_AFTER_SECONDS
 
 
 class Selection:
@@ -30,7 +46,7 @@ class Selection:
         self._heard_at = 0.0
         self._is_probing = threading.Lock()
         self._is_looking = threading.Lock()
-        self._awaited: dict[socket.socket, int] = {}
+        self._awaited: dict[Connection, int] = {}
 
     def move_on_from(self, replica: int) -> None:
         if self.replica == replica:
@@ -51,8 +67,8 @@ class Selection:
                 threading.Thread(target=self._keep_selecting, name="harbourline", daemon=True).start()
 
     @contextmanager
-    def awaiting(self, replica: int, connection: socket.socket) -> Iterator[None]:
-        """Within this, the connection breaks if its replica is stuck."""
+    def awaiting(self, replica: int, connection: Connection) -> Iterator[None]:
+        """Within this, the connection breaks if its replica is stuck and it receives nothing."""
         self._awaited[connection] = replica
         try:
             self.note_use()
@@ -79,7 +95,7 @@ class Selection:
 
     def _hang_up(self, stuck: list[int]) -> None:
         for connection, replica in self._awaited.copy().items():
-            if replica in stuck:
+            if replica in stuck and not connection.is_receiving():
                 # The TLS socket's own method would take its state from the thread that is reading.
                 with suppress(OSError):
                     socket.socket.shutdown(connection, socket.SHUT_RDWR)

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 from .messages import Json, Problem, parse
 from .pool import Pool
 from .probes import Answer
-from .selection import SLOWEST_SECONDS, Selection
+from .selection import SLOWEST_SECONDS, Connection, Selection
 
 # A node that says nothing for this long is asked again, or its other replica is.
 SILENCE_SECONDS = 10
@@ -106,6 +106,7 @@ class Transport:
         # Only comments can be other than ASCII. Given no text, `ssl` would trust the system's roots.
         certificates = read_text(authority).encode("ascii", "replace").decode() + "\n"
         self._tls = ssl.create_default_context(cadata=certificates)
+        self._tls.sslsocket_class = Connection
         self._name = name
         self._token = token
         self._ticket = ticket

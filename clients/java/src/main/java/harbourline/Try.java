@@ -34,6 +34,9 @@ final class Try<Q, A> implements AutoCloseable {
   /** A try that waits looks this often at whether the client has found a quicker replica. */
   private static final Duration POLL = Duration.ofMillis(50);
 
+  /** An answer is still arriving if some of it came within this time. */
+  private static final Duration ARRIVING_FOR = Duration.ofMillis(500);
+
   private record Event<A>(A answer, Status end, Metadata trailers) {}
 
   /** It holds one answer at most, and the end, since each answer is asked for singly. */
@@ -48,6 +51,7 @@ final class Try<Q, A> implements AutoCloseable {
   private volatile boolean isOpen;
   private volatile boolean isOver;
   private volatile boolean hasHungUp;
+  private volatile long receivedAtNanos = System.nanoTime();
   private boolean isDistrusted;
   private boolean hasTimedOut;
 
@@ -85,7 +89,7 @@ final class Try<Q, A> implements AutoCloseable {
     long began = System.nanoTime();
     while (true) {
       selection.noteUse();
-      if (selection.hasFoundQuicker(turn) || selection.isStuck(turn)) {
+      if ((selection.hasFoundQuicker(turn) || selection.isStuck(turn)) && !isArriving(began)) {
         throw heed(ProblemException.unavailable("The node is much slower than its twin."));
       }
       Event<A> event = poll();
@@ -106,6 +110,13 @@ final class Try<Q, A> implements AutoCloseable {
       }
       whileQuiet.run();
     }
+  }
+
+  /** Probes can queue behind a long answer, and its replica then only seems slow. */
+  private boolean isArriving(long awaitedSinceNanos) {
+    long receivedAt = receivedAtNanos;
+    return receivedAt - awaitedSinceNanos > 0
+        && System.nanoTime() - receivedAt < ARRIVING_FOR.toNanos();
   }
 
   private Event<A> poll() {
@@ -199,6 +210,11 @@ final class Try<Q, A> implements AutoCloseable {
         @Override
         public void streamCreated(Attributes connection, Metadata headers) {
           isDialled = true;
+        }
+
+        @Override
+        public void inboundWireSize(long bytes) {
+          receivedAtNanos = System.nanoTime();
         }
       };
     }
