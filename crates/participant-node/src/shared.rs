@@ -35,6 +35,8 @@ use crate::workers::Workers;
 const NOT_READY_DELAY: Duration = Duration::from_millis(200);
 /// A node that is in touch reads a batch at least this often, however quiet it is.
 const BETWEEN_BATCHES: Duration = Duration::from_millis(250);
+/// A node that has lost touch has been without the log or the leader for at least this long.
+const LAG_OUT_OF_TOUCH: Duration = Duration::from_secs(2);
 /// A call that waits for an offset asks this often whether the node is in touch.
 const LOOK_AGAIN: Duration = Duration::from_millis(250);
 
@@ -384,9 +386,11 @@ impl Shared {
     }
 
     /// How far behind the log the node is, when it is at `offset`. That grows while it hears nothing.
+    /// One that reads on but has lost the leader can make no change, so it counts as behind too.
     pub fn lag(&self, offset: Offset) -> Result<Duration, Problem> {
         let by_the_clock = self.now().since(offset).saturating_sub(BETWEEN_BATCHES);
-        Ok(self.serving()?.link.lag(offset).max(by_the_clock))
+        let lag = self.serving()?.link.lag(offset).max(by_the_clock);
+        Ok(if self.touch() == Touch::Lost { lag.max(LAG_OUT_OF_TOUCH) } else { lag })
     }
 
     pub fn has_reached(&self, offset: Offset) -> bool {
