@@ -6,7 +6,7 @@ use std::time::Duration;
 use access::Account;
 use api::ReadAt;
 use futures::future::{BoxFuture, OptionFuture};
-use ledger::{Code, Offset, Problem, Ticket};
+use ledger::{Code, Offset, Problem};
 use participant::{CallError, Command, LedgerSnapshot, Node, PendingCommand, Poll, ReadBarrier};
 use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Touch, Work};
 use tokio::time::{sleep, timeout};
@@ -144,9 +144,13 @@ impl Shared {
     ///
     /// No overload holds that up, since a hold may be waiting for it. A barrier that is refused or kept waiting as new
     /// work goes again as urgent, whatever the read is for, so that its class tells the sequencer nothing. Over the
-    /// member's quota it waits its turn, or readers could spend the overdraft that is kept for holds.
-    pub async fn catch_up(self: &Arc<Self>) -> Result<(), Problem> {
+    /// member's quota it waits its turn, or readers could spend the overdraft that is kept for holds. So does that of
+    /// a caller who may only read, who has no hold to make, and must not spend the log's room for them.
+    pub async fn catch_up(self: &Arc<Self>, caller: &Caller) -> Result<(), Problem> {
         let mut ordinary = self.pass_barrier(Class::NewWork);
+        if caller.claims.act == api::token::Parties::NONE {
+            return ordinary.await;
+        }
         let refusal = loop {
             match (timeout(HURRY_AFTER, &mut ordinary).await, self.is_over_quota()) {
                 (Ok(Err(problem)), false) if problem.code != Code::NotReady => break Some(problem),
@@ -191,8 +195,9 @@ impl Shared {
         self: &Arc<Self>,
         problem: Problem,
         directory_size: usize,
-        ticket: Option<Ticket>,
+        caller: &Caller,
     ) -> Problem {
+        let ticket = caller.ticket;
         let has_changed = || match problem.code {
             Code::LogResumed => self.ask(|it| Ok(it.context().ticket() == ticket)).unwrap_or(true),
             _ => self.directory_size() != directory_size,
@@ -204,7 +209,7 @@ impl Shared {
         if !may_lag {
             return problem;
         }
-        match self.catch_up().await {
+        match self.catch_up(caller).await {
             Ok(()) if has_changed() => not_ready("a change to the registry"),
             Ok(()) => problem,
             Err(problem) => problem,

@@ -258,7 +258,7 @@ impl Service {
         let directory_size = self.shared.directory_size();
         let answer = handle(&self.shared, caller.clone(), request.into_inner()).await.map(R::into);
         let answer = match answer.and_then(|it| admit_answer(&caller, &it).map(|()| it)) {
-            Err(problem) => Err(self.shared.confirm(problem, directory_size, caller.ticket).await),
+            Err(problem) => Err(self.shared.confirm(problem, directory_size, &caller).await),
             answer => answer,
         };
         self.shared.tell(answer).await.map(Response::new).map_err(|it| to_status(refused(it)))

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use client::Wait;
+use api::token::{Claims, Parties};
+use client::{Client, Profile, Wait};
 use cluster::{Consortium, Retention, Role};
 use ledger::{Amendment, Code, Instruction, Offset, Outcome, Problem, Term};
 
@@ -177,6 +178,14 @@ async fn while_new_work_is_refused_a_deadline_is_shortened_and_reads_catch_up() 
     let amend = async || client.amend_instruction(&owner, &side.key, sooner).await.ok();
     let shortened = eventually("the deadline is shortened", amend).await;
     assert_eq!(shortened.term, Some(Term::SettleBy(settle_by)));
+
+    // Whoever may only read spends none of the room that is kept for holds.
+    let claims = Claims::new(Parties::All, Parties::NONE, PATIENCE);
+    let token = cluster::issue_token(&business.cluster().node_file("custodian"), &claims).unwrap();
+    let profile = Profile { token, ..business.test.profile("bank-b") };
+    let reader = Client::connect(&profile).await.unwrap();
+    eventually("the reader is served", async || reader.offset().await.ok()).await;
+    assert!(reader.with_timeout(Duration::from_secs(2)).catch_up().await.is_err());
     assert_eq!(refusal(&business, "bank-b").await.code, Code::Overloaded);
 }
 

@@ -463,7 +463,7 @@ impl Table {
     fn fail(&mut self, number: Number, Terms { caller, directory_size }: Terms, problem: Problem) {
         let shared = self.service.shared.clone();
         self.waits.push(Box::pin(async move {
-            let problem = Box::pin(shared.confirm(problem, directory_size, caller.ticket)).await;
+            let problem = Box::pin(shared.confirm(problem, directory_size, &caller)).await;
             let told = shared.tell(Err(problem)).await;
             Event::Told(vec![answer(&shared, number, told, caller.unsent.clone())])
         }));

@@ -8,8 +8,9 @@ use crate::service::{Caller, Service, instructions, offers, submit};
 
 impl Service {
     pub async fn take(&self, caller: Caller, call: Option<Call>) -> Result<Answer, Problem> {
-        let (shared, _keeps_its_place) = (&self.shared, caller.clone());
-        let (directory_size, ticket) = (shared.directory_size(), caller.ticket);
+        // The copy keeps the call's place too.
+        let (shared, kept) = (&self.shared, caller.clone());
+        let directory_size = shared.directory_size();
         let trade = |status: TradeStatus| Answer::Status(status.into());
         let instruction = |status: InstructionStatus| Answer::Instruction(Box::new(status.into()));
         let offer = |status: OfferStatus| Answer::Offer(Box::new(status.into()));
@@ -46,7 +47,7 @@ impl Service {
             }
         };
         let answer = match answer {
-            Err(problem) => Err(Box::pin(shared.confirm(problem, directory_size, ticket)).await),
+            Err(problem) => Err(Box::pin(shared.confirm(problem, directory_size, &kept)).await),
             answer => answer,
         };
         shared.tell(answer).await

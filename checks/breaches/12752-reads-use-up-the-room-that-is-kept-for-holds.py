@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+"""Promise G20: "No other member, quota or overload can keep a party from cancelling, holding, shortening a deadline, or revoking".
+
+The object store is away and the backlog is full, so the ledger refuses new work. The log keeps a quarter more for holds, cancellations
+and votes. Three other members only read the calendar, with tokens that may only read. Their reads use up that room, and
+the log takes nothing more. bank-a can then neither hold nor cancel an offer. The backlog's limit is small only to save time.
+
+Cause: since the fix of 10103, `Shared::catch_up` in crates/participant-node/src/calls.rs sends the barrier of any read again as urgent. The
+leader takes urgent work until the backlog is `Full` (`Archiving::backlog`), and cannot tell it from a hold. Format 7 refused these reads.
+
+With CONTROL=1 the overload is the same, and lasts as long, and nobody reads. This case is fixed."""
+
+import contextlib
+import json
+import threading
+import time
+
+import overload
+from harness import FAR, Broken, Cluster, run, until
+from services import CONTROL
+
+SECONDS = 90
+
+
+def once(c: Cluster, party: str, path: str, body: dict, token: str = "") -> str:
+    link = c.connect(party)
+    link.request("POST", "/v1/" + path, json.dumps(body), {"authorization": "Bearer " + token} if token else c.headers(party))
+    link.sock.settimeout(10)
+    try:
+        return json.load(link.getresponse()).get("error", {}).get("code", "done")
+    except TimeoutError:
+        return "unanswered"
+
+
+def keep_reading(c: Cluster, party: str) -> None:
+    token = c.cli("token", f"{c.dir}/nodes/{party}/node.toml", "--read", party).split()[0]
+    while True:
+        with contextlib.suppress(OSError, ValueError):
+            once(c, party, "calendar", {}, token)
+        time.sleep(0.1)
+
+
+def scenario() -> str:
+    c = overload.cluster()
+    terms = {"direction": "DIRECTION_DELIVER", "counterparty": "bank-b", "instrument": "XS1", "quantity": 1, "settle_by": FAR}
+    for reference in "held", "cancelled":
+        assert "error" not in c.call("bank-a", "make-offer", party="bank-a", reference=reference, **terms)
+    c.kill("objects-0")
+    assert until(lambda: overload.noise(c) == "error OVERLOADED", 30), "the backlog never filled"
+    for party in () if CONTROL else ("central-bank", "registrar", "bank-b") * 2:
+        threading.Thread(target=keep_reading, args=(c, party), daemon=True).start()
+    time.sleep(SECONDS)
+    hold = once(c, "bank-a", "amend-offer", {"party": "bank-a", "reference": "held", "hold": "HOLD_ON"})
+    cancellation = once(c, "bank-a", "cancel-offer", {"party": "bank-a", "reference": "cancelled"})
+    said = f"after {SECONDS} s of the overload, a hold is {hold} and a cancellation {cancellation}"
+    if {hold, cancellation} != {"done"}:
+        raise Broken(said + ", although the others have only read")
+    return said
+
+
+run(scenario)
