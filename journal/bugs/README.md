@@ -122,7 +122,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10711: a calendar that opened at 9:00 was refused](10711-a-calendar-that-opened-at-9-00-was-refused.md)
 - [10807: a small CSV file took half a minute to refuse](10807-a-small-csv-file-took-half-a-minute-to-refuse.md)
 
-## The ISO 20022 gateway and the feed (91)
+## The ISO 20022 gateway and the feed (99)
 
 - [286: a feed could choose a frozen host again and again](286-a-feed-kept-choosing-a-frozen-host.md)
 - [325: a feed never caught up under a quota, and waited for a frozen database for ever](325-a-feed-never-caught-up.md)
@@ -215,6 +215,14 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12109: a release that waited in the gateway lifted a later hold](12109-a-release-that-waited-lifted-a-later-hold.md) **(open)**
 - [12111: requests for statements kept holds in the inbox](12111-requests-for-statements-kept-holds-in-the-inbox.md)
 - [12390: a statement's order or a bad file held up the whole inbox](12390-a-statement-or-a-bad-file-held-up-the-inbox.md)
+- [12600: a release was denied for a hold from before the upgrade](12600-a-release-was-denied-for-a-hold-from-before-the-upgrade.md)
+- [12601: a release over HTTPS lifted a hold that was posted after it](12601-a-release-over-https-lifted-a-later-hold.md)
+- [12602: a move that waited could not be cancelled, and settled later](12602-a-move-that-waited-could-not-be-cancelled.md)
+- [12603: a release behind a frozen offer's instruction was denied](12603-a-release-behind-a-frozen-offers-instruction-was-denied.md)
+- [12604: a waiting move stopped another party's TxId](12604-a-waiting-move-stopped-another-partys-txid.md)
+- [12605: a kill during a claim let a release lift a later hold](12605-a-kill-during-a-claim-let-a-release-lift-a-later-hold.md)
+- [12606: after a kill, releases behind cancellations were denied](12606-after-a-kill-releases-behind-cancellations-were-denied.md)
+- [12607: a sound message in an envelope is rejected](12607-a-sound-message-in-an-envelope-is-rejected.md) **(open)**
 
 ## Old formats under new code (33)
 

@@ -142,6 +142,19 @@ impl Client {
         reference: &Reference,
         amendment: Amendment,
     ) -> Result<OfferStatus, Problem> {
+        let change = (change_id, Offset(self.as_of(&amendment).await?));
+        self.amend_offer_as_of(withdraw_cancellation, change, party, reference, amendment).await
+    }
+
+    /// The same as of an offset that you have seen. It fails if the offer has been changed since.
+    pub async fn amend_offer_as_of(
+        &self,
+        withdraw_cancellation: bool,
+        (change_id, as_of): (&str, Offset),
+        party: &Party,
+        reference: &Reference,
+        amendment: Amendment,
+    ) -> Result<OfferStatus, Problem> {
         let deadline = api::DeadlineFields::of_amendment(&amendment);
         let request = v1::AmendOfferRequest {
             withdraw_cancellation,
@@ -154,7 +167,7 @@ impl Client {
             settle_by_date: deadline.settle_by_date,
             if_revision: amendment.if_revision,
             change_id: change_id.into(),
-            as_of: self.as_of(&amendment).await?,
+            as_of: as_of.0,
         };
         let doubt = Doubt::default();
         self.accept_offer(self.hand_in(Call::AmendOffer(request), &doubt).await, &doubt)

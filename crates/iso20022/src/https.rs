@@ -106,13 +106,14 @@ impl Caller {
             let retry_after = Some(Duration::from_secs(1));
             return Err(Refusal(Problem { retry_after, ..Code::Overloaded.into() }));
         }
-        if message.may_undo {
-            let came_at = SystemTime::now();
-            message.seen_through =
-                self.session.clock_of_arrivals(&self.session.client).await?(came_at);
+        let came_at = message.may_undo.then(SystemTime::now);
+        (message.party, message.came_at) = (Some(self.party.clone()), came_at);
+        // It takes its place before anything waits for the log, or a later hold would get ahead of it.
+        let tasks = self.session.state.change(move |tables| tables.accept(message)).await?;
+        if let Some(came_at) = came_at {
+            // The message is accepted, and its tasks try again if this fails.
+            _ = self.session.time_arrival(tasks, came_at).await;
         }
-        message.party = Some(self.party.clone());
-        self.session.state.change(move |tables| tables.accept(message)).await?;
         Ok(StatusCode::ACCEPTED.into_response())
     }
 

@@ -11,7 +11,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::convert::Infallible;
 use std::ffi::{OsStr, OsString};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -33,6 +33,9 @@ const FILES_PER_CLAIM: usize = 1024;
 const MESSAGES_PER_CLAIM: usize = 16_384;
 const FILES_PER_THREAD: usize = 64;
 const CLAIM: &str = ".claim-";
+/// Within a claim, when its files came into the inbox. Moving them there overwrites their own record of that.
+const ARRIVALS: &str = ".arrivals";
+const MAX_ARRIVALS_BYTES: u64 = 2 << 20;
 const STATEMENTS: &str = ".statements";
 
 /// What a file's message is called unless it has an id, and what it asks for.
@@ -164,9 +167,11 @@ impl Inbox {
         // A move could otherwise reach the disk without the name of the folder that it leads to.
         inbox.sync()?;
         let folder = inbox.folder(claim_name(number))?;
-        let mut came_at = HashMap::new();
+        let times = ready.iter().flat_map(|name| inbox.touched_at(name).map(|it| (name, it)));
+        let mut arrivals = folder.new_file(ARRIVALS)?;
+        arrivals.write_all(&serde_json::to_vec(&Vec::from_iter(times))?)?;
+        arrivals.sync_all()?;
         for name in &ready {
-            came_at.extend(inbox.touched_at(name).map(|it| (name.clone(), it)));
             match inbox.rename(name, &folder, name) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 moved => moved?,
@@ -174,7 +179,7 @@ impl Inbox {
         }
         folder.sync()?;
         inbox.sync()?;
-        Ok(Some(Claim { number, folder, came_at }))
+        Ok(Some(Claim { number, folder }))
     }
 
     /// The claims that an earlier session has not deleted. The one that the state took last comes first, since
@@ -187,7 +192,7 @@ impl Inbox {
             if let Some(number) = number.filter(|it| name == *claim_name(*it))
                 && inbox.stamp(&name)?.is_none()
             {
-                claims.push(Claim { number, folder: inbox.folder(name)?, came_at: HashMap::new() });
+                claims.push(Claim { number, folder: inbox.folder(name)? });
             }
         }
         claims.sort_by_key(|it| (Some(it.number) != last_taken, it.number));
@@ -204,6 +209,8 @@ impl Inbox {
             remove(rest)?;
             threads.into_iter().try_for_each(|it| it.join().expect("work on files does not panic"))
         })?;
+        // A claim may have been cut short before it had this.
+        _ = claim.folder.remove(ARRIVALS);
         Folder::open(&self.folder)?.remove_empty_folder(&claim_name(claim.number))
     }
 }
@@ -211,8 +218,17 @@ impl Inbox {
 struct Claim {
     number: u64,
     folder: Folder,
-    /// When each file came into the inbox. Of an earlier session's claim, only the time of the claim is known.
-    came_at: HashMap<OsString, SystemTime>,
+}
+
+impl Claim {
+    /// When each file came into the inbox. An earlier release's claim does not say.
+    fn arrivals(&self) -> HashMap<OsString, SystemTime> {
+        let read = |file: std::fs::File| {
+            serde_json::from_reader(io::BufReader::new(file.take(MAX_ARRIVALS_BYTES))).ok()
+        };
+        let times: Option<Vec<_>> = self.folder.file(ARRIVALS).ok().and_then(read);
+        times.into_iter().flatten().collect()
+    }
 }
 
 fn claim_name(number: u64) -> String {
@@ -272,10 +288,10 @@ impl Session {
     async fn take_claim(&self, inbox: HeldInbox, claim: Claim) -> Result<HeldInbox, GatewayError> {
         let number = claim.number;
         let read = move || {
-            let files = list(&claim.folder)?;
+            let (files, arrivals) = (list(&claim.folder)?, claim.arrivals());
             let mut contents = Vec::new();
             for (_, name) in &files {
-                let came_at = claim.came_at.get(name).copied();
+                let came_at = arrivals.get(name).copied();
                 let came_at = came_at
                     .or_else(|| claim.folder.touched_at(name).ok())
                     .unwrap_or_else(SystemTime::now);
@@ -304,7 +320,7 @@ impl Session {
         let at = self.state.place().offset.max(self.opened_at);
         let take = self.state.change(move |tables| {
             if tables.place.claim.replace(number) != Some(number) {
-                messages.into_iter().try_for_each(|it| tables.accept(it.0))?;
+                messages.into_iter().try_for_each(|it| tables.accept(it.0).map(drop))?;
                 orders.iter().try_for_each(|it| tables.order(it))?;
                 for (name, why) in refused {
                     let id = MessageId::new(at, format_args!("unreadable {number} {name}"), 0);
@@ -377,5 +393,27 @@ mod tests {
             Vec::from_iter(names),
             [&["0.xml", "1.xml"][..], &["2.xml", "3.xml"], &["4.xml"]]
         );
+    }
+
+    #[test]
+    fn a_claim_that_a_kill_has_left_knows_when_its_files_came() {
+        let folder = tempfile::tempdir().unwrap();
+        let name = OsString::from("2030-01-02.statements");
+        std::fs::write(folder.path().join(&name), "").unwrap();
+        let came_at = Folder::open(folder.path()).unwrap().touched_at(&name).unwrap();
+        std::thread::sleep(Duration::from_millis(20));
+        let mut inbox = Inbox {
+            folder: folder.path().into(),
+            party: None,
+            patience: Duration::MAX,
+            takes_many: false,
+            unfinished: HashMap::new(),
+        };
+        let mut files = VecDeque::from(inbox.list().unwrap());
+        inbox.claim(&mut files, 0).unwrap();
+        let left = inbox.claims_left(None).unwrap().remove(0);
+        assert_eq!(left.arrivals(), HashMap::from([(name, came_at)]));
+        inbox.delete(&left, &list(&left.folder).unwrap()).unwrap();
+        assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
     }
 }

@@ -17,10 +17,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
-use ledger::{Amendment, Code, OfferStatus, Offset, Party, Problem};
+use ledger::{Amendment, Code, OfferStatus, Offset, Party, Problem, Reference};
 
 pub(crate) use self::changes::cancellation_verdict;
-use self::queue::{Kind, Queue};
+use self::queue::Kind;
+pub(crate) use self::queue::Queue;
 pub(crate) use self::revisions::Revisions;
 use crate::GatewayError;
 use crate::directory::{Directory, Holder};
@@ -56,7 +57,7 @@ impl Incoming {
             .iter()
             .any(|it| matches!(it.action, Action::Modify(Ok(it)) if !it.is_plain_hold()));
         let (party, xml, requests) = (party.cloned(), xml.into(), requests.len());
-        Self { party, xml, requests, withholds, may_undo, seen_through: None }
+        Self { party, xml, requests, withholds, may_undo, came_at: None, seen_through: None }
     }
 }
 
@@ -156,32 +157,37 @@ impl Session {
             let case = Case::of((number, self.state.task(number)?))?;
             self.carry_out(&case).await.map(|()| (number, case.request.reference))
         };
-        let (mut queue, mut running, mut read) = (Queue::default(), FuturesUnordered::new(), None);
+        let (queue, mut running, mut read) = (&self.queue, FuturesUnordered::new(), None);
         let mut passing = Box::pin(self.whose_offers_stand(Vec::new()));
+        let mut apart = Box::pin(self.of_other_parties(Vec::new()));
         loop {
-            running.extend(std::iter::from_fn(|| queue.begin()).map(&work));
-            read.map(|it: u64| self.begun.send_replace(it - queue.not_begun()));
+            running.extend(std::iter::from_fn(|| queue.lock().begin()).map(&work));
+            read.map(|it: u64| self.begun.send_replace(it - queue.lock().not_begun()));
             tokio::select! {
                 Some((batch, next)) = batches.next() => {
                     for case in batch?.into_iter().map(Case::of) {
                         let Case { number, request, .. } = case?;
-                        queue.add(number, request.reference.clone(), kind_of(&request));
+                        queue.lock().add(number, request.reference.clone(), kind_of(&request));
                     }
                     read = Some(next);
                 }
                 Some(ended) = running.next() => {
                     let (number, reference) = ended?;
-                    queue.end(number, &reference);
+                    queue.lock().end(number, &reference);
                 }
-                number = passing.next() => match number {
-                    Some(number) => queue.let_pass(number),
-                    None => passing.set(self.whose_offers_stand(queue.held_up())),
-                }
+                task = passing.next() => match task {
+                    Some((number, reference)) => queue.lock().let_pass(number, &reference),
+                    None => passing.set(self.whose_offers_stand(queue.lock().held_up())),
+                },
+                task = apart.next(), if self.gateway.party.is_none() => match task {
+                    Some((number, reference)) => queue.lock().let_pass(number, &reference),
+                    None => apart.set(self.of_other_parties(queue.lock().behind_moves())),
+                },
             }
         }
     }
 
-    /// Of the tasks about consent in one line, the holds and cancellations that wait and are the first of their party.
+    /// Of these tasks of one line, those that are held up and are the first of their party.
     async fn first_of_each_party(&self, line: Vec<(u64, bool)>) -> Vec<(Case, Party)> {
         let (mut parties, mut firsts) = (HashSet::new(), Vec::new());
         for (number, is_held_up) in line {
@@ -210,13 +216,28 @@ impl Session {
         firsts
     }
 
+    /// The same for several lines, after a pause.
+    fn firsts_of(&self, lines: Vec<Vec<(u64, bool)>>) -> impl Stream<Item = (Case, Party)> {
+        let lines = stream::once(tokio::time::sleep(PASS_AFTER).map(|()| stream::iter(lines)));
+        lines.flatten().then(|it| self.first_of_each_party(it)).flat_map(stream::iter)
+    }
+
+    /// Those tasks of these whole lines that wait only for other parties' tasks.
+    fn of_other_parties(
+        &self,
+        lines: Vec<Vec<(u64, bool)>>,
+    ) -> impl Stream<Item = (u64, Reference)> {
+        self.firsts_of(lines).map(|(case, _)| (case.number, case.request.reference))
+    }
+
     /// Those tasks of these lines that may pass and whose offers have been made, after a pause, each noted as passing.
     /// Any problem is left for the task itself to meet.
-    fn whose_offers_stand(&self, lines: Vec<Vec<(u64, bool)>>) -> impl Stream<Item = u64> {
-        let lines = stream::once(tokio::time::sleep(PASS_AFTER).map(|()| stream::iter(lines)));
-        let firsts = lines.flatten().then(|it| self.first_of_each_party(it)).flat_map(stream::iter);
-        firsts.filter_map(move |(case, owner)| async move {
-            let number = case.number;
+    fn whose_offers_stand(
+        &self,
+        lines: Vec<Vec<(u64, bool)>>,
+    ) -> impl Stream<Item = (u64, Reference)> {
+        self.firsts_of(lines).filter_map(move |(case, owner)| async move {
+            let (number, line) = (case.number, case.request.reference.clone());
             let Request { reference, action, .. } = case.request;
             let offer = self.client.before_change().offer(&owner, &reference).await.ok()?;
             let sets_priority =
@@ -232,7 +253,7 @@ impl Session {
                 });
                 tables.notes.put(key, &note)
             });
-            noted.await.is_ok().then_some(number)
+            noted.await.is_ok().then_some((number, line))
         })
     }
 

@@ -18,6 +18,7 @@ use crate::directory::{Asset, Directory, Holder};
 use crate::inbox::HeldInbox;
 use crate::origin::Origin;
 use crate::reports::FirstIssuers;
+use crate::requests::Queue;
 use crate::state::State;
 use crate::write::offers::Described;
 use crate::{Gateway, GatewayError};
@@ -47,6 +48,7 @@ pub struct Session {
     pub first_new_order: u64,
     /// How many tasks have been begun, by any session.
     pub begun: watch::Sender<u64>,
+    pub queue: Mutex<Queue>,
     /// The parties that may have open offers.
     pub active: Mutex<BTreeSet<Party>>,
     /// The terms of events that have paid lately.
@@ -109,6 +111,7 @@ impl Session {
             gateway: gateway.clone(),
             state: state.clone(),
             first_new_order: state.place().next_order,
+            queue: Mutex::default(),
             active: Mutex::default(),
             events: Cache::new(CACHED_EVENTS),
             first_issuers: Default::default(),

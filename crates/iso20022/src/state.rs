@@ -4,8 +4,10 @@
 
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use ledger::{Offset, Party, Reference};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
@@ -74,7 +76,8 @@ pub struct Incoming {
     pub withholds: bool,
     /// Whether any is a release or a priority, which may undo another change.
     pub may_undo: bool,
-    /// Such a message gets this as it is accepted.
+    /// Such a message gets one of these two as it is accepted.
+    pub came_at: Option<SystemTime>,
     pub seen_through: Option<Offset>,
 }
 
@@ -93,10 +96,13 @@ pub struct Task {
     /// The `MakeOfferRequest` in hex, from before its first send. So a restart repeats the very same call.
     pub offer: Option<String>,
     /// The revision that a modification was tied to before it was sent. So a restart cannot apply it to a later one.
+    /// A cancellation, or the instruction of a frozen offer, has the one that it first found.
     pub revision: Option<u32>,
     /// Every try of a modification or a cancellation gives this, so that it takes effect once.
     #[serde(default = "client::new_change_id")]
     pub change_id: String,
+    /// When the message came, if it was stored before the log could be asked.
+    pub came_at: Option<SystemTime>,
     /// How far the sender can have seen the log when the message came.
     pub seen_through: Option<Offset>,
 }
@@ -198,6 +204,13 @@ impl Tasks<'_> {
         self.rows.put(number, task)
     }
 
+    /// It does nothing to a task that has ended.
+    pub fn change(&mut self, number: u64, change: impl FnOnce(&mut Task)) -> Result<()> {
+        let Some(mut task) = self.get(number)? else { return Ok(()) };
+        change(&mut task);
+        self.put(number, &task)
+    }
+
     /// A message's text goes with the last of its tasks.
     pub fn remove(&mut self, number: u64) -> Result<()> {
         self.rows.remove(number)?;
@@ -232,11 +245,12 @@ pub struct Tables<'t> {
 }
 
 impl Tables<'_> {
-    /// Makes a task of each request.
+    /// Makes a task of each request, and returns their numbers.
     pub fn accept(
         &mut self,
-        Incoming { party, mut xml, requests, seen_through, .. }: Incoming,
-    ) -> Result<()> {
+        Incoming { party, mut xml, requests, came_at, seen_through, .. }: Incoming,
+    ) -> Result<Range<u64>> {
+        let first = self.place.next_task;
         if requests > 1 {
             self.tasks.texts.put(self.place.next_task, &std::mem::take(&mut xml))?;
         }
@@ -249,13 +263,14 @@ impl Tables<'_> {
                 index,
                 offer: None,
                 revision: None,
+                came_at,
                 seen_through,
                 change_id,
             };
             self.tasks.put(self.place.next_task, &task)?;
             self.place.next_task += 1;
         }
-        Ok(())
+        Ok(first..self.place.next_task)
     }
 
     pub fn order(&mut self, order: &StatementOrder) -> Result<()> {
@@ -489,6 +504,7 @@ mod tests {
                     requests,
                     withholds: true,
                     may_undo: false,
+                    came_at: None,
                     seen_through: None,
                 })?;
             }

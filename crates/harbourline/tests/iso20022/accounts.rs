@@ -171,3 +171,16 @@ async fn an_allegement_names_a_sub_account_so_that_a_copy_of_it_matches() {
         run(&test, &format!("govern add-party {CLIENT} --host custodian --bic BBBBFRPP"));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancellation_ends_a_move_that_waits_for_its_issuer() {
+    let test = custodians().await;
+    let mut bank = Bank::start(&test, "bank-b", "");
+    test.nodes.kill("issuers").unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    bank.send(&own_move("S/204", "10"));
+    bank.send(&cancellation("off", "S/204", "DELI"));
+    tokio::time::sleep(client::DEFAULT_LIFETIME).await;
+    bank.expect("sese.024", &["S/204", "Nothing has moved"]).await;
+    bank.expect("sese.027", &[">off<", "DCAN"]).await;
+}

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use reqwest::Method;
 
-use crate::bank::{Bank, HOLD, SELL, market, modification, run, validate};
+use crate::bank::{Bank, HOLD, RELEASE, SELL, market, modification, run, validate};
 use crate::support::{TestCluster, eventually};
 
 /// The gateway of `bank-b`, its address, and a client that trusts it.
@@ -105,4 +105,27 @@ async fn only_a_token_that_the_node_takes_for_the_party_reaches_its_messages() {
     assert_eq!(call(Method::DELETE, &path, reader, "").await.0, 403);
     assert_eq!(call(Method::DELETE, &path, &own, "").await.0, 204);
     assert_eq!(call(Method::GET, &path, &own, "").await.0, 404);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_release_that_waits_for_the_log_stays_ahead_of_a_later_hold() {
+    let test = market().await;
+    let (mut bank, address, web) = serve(&test);
+    bank.send(SELL);
+    bank.expect("sese.024", &["<AckdAccptd>"]).await;
+    run(&test, "offers amend S/204 --hold --as bank-b");
+    let post = |id, change| {
+        let request = web.post(format!("https://localhost:{}/v1/bank-b/inbox", address.port()));
+        request.bearer_auth(test.profile("bank-b").token).body(modification(id, "S/204", change))
+    };
+    (0..3).for_each(|it| test.nodes.kill(&format!("sequencer-{it}")).unwrap());
+    let release = tokio::spawn(post("release", RELEASE).send());
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert_eq!(post("hold", HOLD).send().await.unwrap().status(), 202);
+    (0..3).for_each(|it| test.nodes.start_node(&format!("sequencer-{it}")).unwrap());
+    assert_eq!(release.await.unwrap().unwrap().status(), 202);
+    for id in [">release<", ">hold<"] {
+        bank.expect("sese.031", &[id]).await;
+    }
+    assert_eq!(run(&test, "offers show S/204 --as bank-b")["hold"], true);
 }

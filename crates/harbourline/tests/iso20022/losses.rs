@@ -10,6 +10,7 @@ use crate::bank::{
     BUY, Bank, HOLD, RELEASE, SELL, cancellation, field, market, market_with_history, modification,
     run, ticketed, with,
 };
+use crate::many::file_of;
 use crate::support::disaster::{has_the_resumed_log, resume_from_the_last_replica};
 use crate::support::trading::{fund, party, trust};
 use crate::support::{TestCluster, eventually};
@@ -423,4 +424,20 @@ async fn a_move_that_the_ledger_gives_up_is_declared_void_and_frees_its_txid() {
     bank.expect("sese.024", &["S/204", "VOID"]).await;
     bank.send(&ticketed(&test, SELL));
     bank.expect("sese.024", &["S/204", "<Umtchd>"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_release_behind_the_instruction_of_a_frozen_offer_takes_effect() {
+    let test = market().await;
+    let mut bank = Bank::start(&test, "bank-b", "--accept-gaps --messages-per-file 100");
+    let held = SELL.replace("<SttlmParams>", &format!("<SttlmParams>{HOLD}"));
+    bank.send(&held);
+    bank.expect("sese.024", &["<AckdAccptd>"]).await;
+    begin_to_lose(&test).await;
+    fund(test.cluster(), "pension-fund", "EUR", 1).await;
+    resume_from_the_last_replica(&test).await;
+    bank.expect("sese.024", &["PRSY"]).await;
+    let again = [held, modification("free", "S/204", RELEASE)].map(|it| ticketed(&test, &it));
+    bank.send(&file_of(again));
+    bank.expect("sese.031", &[">free<", "<Cmpltd>"]).await;
 }

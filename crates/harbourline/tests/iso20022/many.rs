@@ -4,14 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use crate::accounts::{custodians, own_move};
-use crate::bank::{BUY, Bank, HOLD, SELL, field, market, messages_in, modification, run, with};
+use crate::bank::{
+    BUY, Bank, HOLD, RELEASE, SELL, cancellation, field, market, messages_in, modification, run,
+    with,
+};
 use crate::support::eventually;
 
 fn purchase(number: usize) -> String {
     with(BUY, &[("BizMsgIdr", &format!("m-{number}")), ("TxId", &format!("P-{number}"))])
 }
 
-fn file_of(messages: impl IntoIterator<Item = String>) -> String {
+pub fn file_of(messages: impl IntoIterator<Item = String>) -> String {
     let bare = messages.into_iter().map(|it| it.split_once('\n').unwrap().1.to_owned());
     format!("<Xchg>\n{}</Xchg>", String::from_iter(bare))
 }
@@ -198,4 +201,38 @@ async fn a_move_waits_for_a_quota_for_longer_than_one_try_lasts() {
         None
     );
     assert!(began.elapsed() > client::DEFAULT_LIFETIME, "no move has waited for long");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_kill_a_release_still_withdraws_the_cancellation_before_it() {
+    const COUNT: usize = 200;
+    let test = market().await;
+    let [mut buyer, mut seller] =
+        ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, "--messages-per-file 1000"));
+    let references = || (1..=COUNT).map(|it| it.to_string());
+    let file = |xml| file_of(references().map(|it| with(xml, &[("TxId", &it), ("FaceAmt", &it)])));
+    let wait_for = async |bank: &mut Bank, kind: &str, text: &str| {
+        eventually(kind, async || {
+            bank.collect();
+            let fitting = bank.of_kind(kind).into_iter().filter(|it| it.contains(text));
+            let references = BTreeSet::from_iter(fitting.map(|it| field(it, "AcctOwnrTxId")));
+            (references.len() == COUNT).then_some(())
+        })
+        .await;
+    };
+    buyer.send(&file(BUY));
+    seller.send(&file(SELL));
+    wait_for(&mut seller, "sese.024", "<Mtchd>").await;
+    let (client, party) = (test.client("bank-b").await, "bank-b".parse().unwrap());
+    let cancellations = references().map(|it| cancellation("off", &it, "DELI"));
+    let releases = references().map(|it| modification("on", &it, RELEASE));
+    seller.send(&file_of(cancellations.chain(releases)));
+    let (first, began) = ("1".parse().unwrap(), std::time::Instant::now());
+    while client.offer(&party, &first).await.unwrap().controls.revision == 0 {
+        assert!(began.elapsed().as_secs() < 60, "no cancellation has come");
+    }
+    seller.kill();
+    seller.start_again();
+    wait_for(&mut seller, "sese.031", "").await;
+    assert_eq!(seller.of_kind("sese.031").into_iter().find(|it| !it.contains("<Cmpltd>")), None);
 }

@@ -209,7 +209,9 @@ impl<'a> Finder<'a> {
         let (prefix, local) = halves(name);
         let own = self.namespaces.get(prefix).and_then(|it| it.last());
         let namespace = own.map_or(0, |it| it.1);
-        let is_new = self.open.last().is_some_and(|parent| parent.namespace != namespace);
+        // A default that is declared further out is inherited by the envelope's own elements too.
+        let is_chosen = !prefix.is_empty() || prefixes.iter().any(String::is_empty);
+        let is_new = is_chosen && self.open.last().is_some_and(|it| it.namespace != namespace);
         self.open.push(Open {
             name,
             start: self.at,

@@ -212,6 +212,13 @@ mod tests {
     }
 
     #[test]
+    fn a_summary_that_inherits_the_messages_namespace_is_no_message() {
+        let names = format!("xmlns:e='urn:bank' xmlns='{NAMESPACE}sese.023.001.11'");
+        let file = format!("<e:File {names}><Info><Count>1</Count></Info>{}</e:File>", message());
+        assert_eq!(sound(&file), [true]);
+    }
+
+    #[test]
     fn a_second_byte_order_mark_shifts_no_cut() {
         let pieces = split("\u{feff}<All>éé<Document>éé</Document></All>").unwrap();
         assert_eq!(pieces[0].xml, "<Message><Document>éé</Document></Message>");

@@ -10,7 +10,7 @@ use crate::GatewayError;
 use crate::directory::{Directory, Holder};
 use crate::read::{Cancellation, Reason, Request};
 use crate::session::{RETRY_AFTER, Session};
-use crate::state::{Note, Passer, Tables, Task};
+use crate::state::{Note, Passer, Tables};
 use crate::write::Outgoing;
 use crate::write::answers::{Verdict, cancellation_status, modification_status};
 
@@ -34,6 +34,11 @@ pub fn cancellation_verdict(offer: &OfferStatus) -> Verdict {
 fn too_late(state: InstructionState) -> Verdict {
     let code = if state == InstructionState::Settled { "DSET" } else { "DCAN" };
     Verdict::Denied(Reason::new(code, format!("The instruction is {}", state.as_str())))
+}
+
+fn outdated() -> Verdict {
+    let why = "Another change has followed this request, and stands. If you still intend it, send another";
+    Verdict::Denied(Reason::new("OTHR", why))
 }
 
 /// A sender that is in doubt sends a message again under its id. A release must not then undo a later hold.
@@ -77,13 +82,19 @@ impl Session {
         if self.check_meant(&self.directory_for_holds, &standing, meant).await.is_err() {
             self.check_meant(&self.directory, &standing, meant).await?;
         }
+        let found = case.task.revision.unwrap_or(standing.controls.revision);
+        self.note_revision(case, Some(found)).await?;
         let id = change_id(case, key);
         let cancel = || client.cancel_offer_as(&id, party, reference);
         let mut offer = match self.persist(cancel).await {
             Err(Problem { code: Code::TooLate, .. }) => self.latest(request, owner).await?,
             answer => answer?,
         };
-        let own = Some(offer.controls.revision).filter(|it| standing.controls.revision < *it);
+        let own = match offer.controls.revision {
+            revision if standing.controls.revision < revision => Some(revision),
+            // It took effect before a restart.
+            revision => (found < revision).then(|| found + 1),
+        };
         loop {
             let verdict = cancellation_verdict(&offer);
             let document = cancellation_status(name, reference.as_str(), &verdict);
@@ -157,8 +168,11 @@ impl Session {
         if revision == case.task.revision {
             return Ok(());
         }
-        let (number, task) = (case.number, Task { revision, ..case.task.clone() });
-        Ok(self.state.change(move |tables| tables.tasks.put(number, &task)).await?)
+        let number = case.number;
+        let note = self
+            .state
+            .change(move |tables| tables.tasks.change(number, |it| it.revision = revision));
+        Ok(note.await?)
     }
 
     /// The later requests that were let pass this one, once those that may set a priority have ended.
@@ -203,8 +217,7 @@ impl Session {
             // A hold that has passed it is known for the gateway's own once it has ended.
             self.passers(case, owner).await?;
             if self.is_outdated(case, owner, amendment, &offer).await? {
-                let why = "Another change has followed this request, and stands. If you still intend it, send another";
-                return Ok((Verdict::Denied(Reason::new("OTHR", why)), offer));
+                return Ok((outdated(), offer));
             }
             if_revision = Some(offer.controls.revision);
         }
@@ -219,8 +232,17 @@ impl Session {
         }
         let id = change_id(case, key);
         let client = self.client_for(case);
-        let send = || client.amend_offer_as(&id, &owner.party, reference, tied);
+        let (party, as_of) = (&owner.party, self.judged_as_of(case, owner, tied)?);
+        let send = async || match as_of {
+            Some(as_of) => {
+                client.amend_offer_as_of(false, (&id, as_of), party, reference, tied).await
+            }
+            None => client.amend_offer_as(&id, party, reference, tied).await,
+        };
         match self.persist(send).await {
+            Err(Problem { code: Code::IdConflict, .. }) if as_of.is_some() => {
+                Ok((outdated(), self.latest(&case.request, owner).await?))
+            }
             Err(Problem { code: Code::TooLate, .. }) => {
                 let offer = self.latest(&case.request, owner).await?;
                 Ok((too_late(offer.state), offer))

@@ -63,7 +63,8 @@ enum Noted {
 #[derive(Clone, Copy, PartialEq)]
 enum Loss {
     Whole,
-    Frozen,
+    /// With its revision.
+    Frozen(u32),
 }
 
 impl Tables<'_> {
@@ -131,6 +132,9 @@ impl Session {
                     tables.owners.put((key.1, key.0), &ids)?;
                 }
             }
+            if let Some(Loss::Frozen(revision)) = loss {
+                task.revision = Some(revision);
+            }
             task.offer = Some(stored_form(&offer));
             tables.tasks.put(number, &task).map(|()| Noted::ToMake(offer.into()))
         });
@@ -196,7 +200,12 @@ impl Session {
         };
         match offer {
             Err(Problem { code: Code::UnknownOffer, .. }) => Ok(is_void.then_some(Loss::Whole)),
-            offer => Ok(offer?.waiting_for.contains(&Obstacle::Frozen).then_some(Loss::Frozen)),
+            offer => {
+                let OfferStatus { waiting_for, controls, .. } = offer?;
+                Ok(waiting_for
+                    .contains(&Obstacle::Frozen)
+                    .then_some(Loss::Frozen(controls.revision)))
+            }
         }
     }
 
@@ -267,6 +276,7 @@ impl Session {
             (case.number, offer.terms.party.clone(), offer.reference.clone());
         let owner = self.holder(&party).await?;
         let made = self.make(case, offer.clone(), was_sent).await.map_err(Stop::from);
+        let reached = made.as_ref().map_or(0, |it| it.controls.revision);
         let (is_made, answer) =
             match made.and_then(|it| check_particulars(&case.request.action, it)) {
                 Ok(status) => (true, self.status_answer(case, &owner, status).await?),
@@ -282,6 +292,14 @@ impl Session {
         let ids = case.request.owner.clone();
         let is_answered = self.state.change(move |tables| {
             let key = (party.as_str(), reference.as_str());
+            // Giving a frozen offer again takes its next revision.
+            if let Some(frozen) = tables.tasks.get(number)?.and_then(|it| it.revision)
+                && frozen < reached
+                && let Some(mut note) = tables.notes.get(key)?
+            {
+                note.revisions.add_own(frozen + 1);
+                tables.notes.put(key, &note)?;
+            }
             // The node has taken it as a repeat of an offer that this state knew only from the stream.
             if let Some((particulars, instruction)) = given
                 && let Some(mut note @ Note { particulars: None, .. }) = tables.notes.get(key)?

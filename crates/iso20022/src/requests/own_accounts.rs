@@ -3,7 +3,7 @@
 //! **Invariant: a `TxId` means one thing for ever.** The trade's id follows from it, so the node knows every repeat,
 //! and can say whether a `TxId` that no offer has is taken.
 
-use client::{Order, TradeQuery};
+use client::{Client, Order, TradeQuery};
 use futures::TryStreamExt;
 use ledger::{
     Code, Leg, Offer, Offset, Outcome, Party, Problem, Reference, Trade, TradeId, TradeKey,
@@ -181,6 +181,13 @@ impl Session {
             {
                 break status;
             }
+            if self.is_called_off(case, owner).await? {
+                let order = &order;
+                let send =
+                    |it: Client| async move { it.settle_with_expiry(order, expires_at).await };
+                let close = || client.close_if_refused(expires_at, status.clone(), send);
+                break self.persist(close).await?;
+            }
         };
         let at = match &status.state {
             TradeState::Decided(update) => update.offset,
@@ -206,6 +213,23 @@ impl Session {
             tables.send(&answer)
         });
         Ok(finish.await?)
+    }
+
+    /// Whether its party's hold or cancellation waits behind the move.
+    async fn is_called_off(&self, case: &Case, owner: &Holder) -> Result<bool, Stop> {
+        let later = self.queue.lock().withholding_after(case.number, &case.request.reference);
+        for number in later {
+            // Another party's may have passed, and ended.
+            let Ok(task) = self.state.task(number) else { continue };
+            let later = Case::of((number, task))?;
+            match self.owner(self.addressee(later.task.party.as_ref()).await?, &later).await {
+                Err(failure @ Stop::Failed(_)) => return Err(failure),
+                _ if matches!(later.request.action, Action::Cancel(Err(_))) => {}
+                Ok(sender) if sender.party == owner.party => return Ok(true),
+                _ => {}
+            }
+        }
+        Ok(false)
     }
 
     async fn check_move(&self, case: &Case, owner: &Holder, offer: &Offer) -> Result<(), Stop> {

@@ -2,9 +2,9 @@
 //!
 //! **Invariant: a hold or a cancellation waits only for the making of its offer, and for its party's earlier holds,
 //! releases and cancellations of that.** Other requests may wait for a quota, so it has a lane of its own, and may pass them.
-//! A move between own accounts waits for its issuer's node, so moves have a lane of their own too.
+//! A move between own accounts waits for its issuer's node, so moves have a lane of their own too, and other parties pass them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use ledger::Reference;
 
@@ -43,6 +43,8 @@ pub struct Queue {
     lanes: [Lane; 3],
     /// The holds and cancellations that wait in a line.
     held_up: BTreeMap<u64, Reference>,
+    /// The lines that a move has shared with another task.
+    with_moves: HashSet<Reference>,
     not_begun: u64,
 }
 
@@ -63,6 +65,9 @@ impl Kind {
 impl Queue {
     pub fn add(&mut self, number: u64, reference: Reference, kind: Kind) {
         let line = self.lines.entry(reference.clone()).or_default();
+        if line.front().is_some_and(|first| [first.kind, kind].contains(&Kind::Moves)) {
+            self.with_moves.insert(reference.clone());
+        }
         if line.is_empty() {
             self.lanes[kind.lane()].ready.push_back(number);
         } else if kind == Kind::Withholds {
@@ -88,6 +93,7 @@ impl Queue {
         self.lanes[ended.kind.lane()].running -= 1;
         if line.is_empty() {
             self.lines.remove(reference);
+            self.with_moves.remove(reference);
         } else if !line[0].is_in_lane && !has_passer(line) {
             self.let_go(reference, 0);
         }
@@ -103,11 +109,27 @@ impl Queue {
         BTreeSet::from_iter(self.held_up.values()).into_iter().map(about_consent).collect()
     }
 
-    pub fn let_pass(&mut self, number: u64) {
-        if let Some(reference) = self.held_up.get(&number).cloned()
-            && let Ok(place) = self.lines[&reference].binary_search_by_key(&number, |it| it.number)
+    /// For each line in which a task waits and a move does not, all its tasks, and which of them wait.
+    pub fn behind_moves(&self) -> Vec<Vec<(u64, bool)>> {
+        let lines = self.with_moves.iter().map(|it| &self.lines[it]).filter(|line| {
+            line.iter().any(|it| it.is_in_lane && it.kind == Kind::Moves)
+                && line.iter().any(|it| !it.is_in_lane)
+        });
+        lines.map(|line| line.iter().map(|it| (it.number, !it.is_in_lane)).collect()).collect()
+    }
+
+    /// The holds and cancellations that follow this task in its line.
+    pub fn withholding_after(&self, number: u64, reference: &Reference) -> Vec<u64> {
+        let later = self.lines[reference].iter().filter(|it| number < it.number);
+        later.filter(|it| it.kind == Kind::Withholds).map(|it| it.number).collect()
+    }
+
+    pub fn let_pass(&mut self, number: u64, reference: &Reference) {
+        if let Some(line) = self.lines.get(reference)
+            && let Ok(place) = line.binary_search_by_key(&number, |it| it.number)
+            && !line[place].is_in_lane
         {
-            self.let_go(&reference, place);
+            self.let_go(reference, place);
         }
     }
 
@@ -138,5 +160,22 @@ mod tests {
         assert_eq!(std::iter::from_fn(|| queue.begin()).count(), WINDOW);
         queue.add(count, "sale".parse().unwrap(), Kind::Releases);
         assert_eq!(queue.begin(), Some(count));
+    }
+
+    #[test]
+    fn any_task_can_pass_a_move_and_begins_only_once() {
+        let (mut queue, reference) = (Queue::default(), "1001".parse::<Reference>().unwrap());
+        for (number, kind) in (0..).zip([Kind::Moves, Kind::Releases, Kind::Withholds]) {
+            queue.add(number, reference.clone(), kind);
+        }
+        assert_eq!([queue.begin(), queue.begin()], [Some(0), None]);
+        assert_eq!(queue.behind_moves(), [[(0, false), (1, true), (2, true)]]);
+        assert_eq!(queue.withholding_after(0, &reference), [2]);
+        (0..2).for_each(|_| queue.let_pass(1, &reference));
+        assert_eq!([queue.begin(), queue.begin()], [Some(1), None]);
+        queue.end(0, &reference);
+        assert!(queue.begin().is_none() && queue.behind_moves().is_empty());
+        queue.end(1, &reference);
+        assert_eq!(queue.begin(), Some(2));
     }
 }

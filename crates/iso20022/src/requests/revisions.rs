@@ -3,6 +3,7 @@
 //! **Invariant: a release or a priority undoes no change that others made after its message had come.** It may wait in
 //! the gateway for long, and behind the sender's own earlier requests, so the offer's last change alone cannot say.
 
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use client::Client;
@@ -13,7 +14,7 @@ use super::Case;
 use crate::GatewayError;
 use crate::directory::Holder;
 use crate::session::Session;
-use crate::state::Note;
+use crate::state::Task;
 
 /// A note keeps so many revisions of each kind.
 const MAX_KEPT: usize = 64;
@@ -28,6 +29,8 @@ pub struct Revisions {
     /// changed the priority. One that the gateway has made is taken out once its call has returned.
     foreign: Vec<(u32, Offset, bool)>,
     own: Vec<u32>,
+    /// The first that the stream has shown, if it has not shown the one before. That may be older than its offset.
+    undated: Option<u32>,
 }
 
 impl Revisions {
@@ -43,6 +46,7 @@ impl Revisions {
                 self.foreign[1].2 |= self.foreign[0].2;
                 self.foreign.remove(0);
             }
+            self.undated = if earlier.is_none() { Some(revision) } else { self.undated };
             self.foreign.push((revision, at, earlier.is_none_or(|it| it.1 != priority)));
         }
         self.own.retain(|it| revision < *it);
@@ -60,10 +64,15 @@ impl Revisions {
         (self.shown, self.own) = (None, Vec::new());
     }
 
-    /// Whether the amendment would undo what others have done after that offset.
-    fn would_undo(&self, amendment: Amendment, seen_through: Offset) -> bool {
-        let mut later = self.foreign.iter().filter(|it| seen_through < it.1);
-        later.any(|(.., sets_priority)| *sets_priority || amendment.hold == Some(false))
+    /// The revisions that others may have made after that offset, and that the amendment would undo.
+    fn undone_by(&self, amendment: Amendment, seen_through: Offset) -> impl Iterator<Item = u32> {
+        let later = self.foreign.iter().filter(move |it| seen_through < it.1);
+        later.filter(move |it| it.2 || amendment.hold == Some(false)).map(|it| it.0)
+    }
+
+    /// The node knows when an offer's last revision was made, and so is left to judge that one if it is undated.
+    fn would_undo(&self, amendment: Amendment, seen_through: Offset, last: u32) -> bool {
+        self.undone_by(amendment, seen_through).any(|it| it != last || self.undated != Some(last))
     }
 }
 
@@ -86,6 +95,49 @@ impl Session {
         })
     }
 
+    /// Notes in the tasks of a message that is stored already how far its sender can have seen the log.
+    pub async fn time_arrival(
+        &self,
+        mut tasks: Range<u64>,
+        came_at: SystemTime,
+    ) -> Result<(), GatewayError> {
+        let offset = self.clock_of_arrivals(&self.client).await?(came_at);
+        let note = move |task: &mut Task| task.seen_through = task.seen_through.or(offset);
+        self.state
+            .change(move |tables| tasks.try_for_each(|it| tables.tasks.change(it, note)))
+            .await
+    }
+
+    async fn seen_through(
+        &self,
+        &Case { number, .. }: &Case,
+    ) -> Result<Option<Offset>, GatewayError> {
+        if let Task { came_at: Some(at), seen_through: None, .. } = self.state.task(number)? {
+            self.time_arrival(number..number + 1, at).await?;
+        }
+        Ok(self.state.task(number)?.seen_through)
+    }
+
+    fn revisions(&self, case: &Case, owner: &Holder) -> Result<Revisions, GatewayError> {
+        let note = self.state.note(&owner.party, &case.request.reference)?;
+        Ok(note.map(|it| it.revisions).unwrap_or_default())
+    }
+
+    /// The offset as of which the node must judge an amendment that is tied to an undated revision.
+    pub(super) fn judged_as_of(
+        &self,
+        case: &Case,
+        owner: &Holder,
+        tied: Amendment,
+    ) -> Result<Option<Offset>, GatewayError> {
+        let revisions = self.revisions(case, owner)?;
+        if tied.if_revision.is_none() || tied.if_revision != revisions.undated {
+            return Ok(None);
+        }
+        let is_in_doubt = |seen: &Offset| revisions.undone_by(tied, *seen).next().is_some();
+        Ok(self.state.task(case.number)?.seen_through.filter(is_in_doubt))
+    }
+
     /// Whether the amendment would undo a change of this offer that came after its message.
     pub(super) async fn is_outdated(
         &self,
@@ -95,17 +147,37 @@ impl Session {
         offer: &OfferStatus,
     ) -> Result<bool, GatewayError> {
         let changes_nothing = amendment.is_met_by(offer.controls, offer.settle_by);
-        let Some(seen_through) = case.task.seen_through else { return Ok(false) };
         if changes_nothing || offer.state.is_final() || offer.controls.revision == 0 {
             return Ok(false);
         }
-        let read = || {
-            let note = self.state.note(&owner.party, &case.request.reference)?;
-            Ok::<_, GatewayError>(note.map(|it: Note| it.revisions).unwrap_or_default())
-        };
-        if read()?.shown.is_none_or(|it| it.0 < offer.controls.revision) {
+        let Some(seen_through) = self.seen_through(case).await? else { return Ok(false) };
+        if self.revisions(case, owner)?.shown.is_none_or(|it| it.0 < offer.controls.revision) {
             self.state.wait_until(|it| offer.offset <= it.offset).await?;
         }
-        Ok(read()?.would_undo(amendment, seen_through))
+        Ok(self.revisions(case, owner)?.would_undo(
+            amendment,
+            seen_through,
+            offer.controls.revision,
+        ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_node_judges_a_revision_whose_making_the_stream_has_not_shown() {
+        let release = Amendment { hold: Some(false), ..Amendment::NONE };
+        let held_at = |revision| Controls { revision, is_held: true, ..Controls::default() };
+        let mut revisions = Revisions::default();
+        revisions.show(held_at(1), Offset(20));
+        assert!(!revisions.would_undo(release, Offset(10), 1));
+        assert_eq!(Vec::from_iter(revisions.undone_by(release, Offset(10))), [1]);
+        revisions.add_own(2);
+        revisions.show(held_at(2), Offset(30));
+        assert!(revisions.would_undo(release, Offset(10), 2));
+        revisions.show(held_at(3), Offset(40));
+        assert!(revisions.would_undo(release, Offset(35), 3));
     }
 }
