@@ -46,7 +46,7 @@ The sums are in `Collected`, so waitlists hold a payment back and it uses up no 
 The scheduler's look still compared an instruction's suspensions in both directions. Any change to the registry wakes the rescan, so the end of a suspension sent a notice for each row that its list was about to wake.
 The test of the pages saw 62 changes where it allows 20. A look now reports only a bar that is new, or a row that is in no list.
 
-## What it costs, and what is left
+## What it cost at first
 
 - A new bar shows on the instructions that were already open when the rescan gets there, and no longer at its own offset. That is a notice in the log for each that it stops, and a lap of the rescan, at 20,000 rows a second, however few it stops.
 - A stopped instruction writes three or four more rows. The main job reads and writes none of them.
@@ -54,6 +54,18 @@ The test of the pages saw 62 changes where it allows 20. A look now reports only
 - Within normal or low rank, one that has yet to be woken has no place among the contenders.
 - The upgrade lists nothing. The rescan does that afterwards, and until then any lifting also wakes all of `DORMANT`. So for that one lap, a low payment can pass a normal one that format 7 had found barred.
 - Waking reads its own rows on the thread that votes. A node that is being restored waits for those.
+
+## What an independent test then found
+
+Four of those costs were bugs against the manual or against format 7, and there was a fifth. Each entry has the fix and its own cost.
+
+| bug | the guess that was wrong | now |
+| --- | --- | --- |
+| [12650](bugs/12650-a-later-payment-took-the-cash-when-an-account-opened.md) | Order within a rank could wait | A list's needs are kept from their own rank too |
+| [12651](bugs/12651-a-suspended-payment-kept-its-cash-while-another-account-opened.md) | Sums by bar need an unbounded lifting | They are by bar, and a vote asks which bars are being woken |
+| [12652](bugs/12652-a-suspension-freed-no-cash-while-allegements-trickled.md) | A message that is due goes at once | The notice of a bar passes one that is deferred |
+| [12653](bugs/12653-an-issuers-freeze-used-up-the-holders-quota.md) | A notice for each instruction is cheap | One notice has up to 64 |
+| [12654](bugs/12654-after-the-upgrade-a-low-payment-passed-one-that-was-suspended.md) | The rescan comes before any lifting | The first lifting after the upgrade walks the book once |
 
 ## Measured
 

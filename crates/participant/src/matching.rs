@@ -86,7 +86,7 @@ pub struct Assessment {
     pub halfway: Offset,
     /// Its places among the contenders for its party's funds.
     pub contends_at: Vec<(Resource, WaitKey)>,
-    /// What it keeps from lower ranks while no bar stops it.
+    /// What it needs while no bar stops it, if it is matched and not held.
     pub claim: Option<Claim>,
     /// With the offset from which it is due.
     pub next: Option<(Offset, FollowUp)>,

@@ -289,7 +289,12 @@ pub enum Notice {
     Accounts(Box<crate::AccountNotice>),
     /// The same.
     Events(Box<crate::EventNotice>),
+    /// In place of a [`Recheck`](Self::Recheck) for each, up to [`MAX_RECHECKS`].
+    Rechecks(Vec<(Party, TradeKey)>),
 }
+
+/// The core looks at these in one step.
+pub const MAX_RECHECKS: usize = 64;
 
 /// What a party gives again after a resumption. A mandate is simply granted again.
 #[derive(Clone, Serialize, Deserialize)]

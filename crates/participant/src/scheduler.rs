@@ -58,6 +58,7 @@ use self::parking::Parking;
 use self::waitlists::Waitlists;
 use crate::matching::MatchState;
 use crate::netting::{Netting, Surroundings};
+use crate::notice::MAX_RECHECKS;
 use crate::state::bars::is_stop;
 use crate::state::schema::{EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, Timer};
 use crate::state::scout::Scout;
@@ -101,6 +102,8 @@ struct Scheduler {
     awaited: BTreeSet<MemberId>,
     turns_from: Offset,
     line: Line,
+    /// The looks that have just been concluded found these barred. Each has its repeat at that offset.
+    barred: Vec<(InstructionKey, Offset)>,
     /// The attempts that overload has turned away, by when it first did.
     held_back: BTreeSet<(Offset, InstructionKey)>,
     /// Where the rescan that is under way goes on, and whether another must begin after it.
@@ -163,6 +166,7 @@ impl Default for Scheduler {
             awaited: BTreeSet::new(),
             turns_from: Offset::ZERO,
             line: Line::default(),
+            barred: Vec::new(),
             held_back: BTreeSet::new(),
             rescan_from: None,
             wants_rescan: true,
@@ -296,7 +300,34 @@ impl Scheduler {
                 break;
             }
         }
+        self.send_rechecks(&snapshot, rng, &mut send);
         Ok(())
+    }
+
+    /// A bar may stop a whole book, and a message for each instruction would spend the member's quota.
+    fn send_rechecks(
+        &mut self,
+        snapshot: &LedgerSnapshot,
+        rng: &mut impl CryptoRng,
+        send: &mut impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
+    ) {
+        let now = snapshot.offset();
+        for barred in std::mem::take(&mut self.barred).chunks(MAX_RECHECKS) {
+            let message = snapshot.rechecks(barred.iter().map(|(case, _)| case.clone()).collect());
+            let refused_for = match message.map(|it| send(it, Work::Unpaced)) {
+                Ok(Ok(())) => continue,
+                Ok(Err(shut)) => shut.retry_after(rng),
+                Err(_) => TRY_AGAIN_AFTER,
+            };
+            self.refusals[FOUND] += 1;
+            self.refusals[REPEATS] += 1;
+            for (case, due) in barred {
+                if self.appointments.get(case) == Some(&(*due, Kind::Repeat)) {
+                    self.strike(case);
+                    self.put(case.clone(), now.plus(refused_for), Kind::Repeat);
+                }
+            }
+        }
     }
 
     /// All that comes before new looks. It returns `None` if the node has read nothing yet.
@@ -327,6 +358,7 @@ impl Scheduler {
                 }
             }
         }
+        self.send_rechecks(&snapshot, rng, &mut send);
         self.rejoin(db, context, now)?;
         if self.netting.is_due(now) {
             let (congestion, promised) = (&self.congestion, &|it: &_| self.waitlists.promised(it));
@@ -415,7 +447,8 @@ impl Scheduler {
         let is_refused = matches!(finding, Finding::RefusedUntil(_) | Finding::Overloaded(_));
         self.refusals[if cause == Cause::Rescan { FOUND } else { REPEATS }] +=
             u32::from(is_refused);
-        let offers = usize::from(is_refused || matches!(finding, Finding::RepeatAt(_)));
+        let offers =
+            usize::from(is_refused || matches!(finding, Finding::RepeatAt(_) | Finding::Barred(_)));
         match finding {
             Finding::Nothing | Finding::DueAt(_) if generation != self.generation => {
                 self.put(case, snapshot.offset(), Kind::News)
@@ -424,6 +457,11 @@ impl Scheduler {
             Finding::DueAt(due) => self.put(case, due, Kind::News),
             Finding::RepeatAt(due) | Finding::RefusedUntil(due) => {
                 self.put(case, due, Kind::Repeat)
+            }
+            Finding::Barred(due) => {
+                let due = due.min(snapshot.offset().plus(stream::ONCE_WINDOW));
+                self.barred.push((case.clone(), due));
+                self.put(case, due, Kind::Repeat);
             }
             Finding::Queued(queued, until) => {
                 self.waitlists.queue(case.clone(), *queued);

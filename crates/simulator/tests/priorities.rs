@@ -3,6 +3,7 @@
 // Helpers may panic as freely as the tests that call them.
 #![allow(clippy::unwrap_used)]
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use base::Scale;
@@ -300,10 +301,12 @@ fn a_lifted_bar_wakes_its_list_in_pages_and_lets_no_payment_pass_a_higher_one_me
                 let count = CHANGE_COUNTS.get(&*stage.disk("a").snapshot(), &party("a"));
                 count.unwrap().unwrap()
             };
-            let before = told(&stage);
+            let before = stage.changes("a").len();
             bar(&mut stage, true);
             pass(&mut stage, 2 * SECOND);
-            assert!(told(&stage) - before >= 61, "{}", told(&stage) - before);
+            let changes = stage.changes("a").into_iter().skip(before);
+            let stopped = changes.map(|it| it.key).filter(|it| *it != key("c/lower"));
+            assert_eq!(BTreeSet::from_iter(stopped).len(), 61);
             instruct(&mut stage, "c", ("c/lower", "a pays c 100 EUR"), Controls::default());
             pass(&mut stage, SECOND);
 
@@ -323,7 +326,93 @@ fn a_lifted_bar_wakes_its_list_in_pages_and_lets_no_payment_pass_a_higher_one_me
 }
 
 #[test]
-fn what_is_still_stopped_keeps_its_funds_only_until_another_list_has_been_woken() {
+fn each_instruction_hears_exactly_once_of_a_suspension_even_if_the_other_node_is_silent() {
+    for (priority, is_silent) in [High, Normal].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        Scale { allowances: Some(1), ..Scale::USUAL }.during(|| {
+            let mut stage = holding("200 EUR");
+            for number in 0..60 {
+                let idle = trade(&format!("a/{number}"), "b pays a 1 EUR");
+                stage.instruct_within(Some(HOUR / 2), "a", idle).unwrap();
+            }
+            agree(&mut stage, "a/higher", "a pays b 300 EUR", priority);
+            stage.silence("b", is_silent);
+            let before = stage.changes("a").len();
+            BARS[0](&mut stage, true);
+            pass(&mut stage, 2 * SECOND);
+            assert_eq!(stage.changes("a").len() - before, 61);
+        });
+    }
+}
+
+#[test]
+fn a_freeze_costs_its_holder_few_messages_however_many_instructions_it_stops() {
+    let mut stage = holding("1 BOND");
+    for number in 0..640 {
+        let sale = trade(&format!("a/{number}"), "a pays b 1 EUR");
+        stage.instruct_within(Some(HOUR), "a", sale).unwrap();
+    }
+    pass(&mut stage, 5 * SECOND);
+    let (length, told) = (stage.log.len(), stage.changes("a").len());
+    BARS[2](&mut stage, true);
+    pass(&mut stage, 2 * SECOND);
+    assert_eq!(stage.changes("a").len() - told, 640);
+    assert!(stage.log.len() - length < 64, "{}", stage.log.len() - length);
+}
+
+/// The later one ends first and has the first id, so it is woken thirty pages before the earlier one.
+#[test]
+fn a_lifted_bar_keeps_the_order_within_a_rank_although_the_later_one_is_woken_first() {
+    for (bar, priority) in BARS.into_iter().flat_map(|bar| [Normal, Low].map(|it| (bar, it))) {
+        Scale { allowances: Some(1), ..Scale::USUAL }.during(|| {
+            let mut stage = Stage::default();
+            agree(&mut stage, "a/z", PAYMENT, priority);
+            let later = Instruction {
+                party: party("a"),
+                key: key("a/a"),
+                legs: legs(PAYMENT),
+                sides: None,
+            };
+            let term = Term::SettleBy(stage.now().plus(HOUR / 4));
+            stage.instruct_with(later, term, with(priority)).unwrap();
+            instruct(&mut stage, "b", ("a/a", PAYMENT), Controls::default());
+            stage.coordinate_within(Some(HOUR / 4), "a/a", &["a", "b"]).unwrap();
+            for number in 0..60 {
+                let idle = trade(&format!("a/m{number}"), "a pays b 1000 EUR");
+                stage.instruct_within(Some(HOUR / 2), "a", idle).unwrap();
+            }
+            pass(&mut stage, SECOND);
+            bar(&mut stage, true);
+            pass(&mut stage, 2 * SECOND);
+            stage.fund("a", "100 EUR");
+            pass(&mut stage, 4 * SECOND);
+            bar(&mut stage, false);
+            pass(&mut stage, 3 * SECOND);
+            assert_eq!(states(&stage, ["a/z", "a/a"]), [Settled, Pending]);
+        });
+    }
+}
+
+/// Six hundred allegements are ahead of its own, and trickle out over three seconds.
+#[test]
+fn a_suspension_frees_the_funds_of_one_whose_allegement_waits_for_a_silent_node() {
+    let mut stage = holding("100 EUR");
+    instruct(&mut stage, "b", ("a/urgent", PAYMENT), Controls::default());
+    pass(&mut stage, SECOND);
+    stage.silence("b", true);
+    for number in 0..600 {
+        let idle = trade(&format!("a/{number}"), "b pays a 1 EUR");
+        stage.instruct_within(Some(HOUR / 2), "a", idle).unwrap();
+    }
+    instruct(&mut stage, "a", ("a/urgent", PAYMENT), with(High));
+    pass(&mut stage, SECOND * 6 / 10);
+    BARS[0](&mut stage, true);
+    agree(&mut stage, "c/free", "a pays c 100 EUR", Normal);
+    assert_eq!(states(&stage, ["a/urgent", "c/free"]), [Pending, Settled]);
+}
+
+#[test]
+fn what_is_still_stopped_keeps_nothing_while_another_list_is_woken() {
     Scale { allowances: Some(1), ..Scale::USUAL }.during(|| {
         let mut stage = holding("100 EUR");
         stage.fund("a", "1 BOND");
@@ -340,7 +429,10 @@ fn what_is_still_stopped_keeps_its_funds_only_until_another_list_has_been_woken(
         suspend_bond(&mut stage, true);
         pass(&mut stage, 2 * SECOND);
         suspend_bond(&mut stage, false);
-        agree(&mut stage, "c/free", "a pays c 100 EUR", Normal);
+        for side in ["a", "c"] {
+            instruct(&mut stage, side, ("c/free", "a pays c 100 EUR"), with(Normal));
+        }
+        stage.coordinate_within(Some(HOUR), "c/free", &["a", "c"]).unwrap();
         assert_eq!(states(&stage, ["a/stopped", "c/free"]), [Pending, Settled]);
     });
 }

@@ -5,8 +5,8 @@
 //! One that is found stopped is listed under its bars. A lifted bar *wakes* its own list: one page at once, and the
 //! rest by the log's time.
 //!
-//! **Invariant: no payment passes one of higher priority because that has yet to be woken.** While any list is being
-//! woken, what the listed ones need is [kept](crate::state::standing) from the lower ranks of the same account.
+//! **Invariant: no payment passes another because that has yet to be woken.** While a list is being woken, what those
+//! in it need is [kept](crate::state::standing) from the same account's others, of their own rank or a lower one.
 //!
 //! **Invariant: a step reads a bounded number of rows.** A list's places are numbered, so no page takes a scan.
 
@@ -24,7 +24,8 @@ use crate::scheduler::News;
 use crate::state::bars::{behind, is_stop};
 use crate::state::high_needs;
 use crate::state::schema::{
-    BAR_LISTS, BARRED, Bar, Claim, InstructionKey, InstructionRecord, Numbers, STOPS, Stop, WAKING,
+    BAR_LISTS, BARRED, Bar, Claim, InstructionKey, InstructionRecord, Numbers, STOPPED_GROUPS,
+    STOPS, Stop, WAKING, WAKING_BARS,
 };
 
 /// A page ends with so many instructions. The offsets in the streams depend on this and the next two.
@@ -58,12 +59,13 @@ impl Step<'_> {
         if !self.context.is_revised() {
             return self.begin_account_review(now);
         }
-        self.wake_dormant(now)?;
+        self.wake_unlisted(now)?;
         let Some(listed) = BAR_LISTS.get(&self.db, &bar)?.filter(|it| !it.is_empty()) else {
             return Ok(());
         };
         BAR_LISTS.put(&mut self.db, &bar, &(listed.end..listed.end));
-        self.wake_page(bar, listed, now)
+        self.count_waking(&bar, 1)?;
+        self.wake_page(bar, listed, now).map(drop)
     }
 
     /// For a change to the registry, which has woken the rescan in any case.
@@ -82,16 +84,30 @@ impl Step<'_> {
         let lost = || StoreError::Damaged("a list that is being woken is gone".into());
         let (bar, numbers) = WAKING.get(&self.db, &now)?.ok_or_else(lost)?;
         WAKING.delete(&mut self.db, &now);
-        self.wake_page(bar, numbers, now)?;
+        let is_woken = self.wake_page(bar, numbers, now)?;
         let last = self.context.waking.map(|(_, last)| last).filter(|last| now < *last);
         self.context.waking = last.map(|last| (now.plus(SPACING), last));
-        if last.is_none() {
-            self.tell_scheduler(News::AllWoken);
+        if is_woken {
+            self.tell_scheduler(News::ListWoken);
         }
         Ok(())
     }
 
-    fn wake_page(&mut self, bar: Bar, mut numbers: Numbers, now: Offset) -> Result<(), StoreError> {
+    fn count_waking(&mut self, bar: &Bar, change: i128) -> Result<(), StoreError> {
+        match high_needs::changed(WAKING_BARS.get(&self.db, bar)?.unwrap_or(0), change)? {
+            0 => WAKING_BARS.delete(&mut self.db, bar),
+            lists => WAKING_BARS.put(&mut self.db, bar, &lists),
+        }
+        Ok(())
+    }
+
+    /// Returns whether it was the last.
+    fn wake_page(
+        &mut self,
+        bar: Bar,
+        mut numbers: Numbers,
+        now: Offset,
+    ) -> Result<bool, StoreError> {
         let mut cases = Vec::new();
         for number in numbers.by_ref().take(NUMBERS_PER_PAGE.get()) {
             cases.extend(BARRED.get(&self.db, &(bar.clone(), number))?);
@@ -99,9 +115,10 @@ impl Step<'_> {
                 break;
             }
         }
-        if !numbers.is_empty() {
+        let is_last = numbers.is_empty();
+        if !is_last {
             let at = self.context.waking.map_or(now, |(_, last)| last).plus(SPACING);
-            WAKING.put(&mut self.db, &at, &(bar, numbers));
+            WAKING.put(&mut self.db, &at, &(bar.clone(), numbers));
             self.context.waking = Some((self.context.waking.map_or(at, |(first, _)| first), at));
         }
         for case in cases {
@@ -110,7 +127,10 @@ impl Step<'_> {
             self.reconsider(&case, now)?;
             self.review_offers(now)?;
         }
-        Ok(())
+        if is_last {
+            self.count_waking(&bar, -1)?;
+        }
+        Ok(is_last)
     }
 
     /// `life` is as it was before it was `found` so. One in flight is in no list, and keeps its funds whatever bars it.
@@ -127,8 +147,8 @@ impl Step<'_> {
         let bars = behind(&self.db, self.context, case, &found.waiting_for)?;
         let may_go_on = !bars.is_empty()
             && !found.waiting_for.iter().any(|it| matches!(it, Obstacle::Matured(_)));
-        let is_high = life.controls().priority == Priority::High;
-        let priority = if is_high { Priority::High } else { Priority::Normal };
+        let priority = life.controls().priority;
+        let priority = if priority.is_normal() { Priority::Normal } else { priority };
         let claim = found.claim.as_ref().filter(|_| may_go_on).map(|it| (priority, it.clone()));
         self.set_stop(case, bars, claim, now)
     }
@@ -149,20 +169,36 @@ impl Step<'_> {
             let kept = before.places.iter().find(|(it, _)| *it == bar).cloned();
             after.places.push(kept.map_or_else(|| self.list_under(bar, case), Ok)?);
         }
-        if before.claim != after.claim {
-            for (claim, sign) in [(&before.claim, -1), (&after.claim, 1)] {
-                let Some((priority, (window, needs))) = claim else { continue };
-                for (resource, need) in needs {
-                    let (sum, need) = ((resource.clone(), *priority), sign * need.cast_signed());
-                    high_needs::STOPPED.add(&mut self.db, &sum, *window, need, now)?;
-                    self.tell_scheduler(News::Stirred(resource.clone()));
-                }
-            }
+        if before == after {
+            return Ok(());
         }
+        self.count_stop(&before, -1, now)?;
+        self.count_stop(&after, 1, now)?;
         match after.places.is_empty() {
-            _ if before == after => {}
             true => STOPS.delete(&mut self.db, case),
             false => STOPS.put(&mut self.db, case, &after),
+        }
+        Ok(())
+    }
+
+    /// Adds its claim to the sums of each of its bars, or takes it away if the `sign` is negative.
+    fn count_stop(&mut self, stop: &Stop, sign: i128, now: Offset) -> Result<(), StoreError> {
+        let Some((priority, (window, needs))) = &stop.claim else { return Ok(()) };
+        for (resource, need) in needs {
+            let mut groups = STOPPED_GROUPS.get(&self.db, resource)?.unwrap_or_default();
+            for (bar, _) in &stop.places {
+                let group = (bar.clone(), *priority);
+                let claims = groups.entry(group.clone()).or_default();
+                *claims = high_needs::changed(*claims, sign)?;
+                let (sum, need) = ((resource.clone(), group), sign * need.cast_signed());
+                high_needs::STOPPED.add(&mut self.db, &sum, *window, need, now)?;
+            }
+            groups.retain(|_, claims| *claims > 0);
+            match groups.is_empty() {
+                true => STOPPED_GROUPS.delete(&mut self.db, resource),
+                false => STOPPED_GROUPS.put(&mut self.db, resource, &groups),
+            }
+            self.tell_scheduler(News::Stirred(resource.clone()));
         }
         Ok(())
     }

@@ -107,6 +107,7 @@ fn feature_of(notice: &Notice) -> Option<Feature> {
         | Notice::Accounts(_)
         | Notice::Events(_)
         | Notice::Recheck { .. } => Feature::LiveRules,
+        Notice::Rechecks(_) => Feature::RevisedRules,
         _ => return None,
     })
 }
@@ -164,6 +165,12 @@ impl Step<'_> {
                 }
                 Notice::Recheck { party, key } if is_own(party) => {
                     self.reconsider(&(party.clone(), key.clone()), now)?;
+                }
+                Notice::Rechecks(cases) if cases.iter().all(|(party, _)| is_own(party)) => {
+                    for case in cases.iter().take(crate::notice::MAX_RECHECKS) {
+                        self.reconsider(case, now)?;
+                        self.review_offers(now)?;
+                    }
                 }
                 Notice::Turn { party, key, release } if is_own(party) => {
                     self.on_turn(&(party.clone(), key.clone()), *release, delivery.timestamp)?;

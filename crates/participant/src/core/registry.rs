@@ -95,6 +95,7 @@ impl Step<'_> {
         } else if before.is_revised() {
             self.lift_suspensions(&before, delivery.timestamp)?;
         } else if self.context.is_revised() {
+            self.note_unlisted()?;
             self.end_account_review(delivery.timestamp)?;
         } else if had_standings && !self.context.suspends_as(&before) {
             self.review_standings(delivery.timestamp)?;

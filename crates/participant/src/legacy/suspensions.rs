@@ -9,9 +9,10 @@ use store::StoreError;
 
 use crate::core::Step;
 use crate::matching::{Assessment, MatchState};
+use crate::state::bars::is_stop;
 use crate::state::schema::{
-    DORMANT, EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, RETIMING, Rank,
-    Timer,
+    DORMANT, EXPIRIES, HAS_UNLISTED, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord,
+    RETIMING, Rank, STOPS, Timer,
 };
 
 /// Of the timers, of which each open instruction has one.
@@ -31,6 +32,27 @@ impl Step<'_> {
         rest.map_or(Ok(()), |_| self.begin_retiming((Offset::MAX, true), now))
     }
 
+    /// For the offset of the upgrade to format 8, which lists nothing under its bars.
+    pub(crate) fn note_unlisted(&mut self) -> Result<(), StoreError> {
+        if !self.context.suspension_bars().is_empty()
+            || self.context.ticket().is_some()
+            || crate::accounts::has_states(&self.db)?
+        {
+            HAS_UNLISTED.put(&mut self.db, &(), &());
+        }
+        Ok(())
+    }
+
+    /// The rescan may not have listed them yet. So the first lifting since the upgrade reviews the book as format 7
+    /// did, which lists all that are still stopped.
+    pub(crate) fn wake_unlisted(&mut self, now: Offset) -> Result<(), StoreError> {
+        if HAS_UNLISTED.get(&self.db, &())?.is_none() {
+            return self.wake_dormant(now);
+        }
+        HAS_UNLISTED.delete(&mut self.db, &());
+        self.review_standings(now)
+    }
+
     /// Under format 8 these are the few that the rescan has yet to list under their bars.
     pub(crate) fn wake_dormant(&mut self, now: Offset) -> Result<(), StoreError> {
         let dormant = DORMANT.with_prefix(&self.db, &()).collect::<Result<Vec<_>, _>>()?;
@@ -45,7 +67,11 @@ impl Step<'_> {
         let life = INSTRUCTION_RECORDS.get(&self.db, case)?;
         let Some(life) = life.filter(|it| it.term.retries()) else { return Ok(()) };
         let was_suspended = life.waiting_for.iter().any(Obstacle::is_suspension);
-        let is_concerned = life.controls().priority == Priority::High
+        let is_unlisted = self.context.is_revised()
+            && life.waiting_for.iter().any(is_stop)
+            && STOPS.get(&self.db, case)?.is_none();
+        let is_concerned = is_unlisted
+            || life.controls().priority == Priority::High
             || self.context.is_live()
                 && life.alleged_at.is_some()
                 && was_suspended

@@ -100,10 +100,9 @@ impl MatchState {
         self.standing(db, context, &self.restraints(context, now), is_live)
     }
 
-    /// For one that is matched: what it keeps from lower ranks while no bar stops it.
+    /// For one that is matched: what it needs while no bar stops it.
     pub(super) fn claim(&self, restraints: &Restraints) -> Option<Claim> {
         let keeps = self.life.term.retries()
-            && self.life.controls().priority != Priority::Low
             && !restraints.obstacles.iter().any(|it| matches!(it, Obstacle::Hold(_)));
         let needs = Vec::from_iter(keeps.then(|| self.needs()).into_iter().flatten());
         (!needs.is_empty()).then_some((restraints.window, needs))

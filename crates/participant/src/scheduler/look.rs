@@ -20,7 +20,7 @@ use crate::scheduler::mailbox::Moment;
 use crate::scheduler::precedence::MAX_PRECEDENCE;
 use crate::scheduler::{LOOKS_PER_SET, checked};
 use crate::state::bars;
-use crate::state::schema::{InstructionKey, Resource, STOPS, WaitKey};
+use crate::state::schema::{InstructionKey, Resource, STOPS, WAKING_BARS, WaitKey};
 use crate::{CallError, Context, LedgerSnapshot};
 
 /// A message that could not be made is tried again after this long.
@@ -73,6 +73,8 @@ pub enum Finding {
     DueAt(Offset),
     /// The message counts as lost at that offset, or could not be made.
     RepeatAt(Offset),
+    /// The core must hear of a bar, in one message with other cases. That counts as lost at this offset, unless it expires sooner.
+    Barred(Offset),
     /// The link has turned the message away until that offset.
     RefusedUntil(Offset),
     /// The link has turned the attempt away for overload.
@@ -184,7 +186,8 @@ impl Look {
         };
         let may_net = open.as_ref().is_some_and(|it| it.life.allows_netting());
         // The message's coming back renews its place. A turn before that would have it trickle out twice.
-        let has_trickled = self.cause == Cause::Trickle && matches!(finding, Finding::RepeatAt(_));
+        let has_trickled = self.cause == Cause::Trickle
+            && matches!(finding, Finding::RepeatAt(_) | Finding::Barred(_));
         let waitlisted = open.filter(|_| !has_trickled && !self.has_turn());
         let waitlisted =
             waitlisted.and_then(|it| Queued::of(&it, scene.snapshot.context())).map(Box::new);
@@ -240,13 +243,13 @@ impl Look {
     ) -> Result<Finding, CallError> {
         let (now, context) = (snapshot.offset(), snapshot.context());
         let last_chance = match_state.last_chance(context, now);
+        // A message's coming back changes the case. Only its expiry shows that it was lost, which may be too late.
+        // So it is repeated once half of the time left has gone, and the sequencer takes only one copy.
+        let sent_at = now.max(congestion.through);
+        let repeat_at = sent_at.plus(MIN_REPEAT_AFTER.max(last_chance.since(sent_at) / 2));
         // With a ticket, the message is an attempt.
         let mut offer = |submission: Submission, work, ticket: Option<Ticket>, rng: &mut _| {
-            // Its coming back changes the case. Only its expiry shows that it was lost, which may be too late.
-            // So it is repeated once half of the time left has gone, and the sequencer takes only one copy.
-            let sent_at = now.max(congestion.through);
-            let patience = MIN_REPEAT_AFTER.max(last_chance.since(sent_at) / 2);
-            let lost_at = submission.expires_at.min(sent_at.plus(patience));
+            let lost_at = submission.expires_at.min(repeat_at);
             let promised = Work::Promised(now.since(self.held_back_since.unwrap_or(now)));
             Ok(match (send(submission, if ticket.is_some() { promised } else { work }), ticket) {
                 (Ok(()), _) => Finding::RepeatAt(lost_at),
@@ -300,8 +303,10 @@ impl Look {
         }
         // The core has yet to hear that the funds have come, or that they have gone.
         let has_other_funds = self.has_turn() && blocked.is_none()
-            || found.lack.is_some() && match_state.life.lack.is_none();
-        match found.next {
+            || found.lack.is_some()
+                && match_state.life.lack.is_none()
+                && !awaits_waking(db, context, &self.case)?;
+        let finding = match found.next {
             // A turn at the funds is paced by its waitlist, and would be lost by waiting.
             Some((due, follow_up))
                 if due <= now
@@ -353,10 +358,22 @@ impl Look {
             }
             _ if has_other_funds => offer(snapshot.recount(match_state)?, Work::Unpaced, None, rng),
             _ if has_other_bars(db, context, match_state, &found)? => {
-                offer(snapshot.recheck(match_state)?, Work::Unpaced, None, rng)
+                Ok(Finding::Barred(repeat_at))
             }
             Some((due, _)) => Ok(Finding::DueAt(due)),
             None => Ok(Finding::Nothing),
+        }?;
+        // The core would hear of a bar with the deferred message, and keep the funds from others until then.
+        let is_barred = match finding {
+            Finding::Deferred(_) => {
+                found.claim.is_some() && has_other_bars(db, context, match_state, &found)?
+            }
+            _ => matches!(finding, Finding::Barred(_)),
+        };
+        match is_barred {
+            true if context.is_revised() => Ok(Finding::Barred(repeat_at)),
+            true => offer(snapshot.recheck(match_state)?, Work::Unpaced, None, rng),
+            false => Ok(finding),
         }
     }
 }
@@ -375,6 +392,21 @@ fn has_other_bars(
     }
     let is_listed = told.iter().any(bars::is_stop) && STOPS.get(db, case)?.is_some();
     Ok(!is_listed && !bars::behind(db, context, case, told)?.is_empty())
+}
+
+/// Its list's own needs may make it seem short, and the core is about to look at it in any case.
+fn awaits_waking(
+    db: &dyn Read,
+    context: &Context,
+    case: &InstructionKey,
+) -> Result<bool, StoreError> {
+    let stop = context.waking.map(|_| STOPS.get(db, case)).transpose()?.flatten();
+    for (bar, _) in stop.unwrap_or_default().places {
+        if WAKING_BARS.get(db, &bar)?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// No holder instructs until it is told, so a payment's allegement does not wait for a burst to end.

@@ -51,8 +51,8 @@ pub enum News {
     Netting(NettingNotice, Offset, MemberId),
     Absentees(Delivery),
     NewCalendar,
-    /// What stopped instructions need is no longer kept from any other.
-    AllWoken,
+    /// What is still listed under a lifted bar is no longer kept from any other.
+    ListWoken,
     /// Something has changed that may concern every case, including those whose looks are with other threads.
     ForAll,
 }
@@ -96,7 +96,7 @@ impl Scheduler {
             }
             News::Absentees(delivery) => self.netting.on_absentees(&delivery, context),
             News::NewCalendar => self.waitlists.on_new_calendar(),
-            News::AllWoken => self.waitlists.stir_all(),
+            News::ListWoken => self.waitlists.stir_all(),
             News::ForAll => (self.wants_rescan, self.generation) = (true, self.generation + 1),
         }
         Ok(())

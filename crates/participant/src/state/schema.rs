@@ -41,7 +41,7 @@ use stream::{DedupKey, EpochHistory, MemberId, Position};
 
 pub use self::account_states::{AccountReview, Reopening, SettingRecord, StateRecord};
 pub use self::accounts::{Holding, Lot, Pooled, Span, Total, Undo};
-pub use self::bars::{Bar, Claim, Numbers, Stop};
+pub use self::bars::{Bar, Claim, Numbers, Stop, StoppedGroup};
 pub use self::controls::{
     Chance, Contention, ControlRecord, HighNeeds, Lane, Rank, Retiming, RetimingPlace, Seniority,
     SumsByHours, Timing, WaitKey,
@@ -312,9 +312,16 @@ pub const BAR_LISTS: Table<Bar, Numbers> = Table::new(0xac);
 /// What lifted bars have yet to wake, by when each has its next page.
 pub const WAKING: Table<Offset, (Bar, Numbers)> = Table::new(0xad);
 /// The sums of what the listed ones [would keep](Stop::claim), as for high priorities.
-pub const STOPPED_NEEDS: Table<(Resource, ledger::Priority), HighNeeds> = Table::new(0xae);
-pub const LATER_STOPPED_NEEDS: Table<((Resource, ledger::Priority), Offset), SumsByHours> =
+pub const STOPPED_NEEDS: Table<(Resource, StoppedGroup), HighNeeds> = Table::new(0xae);
+pub const LATER_STOPPED_NEEDS: Table<((Resource, StoppedGroup), Offset), SumsByHours> =
     Table::new(0xaf);
+/// Which of those sums a resource has, and how many claims are in each.
+pub const STOPPED_GROUPS: Table<Resource, std::collections::BTreeMap<StoppedGroup, u128>> =
+    Table::new(0xb8);
+/// How many lists each bar has in [`WAKING`].
+pub const WAKING_BARS: Table<Bar, u128> = Table::new(0xb9);
+/// An earlier format may have left stopped instructions in no list, and no bar has been lifted since.
+pub const HAS_UNLISTED: Table<(), ()> = Table::new(0xba);
 /// What each instruction of normal priority, or of none, keeps from the low ones, and in which window.
 pub const NORMAL_CLAIMS: Table<InstructionKey, (ledger::Window, Vec<Shortfall>)> = Table::new(0xc3);
 /// The sums of those, as for high priorities.

@@ -167,16 +167,21 @@ impl<'a> Collected<'a> {
         })
     }
 
-    /// By normal ones, and by those that may be about to be [woken](crate::core::bars). A high one of those may be earlier than any.
+    /// By normal ones, and by those that may be about to be [woken](crate::core::bars). One of those may be the earliest of its rank.
     fn claimed_from(&self, spenders: &[&Standing]) -> Result<u128, StoreError> {
         let Self { db, context, resource, now, .. } = *self;
-        let stopped = |priority| match context.waking {
-            Some(_) => high_needs::STOPPED.sum(db, context, &(resource.clone(), priority), now),
-            None => Ok(0),
-        };
-        let mut sum = stopped(Priority::High)?;
-        if spenders.iter().any(|it| it.is_low()) {
-            sum += high_needs::NORMAL.sum(db, context, resource, now)? + stopped(Priority::Normal)?;
+        let has_low = spenders.iter().any(|it| it.is_low());
+        let mut sum =
+            if has_low { high_needs::NORMAL.sum(db, context, resource, now)? } else { 0 };
+        for group in high_needs::being_woken(db, context, resource)? {
+            let may_be_ahead = match group.1 {
+                Priority::High => true,
+                Priority::Low => has_low,
+                _ => spenders.iter().any(|it| it.rank.priority != Priority::High),
+            };
+            if may_be_ahead {
+                sum += high_needs::STOPPED.sum(db, context, &(resource.clone(), group), now)?;
+            }
         }
         Ok(sum)
     }

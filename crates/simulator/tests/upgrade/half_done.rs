@@ -50,6 +50,27 @@ fn what_a_suspension_has_stopped_settles_by_rank_once_that_ends_after_the_upgrad
     });
 }
 
+/// The node's messages are held back, as if it read all this late. So its rescan has listed nothing.
+#[test]
+fn a_suspension_that_ends_just_after_the_upgrade_wakes_every_rank_without_the_rescan() {
+    SMALL.during(|| {
+        let mut stage = recorded("suspended", 7);
+        let is_stopped = |stage: &Stage| {
+            let last = stage.changes("a").into_iter().rfind(|it| it.key == key("a/low"));
+            last.unwrap().waiting_for.iter().any(Obstacle::is_suspension)
+        };
+        stage.delay("a");
+        stage.upgrade();
+        assert!(is_stopped(&stage));
+        let subject = Subject::Party(party("b"));
+        stage.govern(&Change::Suspend { subject, is_suspended: false }).unwrap();
+        pass(&mut stage, SECOND);
+        assert!(!is_stopped(&stage));
+        stage.let_through("a");
+        assert_the_high_ones_settle(&mut stage);
+    });
+}
+
 #[test]
 fn a_review_that_an_opening_or_a_restoration_had_begun_is_finished_by_rank() {
     for name in ["opening", "restoring"] {

@@ -70,10 +70,8 @@ impl Step<'_> {
             self.count_earlier_claims(resource, now)?;
             high_needs::NORMAL.catch_up(&mut self.db, resource, now)?;
         }
-        for priority in
-            [Priority::High, Priority::Normal].into_iter().filter(|_| self.context.waking.is_some())
-        {
-            high_needs::STOPPED.catch_up(&mut self.db, &(resource.clone(), priority), now)?;
+        for group in high_needs::being_woken(&self.db, self.context, resource)? {
+            high_needs::STOPPED.catch_up(&mut self.db, &(resource.clone(), group), now)?;
         }
         let supply = self.funds.books.supply(&self.db, resource)?;
         let collected = Collected::of(&self.db, self.context, resource, now)?;

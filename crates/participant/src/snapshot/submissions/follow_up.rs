@@ -100,6 +100,15 @@ impl LedgerSnapshot<'_> {
         Ok(self.note_to_self(notice, &("recheck", case, self.offset), life.term.end())?)
     }
 
+    /// The same for many, from format 8 on.
+    pub(crate) fn rechecks(
+        &self,
+        cases: Vec<(ledger::Party, ledger::TradeKey)>,
+    ) -> Result<Submission, Problem> {
+        let subject = ("rechecks", cases.clone(), self.offset);
+        self.note_to_self(Notice::Rechecks(cases), &subject, Offset::MAX)
+    }
+
     /// The coordinator's `own` side goes straight in, with no release in the log.
     pub(crate) fn attempt(
         &self,

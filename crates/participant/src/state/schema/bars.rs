@@ -40,6 +40,9 @@ impl Key for Bar {
 /// Some of the numbers in a bar's list.
 pub type Numbers = Range<u64>;
 
+/// Those of one rank in one bar's list.
+pub type StoppedGroup = (Bar, Priority);
+
 /// What an instruction needs, and when it is due.
 pub type Claim = (Window, Vec<Shortfall>);
 
@@ -47,6 +50,6 @@ pub type Claim = (Window, Vec<Shortfall>);
 pub struct Stop {
     /// Its number in the list of each of its bars.
     pub places: Vec<(Bar, u64)>,
-    /// What it would keep from lower ranks, but for those. The priority is high or normal.
+    /// What it would need, but for those. No priority counts as normal.
     pub claim: Option<(Priority, Claim)>,
 }
