@@ -7,7 +7,7 @@ use ledger::{
     LotName, Maturity, NewEvent, Obstacle, Offset, Party, Payout, Posting, TradeId, Update,
 };
 use participant::{EventChange, InstructionQuery};
-use seal::Registry;
+use seal::{Change, Registry};
 
 use super::accounts::{answer, commits_of, replicas};
 use crate::clients::Keeper;
@@ -197,20 +197,31 @@ impl Record {
     fn check_payments(
         &self,
         env: &mut Environment,
-        EventStatus { event, cancelled_at, .. }: &EventStatus,
+        EventStatus { event, announced_at, cancelled_at, .. }: &EventStatus,
         commits: &[Update],
     ) -> Checked<BTreeSet<Line>> {
         let (register, (asked, calls)) = (register(event, commits), &self.asked[&event.key]);
         let (payer, mut paid) =
             (AccountName::new(&event.key.issuer, &asked.account), BTreeSet::new());
         let Registry { roster, directory } = env.registry();
-        let has_rotated =
-            roster.retired.iter().any(|it| directory.is_hosted_by(&event.key.issuer, it.member));
+        // The issuer's first rotation that replaced keys which counted at the announcement. Runs take the least overlap.
+        let own =
+            roster.retired.iter().filter(|it| directory.is_hosted_by(&event.key.issuer, it.member));
+        let rotated_at = own
+            .filter(|it| *announced_at <= it.until)
+            .map(|it| it.until.minus(*Change::OVERLAPS.start()))
+            .min();
+        let follows_rotation = |cancelled_at| rotated_at.is_some_and(|it| it <= cancelled_at);
+        // A lost cancellation may have followed a rotation that was lost too, and played again later.
+        let may_have_followed =
+            |it| follows_rotation(it) || rotated_at.is_some() && it < env.witness.log.resumed_at();
+        let is_explained = self.cancelled.get(&event.key).is_some_and(|it| may_have_followed(*it));
         for update in commits.iter().filter(|it| pays(it, event)) {
             let (id, at, resumed_at) =
                 (&update.trade_id, update.requested_at, last_resumption(env, update.requested_at));
             require!(
-                event.payout.pay_from <= at && cancelled_at.is_none_or(|it| has_rotated && at < it),
+                event.payout.pay_from <= at
+                    && cancelled_at.is_none_or(|it| follows_rotation(it) && at < it),
                 "{id} paid {event:?} at {at}"
             );
             require!(
@@ -220,7 +231,7 @@ impl Record {
             require!(
                 self.cancelled
                     .get(&event.key)
-                    .is_none_or(|it| *it < resumed_at || has_rotated && at < *it),
+                    .is_none_or(|it| *it < resumed_at || is_explained && at < *it),
                 "{id} paid {event:?}, which had been cancelled"
             );
             let taken = update.legs.iter().find(|it| it.kind == LegKind::Redeem);
