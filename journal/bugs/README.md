@@ -731,7 +731,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10391: returning one unit stranded the rest of a matured holding](10391-returning-one-unit-stranded-the-rest-of-a-holding.md)
 - [12801: a late cancellation denied the claim on a coupon that was paid](12801-a-late-cancellation-denied-the-claim-on-a-paid-coupon.md)
 
-## Priorities and netting (49)
+## Priorities and netting (54)
 
 - [215: a larger instruction took new funds ahead of smaller ones](215-larger-instruction-jumps-the-queue.md)
 - [991: a batch with time to spare starved the trades that had none](991-a-burst-starves-other-trades.md) **(open)**
@@ -782,8 +782,13 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10611: a book that was not all funded settled ever more slowly](10611-a-book-that-was-not-all-funded-settled-ever-more-slowly.md)
 - [10612: an opening silences a seller whose offers allow parts](10612-an-opening-silences-a-seller-whose-offers-allow-parts.md) **(open)**
 - [12003: a later delivery took the bonds when a node was back](12003-a-later-delivery-took-the-bonds-when-a-node-was-back.md)
+- [12650: a later payment took the cash when an account opened](12650-a-later-payment-took-the-cash-when-an-account-opened.md)
+- [12651: a suspended payment kept its cash while another account opened](12651-a-suspended-payment-kept-its-cash-while-another-account-opened.md)
+- [12652: a suspension freed no cash while allegements trickled](12652-a-suspension-freed-no-cash-while-allegements-trickled.md)
+- [12653: an issuer's freeze used up the holder's quota](12653-an-issuers-freeze-used-up-the-holders-quota.md)
+- [12654: after the upgrade, a low payment passed a normal one that had been suspended](12654-after-the-upgrade-a-low-payment-passed-one-that-was-suspended.md)
 
-## Repeats and changes (85)
+## Repeats and changes (87)
 
 - [161: a suspension that the members had denied was never made up](161-a-denied-suspension-was-never-made-up.md)
 - [288: a revocation reported success while its mandates stood](288-a-revocation-crossed-lost-keys.md)
@@ -870,6 +875,8 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10007: a stale hold with a priority undid a later priority](10007-a-stale-hold-undid-a-later-priority.md)
 - [12100: Python's `exchange` filed a withdrawn cancellation again](12100-pythons-exchange-filed-a-withdrawn-cancellation-again.md)
 - [12110: a grant or a release that waited for its line undid a later revocation or hold](12110-a-grant-that-waited-for-its-line-undid-a-revocation.md) **(open)**
+- [12750: a grant for a span undid a later revocation](12750-a-grant-for-a-span-undid-a-later-revocation.md)
+- [12751: an exchange in camel case filed a withdrawn cancellation again](12751-an-exchange-in-camel-case-filed-a-cancellation-again.md)
 
 ## What sides tell each other (94)
 
@@ -968,7 +975,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12002: a cancellation waited a minute behind cancelled offers](12002-a-cancellation-waited-behind-cancelled-offers.md)
 - [12301: a lost seed hid an extension](12301-a-lost-seed-hid-an-extension.md)
 
-## Overload and quotas (40)
+## Overload and quotas (41)
 
 - [275: a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
 - [293: a slow leader on a calm ledger passed for overload](293-a-slow-leader-passed-for-overload.md)
@@ -1010,8 +1017,9 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10605: grants side by side get payments to the member refused](10605-grants-side-by-side-get-payments-refused.md) **(open)**
 - [10609: a side without a settle-by time never named overload](10609-a-side-without-a-settle-by-time-never-named-overload.md)
 - [12112: unread answers over HTTP/1.1 did not count against a token's quota](12112-unread-json-answers-did-not-count.md)
+- [12752: reads use up the room that is kept for holds](12752-reads-use-up-the-room-that-is-kept-for-holds.md) **(open)**
 
-## Elections, time and links (55)
+## Elections, time and links (57)
 
 - [104: time stayed behind after an outage](104-time-stayed-behind-after-an-outage.md)
 - [113: a short stop destroyed a replica's longer history](113-a-restart-loses-the-longer-history.md)
@@ -1068,6 +1076,8 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10205, 10206, and the node's share of 10901 and 10902: a cut-off replica passed on what it had last heard](10205-a-cut-off-replica-passed-on-what-it-had-last-heard.md)
 - [10900, 10904, and the libraries' share of 10901 and 10902: clients went back to a cut-off replica](10900-clients-went-back-to-a-cut-off-replica.md)
 - [10903: a slower line makes a site's members silent](10903-a-slower-line-makes-a-sites-members-silent.md) **(open)**
+- [12753: clients went back to a replica that could not reach the leader](12753-clients-went-back-to-a-replica-without-a-leader.md)
+- [12754: a client hung up on its own download](12754-a-client-hung-up-on-its-own-download.md)
 
 ## Calls, reads and the operator's tools (93)
 
