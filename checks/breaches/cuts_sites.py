@@ -46,7 +46,7 @@ class Network:
             self.spaces.append(os.open("/proc/thread-self/ns/net", os.O_RDONLY))
             devices.append(os.open("/dev/net/tun", os.O_RDWR))
             fcntl.ioctl(devices[-1], 0x400454CA, struct.pack("16sH", b"wan", 0x1001))
-            sh(f"ip link set lo up && ip link set wan up mtu {mtu} txqueuelen 10000 && ip addr add 10.77.{place}.1/16 dev wan")
+            sh(f"ip link set lo up && ip link set wan up mtu {mtu} txqueuelen 10000 && ip addr add 10.42.{place}.1/16 dev wan")
             sh("echo 4096 4194304 33554432 > /proc/sys/net/ipv4/tcp_rmem")  # Of this namespace, as sites.md says.
         self.enter(0)
         with open(root + "/rules", "w+b") as file:
@@ -92,7 +92,7 @@ class Sites(Cluster):
 
     def __init__(self, participants=None, settings="", trace=None, round_trip_ms=20, mtu=16000, mediators=SITES, places=4):
         self.root = tempfile.mkdtemp(prefix="repro-")
-        self.dir, self.processes, self.ip = self.root + "/c", {}, "10.77.0.1"
+        self.dir, self.processes, self.ip = self.root + "/c", {}, "10.42.0.1"
         self.ticket, self.granted, self.to_grant_again = None, {}, {}
         self.net = Network(self.root, places, round_trip_ms, mtu)
         CLUSTERS.extend([self, self.net])
@@ -110,7 +110,7 @@ class Sites(Cluster):
             members = {name: ([name], sites) for name, sites in participants.items()}
             for name, kind, issuer in ("EUR", "cash", "central-bank"), ("XS1", "bond", "registrar"):
                 rest += f'[[instrument]]\nname = "{name}"\nkind = "{kind}"\nissuer = "{issuer}"\n' * (issuer in members)
-        text = settings + "\n" + "".join(f'[[machine]]\nname = "m{n}"\naddress = "10.77.{n}.1"\nsite = "s{n}"\n' for n in range(places))
+        text = settings + "\n" + "".join(f'[[machine]]\nname = "m{n}"\naddress = "10.42.{n}.1"\nsite = "s{n}"\n' for n in range(places))
         at = lambda place, port: f'machine = "m{place}"\n' + f"{port} = {next(ports)}\n" * bool(port) + f"health = {next(ports)}\n"
         text += "[[object_server]]\n" + at(0, "address")
         text += "".join("[[sequencer]]\n" + at(site, "address") for site in SITES * 2)
