@@ -122,7 +122,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10711: a calendar that opened at 9:00 was refused](10711-a-calendar-that-opened-at-9-00-was-refused.md)
 - [10807: a small CSV file took half a minute to refuse](10807-a-small-csv-file-took-half-a-minute-to-refuse.md)
 
-## The ISO 20022 gateway and the feed (99)
+## The ISO 20022 gateway and the feed (100)
 
 - [286: a feed could choose a frozen host again and again](286-a-feed-kept-choosing-a-frozen-host.md)
 - [325: a feed never caught up under a quota, and waited for a frozen database for ever](325-a-feed-never-caught-up.md)
@@ -223,6 +223,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12605: a kill during a claim let a release lift a later hold](12605-a-kill-during-a-claim-let-a-release-lift-a-later-hold.md)
 - [12606: after a kill, releases behind cancellations were denied](12606-after-a-kill-releases-behind-cancellations-were-denied.md)
 - [12607: a sound message in an envelope is rejected](12607-a-sound-message-in-an-envelope-is-rejected.md) **(open)**
+- [12901: after a kill, a gateway's release lifts the desk's later hold](12901-after-a-kill-a-release-lifts-the-desks-later-hold.md) **(open)**
 
 ## Old formats under new code (33)
 
@@ -731,7 +732,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10391: returning one unit stranded the rest of a matured holding](10391-returning-one-unit-stranded-the-rest-of-a-holding.md)
 - [12801: a late cancellation denied the claim on a coupon that was paid](12801-a-late-cancellation-denied-the-claim-on-a-paid-coupon.md)
 
-## Priorities and netting (54)
+## Priorities and netting (58)
 
 - [215: a larger instruction took new funds ahead of smaller ones](215-larger-instruction-jumps-the-queue.md)
 - [991: a batch with time to spare starved the trades that had none](991-a-burst-starves-other-trades.md) **(open)**
@@ -787,6 +788,10 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12652: a suspension freed no cash while allegements trickled](12652-a-suspension-freed-no-cash-while-allegements-trickled.md)
 - [12653: an issuer's freeze used up the holder's quota](12653-an-issuers-freeze-used-up-the-holders-quota.md)
 - [12654: after the upgrade, a low payment passed a normal one that had been suspended](12654-after-the-upgrade-a-low-payment-passed-one-that-was-suspended.md)
+- [12900: a small later payment takes the cash when an account opens](12900-a-small-later-payment-takes-the-cash-when-an-account-opens.md) **(open)**
+- [12902: the first lifting after the upgrade stops every low payment](12902-the-first-lifting-after-the-upgrade-stops-every-low-payment.md) **(open)**
+- [12903: after the upgrade, a later payment passes one that was suspended](12903-after-the-upgrade-a-later-payment-passes-a-suspended-one.md) **(open)**
+- [12904: a payment under two bars keeps its cash when one is lifted](12904-a-payment-under-two-bars-keeps-its-cash.md) **(open)**
 
 ## Repeats and changes (87)
 

@@ -89,6 +89,11 @@ fn between_the_marks_a_leader_goes_on_refusing_but_none_begins_to() {
         said.contains("new work is refused")
     };
     assert!(is_refusing(&mut world));
+    let ordered =
+        |world: &World| world.members[0].read.iter().filter(|it| it.common.len() == 2500).count();
+    let before = ordered(&world);
+    (0..5).for_each(|_| _ = one_second(&mut world, &[2]));
+    assert_eq!(ordered(&world), before);
 
     // After the first restart no replica has seen the upper mark.
     world.members[0].is_frozen = true;
