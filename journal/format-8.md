@@ -25,6 +25,7 @@ The saved cluster has all that format 6's has, and sub-accounts, both kinds of f
 - **A script would have passed without trying,** as it took any other answer than "Format version 7" for a refusal ([10503](bugs/10503-a-revoked-mandate-paid-after-a-resumption-and-an-upgrade.md)).
 - **A test took a number for a mark.** It searches every file for format 8's five bytes, and a row that the release had stored has them by chance, at the end of a large number. It now passes over a match that follows four bytes of 0xff.
 - **A count of the simulator fell below its bound.** Its first 900 seeds must repair over 900 sequencers' disks. The release repairs 924, and the fixes moved the draws to 896. That is no slower repair: in the next two blocks of 900 seeds the release has 1,091 and 1,020, and this build 1,063 and 1,063.
-  The test now runs the first 1,800 seeds, and demands as much for each. Seed 1812 fails with the release, whose log there is 2.4 s behind the true time. It passes now, perhaps only by other draws, and has not been traced.
+  The test now runs two blocks of 900, demands all else of each, and 1,900 repairs of both, where there are 1,959. A second reading found the old bound wrong, since it counts episodes that merge when they overlap. It found our first replacement, one block with a bound of 1,800, weaker, and proposed this form. Three blocks cannot rule out a slight slowdown.
+  Seed 1812 fails with the release, whose log there is 2.4 s behind the true time. It passes now, perhaps only by other draws, and has not been traced.
 
 A wrong guess: the first recording of a moved day dated its payments to `days()[1]`, which was the open day, since the calendar had gained the day before. All had settled before the move. The test of the upgrade noticed, and the recorder now asserts that nothing has been paid.

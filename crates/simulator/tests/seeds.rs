@@ -189,9 +189,14 @@ fn offers_keep_their_promises_across_rotations_suspensions_and_calendars() {
 
 #[test]
 fn every_guarantee_holds_under_every_kind_of_fault() {
-    // Two in five prune their history, which hides some of it from the checks. That leaves 1,080.
-    // A run has no more faults for there being more kinds, so each new kind needs more seeds.
-    let tally = passing(0..1800, 8).tally;
+    let repaired: u64 = [0..900, 900..1800].map(disks_repaired_under_every_fault).iter().sum();
+    assert!(repaired > 1900, "too few: {repaired}");
+}
+
+/// Two in five of the seeds prune their history, which hides some of it from the checks. That leaves 540 of 900.
+/// A run has no more faults for there being more kinds, so each new kind needs more seeds.
+fn disks_repaired_under_every_fault(seeds: std::ops::Range<u64>) -> u64 {
+    let tally = passing(seeds, 8).tally;
     let faults = Fault::ALL.iter().map(|fault| (Group::Faults, fault.name()));
     for (group, name) in faults.chain([
         (Group::Runs, "with five sequencers"),
@@ -229,8 +234,8 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
     ]) {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }
-    assert!(tally.get(Group::Outcomes, "committed") > 5 * 1800, "too little committed: {tally:?}");
-    assert!(tally.get(Group::Recovery, "sequencer disks repaired") > 1800, "too few: {tally:?}");
+    assert!(tally.get(Group::Outcomes, "committed") > 5 * 900, "too little committed: {tally:?}");
+    tally.get(Group::Recovery, "sequencer disks repaired")
 }
 
 #[test]
