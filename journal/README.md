@@ -293,6 +293,8 @@ Each sentence says what was decided at the time. A *current* decision still hold
 - [The figures of earlier builds](figures-of-earlier-builds.md) are those that the manual used to give.
 - [What formats 5 and 6 changed](what-formats-5-and-6-changed.md) has the lists that the changelog used to give.
 - [Where the time goes](where-the-time-goes.md) sets each phase of a trade on separate machines beside its limit, after each big change.
+- [Where the time goes in format 8](where-the-time-goes-in-format-8.md) does so again, and finds that admission gives out before any processor.
+- [Separate machines under format 7](separate-machines-under-format-7.md) has the same table for the release before, and what faults cost it.
 - [Runs on one machine](runs-on-one-machine.md) has the peak, overload and faults, and what the fixes of formats 2 to 4 cost.
 - [Three sites, on separate machines](three-sites-on-machines.md) has format 5 with six sequencers, a counterparty and a lost site.
 - [Runs on separate machines](runs-on-separate-machines.md) has the layouts, runs 19 to 46, and the faults on each role.
