@@ -268,6 +268,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [The instructed path](the-instructed-path.md) | A coordinator's own delivery skips a round of the log, and cryptography proved a small part of the cost. | current |
 | [Waking with cold caches](waking-with-cold-caches.md) | Most of an ordinary participant's CPU goes to waking up, and huge pages did not help enough to keep. [One trial](waking-with-cold-caches.patch) is unfinished. | current |
 | [Direct calls, and other ways to run cold code faster](direct-calls-and-cold-code.md) | Calls between crates are direct. Ordering functions and fixing addresses gain more, at a price. [A patch](direct-calls-and-cold-code.patch) keeps the trials. | current |
+| [A guided build](a-guided-build.md) | The package is built twice, with counts from three workloads in between. It saves a tenth of the processor. | current |
 
 ### Testing
 
