@@ -64,9 +64,9 @@ impl LedgerSnapshot<'_> {
         given: Controls,
     ) -> Answer<bool> {
         let first = life.control.as_ref().map(|it| it.first_controls).unwrap_or_default();
-        let starts = [first.start(), self.times_of(case, life)?.from];
+        let starts = |known| repeats_start(given.start(), [known]);
         Ok([first, life.controls()].map(timeless).contains(&timeless(given))
-            && repeats_start(given.start(), starts))
+            && (starts(first.start()) || starts(self.times_of(case, life)?.from)))
     }
 }
 
@@ -75,7 +75,7 @@ pub(crate) fn timeless(controls: Controls) -> Controls {
     Controls { settle_from: None, settle_on: None, until: Until::Offset, revision: 0, ..controls }
 }
 
-pub(crate) fn repeats_start(given: SettleFrom, known: [SettleFrom; 2]) -> bool {
+pub(crate) fn repeats_start<const N: usize>(given: SettleFrom, known: [SettleFrom; N]) -> bool {
     known.iter().any(|it| if given.on.is_some() { it.on == given.on } else { it.at == given.at })
 }
 

@@ -22,6 +22,9 @@ use crate::state::schema::{
 /// An instruction and a coordination that are given together have expiries that differ by less.
 const ABOUT_TO_EXPIRE: Duration = Duration::from_secs(3);
 
+/// The party and the id of an instruction or a coordination, and the record that the node has under them.
+pub(crate) type OnFile<'a> = (&'a InstructionKey, Option<&'a InstructionRecord>);
+
 /// Where a trade command stands before anything is sent.
 pub(crate) enum DedupStatus {
     Sequenced(TradeState),
@@ -76,27 +79,27 @@ impl LedgerSnapshot<'_> {
 
     pub(crate) fn standing_of_instruction(
         &self,
+        (case, life): OnFile,
         side: &Instruction,
         term: Term,
         controls: Controls,
     ) -> Answer<DedupStatus> {
-        let case = (side.party.clone(), side.key.clone());
-        if let Some(life) = INSTRUCTION_RECORDS.get(self.db, &case)? {
+        if let Some(life) = life {
             if life.term.retries() != term.retries() {
                 let if_open = if term.retries() { conflict } else { given_a_time };
-                return Err(self.claimed(&side.key, &life, if_open).into());
+                return Err(self.claimed(&side.key, life, if_open).into());
             }
             let is_same = life
                 .side
                 .as_ref()
                 .map(|filed| *filed == Side::of(&side.legs, SidesDigest::of(side)));
-            if is_same == Some(true) && !self.has_controls_of(&case, &life, controls)? {
-                return Err(self.claimed(&side.key, &life, other_controls).into());
+            if is_same == Some(true) && !self.has_controls_of(case, life, controls)? {
+                return Err(self.claimed(&side.key, life, other_controls).into());
             }
-            return self.standing(&case, &life, is_same);
+            return self.standing(case, life, is_same);
         }
         // The trade came first: without this side, or under mandates.
-        let Some(state) = self.conclusion(&case)? else { return Ok(DedupStatus::Absent) };
+        let Some(state) = self.conclusion(case)? else { return Ok(DedupStatus::Absent) };
         match &state {
             _ if term.retries() => Err(used_the_other_way(&side.key).into()),
             TradeState::Decided(update)
@@ -141,13 +144,13 @@ impl LedgerSnapshot<'_> {
     /// an attempt that it has sent itself, any notice is a rival's.
     pub(crate) fn standing_of_brief_coordination(
         &self,
+        (case, life): OnFile,
         it: &Coordination,
         awaits_attempt: bool,
     ) -> Answer<DedupStatus> {
         let terms = seal::coordination_terms(it);
         let of_request = self.standing_of_request(&it.key, terms, Authority::Instructions)?;
-        let case = (it.key.submitter.clone(), it.key.clone());
-        let Some(life) = INSTRUCTION_RECORDS.get(self.db, &case)? else { return Ok(of_request) };
+        let Some(life) = life else { return Ok(of_request) };
         match &of_request {
             DedupStatus::Absent if !awaits_attempt => {}
             // The cancellation came first, so this node has voted the request down.
@@ -162,7 +165,7 @@ impl LedgerSnapshot<'_> {
         match life.awaits_correction(&case.0, self.offset) {
             true if is_same == Some(true) => Err(self.mismatch(it, life.term)?.into()),
             true => Ok(DedupStatus::Absent),
-            false => self.standing(&case, &life, is_same),
+            false => self.standing(case, life, is_same),
         }
     }
 
@@ -189,23 +192,21 @@ impl LedgerSnapshot<'_> {
     /// Of one that waits.
     pub(crate) fn standing_of_coordination(
         &self,
+        (case, life): OnFile,
         it: &Coordination,
         netting: bool,
     ) -> Answer<DedupStatus> {
-        let case = (it.key.submitter.clone(), it.key.clone());
-        match INSTRUCTION_RECORDS.get(self.db, &case)? {
-            Some(life) if !life.term.retries() => {
-                Err(self.claimed(&it.key, &life, conflict).into())
-            }
+        match life {
+            Some(life) if !life.term.retries() => Err(self.claimed(&it.key, life, conflict).into()),
             Some(life) => {
                 let is_same = life.coordinates.as_ref().map(|filed| filed.iter().eq(&it.sides));
                 let nets = life.control.as_ref().is_some_and(|it| it.coordinates_netting);
                 if is_same == Some(true) && nets != netting {
-                    return Err(self.claimed(&it.key, &life, other_controls).into());
+                    return Err(self.claimed(&it.key, life, other_controls).into());
                 }
-                self.standing(&case, &life, is_same)
+                self.standing(case, life, is_same)
             }
-            None if self.conclusion(&case)?.is_some() => Err(used_the_other_way(&it.key).into()),
+            None if self.conclusion(case)?.is_some() => Err(used_the_other_way(&it.key).into()),
             None => Ok(DedupStatus::Absent),
         }
     }
@@ -251,14 +252,15 @@ impl LedgerSnapshot<'_> {
     pub(crate) fn check_deadline(
         &self,
         row @ (case, role): &(InstructionKey, Role),
+        life: Option<&InstructionRecord>,
         given @ (_, at): (Until, Offset),
     ) -> Answer<()> {
-        let life = INSTRUCTION_RECORDS.get(self.db, case)?.filter(|it| it.has_role(*role));
+        let life = life.filter(|it| it.has_role(*role));
         let Some(life) = life.filter(|it| given != (Until::Offset, it.term.end())) else {
             return Ok(());
         };
-        let present = self.times_of(case, &life)?;
-        let own = given_in_role(self.db, self.context, row, &life)?;
+        let present = self.times_of(case, life)?;
+        let own = given_in_role(self.db, self.context, row, life)?;
         let first_until = match role {
             Role::Side => life.control.as_ref().map(|it| it.first_controls.until),
             Role::Submitter => COORDINATED_UNTIL.get(self.db, &case.1)?,

@@ -332,24 +332,30 @@ impl LedgerSnapshot<'_> {
         let awaits_attempt = trade_command.has_attempted
             && trade_command.was_sent()
             && (is_on_its_way || TRADES.get(self.db, &trade_command.key)?.is_some());
+        let row @ (case, _) = &trade_command.role();
+        let life = match trade_command.is_of_instructions() {
+            true => INSTRUCTION_RECORDS.get(self.db, case)?,
+            false => None,
+        };
+        let on_file = (case, life.as_ref());
         let standing = match &trade_command.task {
             Task::Submit { terms, .. } => {
                 this.standing_of_request(&trade_command.key, *terms, Authority::Mandates)?
             }
             Task::Coordinate(it, Term::Once(_), _) => {
-                this.standing_of_brief_coordination(it, awaits_attempt)?
+                this.standing_of_brief_coordination(on_file, it, awaits_attempt)?
             }
             Task::Coordinate(it, Term::SettleBy(_), controls) => {
-                this.standing_of_coordination(it, controls.netting)?
+                this.standing_of_coordination(on_file, it, controls.netting)?
             }
             Task::Instruct(it, term, controls) => {
-                this.standing_of_instruction(it, *term, *controls)?
+                this.standing_of_instruction(on_file, it, *term, *controls)?
             }
         };
         let waits = matches!(trade_command.task, Task::Coordinate(_, Term::SettleBy(_), _))
             && !trade_command.closes_if_refused;
         let standing = match standing {
-            DedupStatus::Absent => self.standing_by_refusals(&trade_command.role(), waits)?,
+            DedupStatus::Absent => self.standing_by_refusals(row, waits)?,
             found => found,
         };
         let progress = |state, send, is_sequenced| {
@@ -364,7 +370,7 @@ impl LedgerSnapshot<'_> {
                     && !awaits_attempt
                 {
                     let given = (trade_command.controls().until, trade_command.expires_at);
-                    self.check_deadline(&trade_command.role(), given)?;
+                    self.check_deadline(row, life.as_ref(), given)?;
                 }
                 if !state.is_final()
                     && let Some(thaw) = self.thaw_for(trade_command)?
