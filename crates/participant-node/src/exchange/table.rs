@@ -49,6 +49,7 @@ pub struct Table {
     pub answers: Vec<Answered>,
     calls: HashMap<Number, Unanswered>,
     serials: u64,
+    looks: u64,
     /// Only a client that sends partners together has one waited for.
     has_paired: bool,
     /// It goes on alone at that uptime.
@@ -129,6 +130,8 @@ struct Begun {
     topic: TopicHash,
     /// It has none while it rides.
     poll_by: Option<Duration>,
+    /// The number of the last look in which it was polled. Another poll over the same snapshot would find nothing new.
+    polled_in: u64,
     rider: Option<Id>,
     _admitted: Admitted,
 }
@@ -149,6 +152,7 @@ impl Table {
             answers,
             calls,
             serials,
+            looks: 0,
             has_paired: false,
             gate: None,
             lone: None,
@@ -329,8 +333,8 @@ impl Table {
 
     /// Returns the calls that have succeeded.
     fn look(&mut self, admitted: Vec<Group>, at: At, now: Duration) -> Vec<Done> {
+        self.looks += 1;
         self.due.sort_unstable();
-        self.due.dedup();
         for (first, coordination) in admitted {
             let coordination = coordination.and_then(|it| self.begin(*it, None, at, now));
             let rider = coordination.and_then(|it| self.offer_ride(it, at));
@@ -365,7 +369,9 @@ impl Table {
         let node = (&Metered::over(at, caller), caller);
         match admitted.and_then(|it| Ok((order.begin(node, rider, now)?, it))) {
             Ok((command, _admitted)) => {
-                let begun = Begun { command, terms, topic, poll_by: None, rider: None, _admitted };
+                let (poll_by, rider) = (None, None);
+                let begun =
+                    Begun { command, terms, topic, poll_by, polled_in: 0, rider, _admitted };
                 self.calls.get_mut(&id.0)?.state = State::Begun(begun.into());
                 Some(id)
             }
@@ -395,8 +401,11 @@ impl Table {
     }
 
     fn poll(&mut self, number: Number, at: At, now: Duration) -> Option<Done> {
-        let Begun { command, terms: Terms { caller, .. }, poll_by, .. } = self.begun(number)?;
-        let before = (*poll_by)?;
+        let look = self.looks;
+        let Begun { command, terms: Terms { caller, .. }, poll_by, polled_in, .. } =
+            self.begun(number)?;
+        let before = poll_by.filter(|_| *polled_in < look)?;
+        *polled_in = look;
         let result = match command.poll(&mut Metered::over(at, caller), caller, now) {
             Ok(participant::Poll::Pending(patience)) => {
                 *poll_by = Some(now + patience);

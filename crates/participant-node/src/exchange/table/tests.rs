@@ -117,8 +117,15 @@ fn begin_both(table: &mut Table, has_gone_out: bool) {
         let Entrant { id, order, terms, .. } = *entrant;
         let (command, topic) = (Running::Trade(command), table.watcher.hash(&order.topic()));
         table.watcher.watch([(order.topic(), id.0)].into_iter());
-        let begun =
-            Begun { command, terms, topic, poll_by: None, rider, _admitted: Admitted::default() };
+        let begun = Begun {
+            command,
+            terms,
+            topic,
+            poll_by: None,
+            polled_in: 0,
+            rider,
+            _admitted: Admitted::default(),
+        };
         table.calls.get_mut(&id.0).unwrap().state = State::Begun(begun.into());
     }
 }
