@@ -20,9 +20,9 @@ use crate::threads::cpu_time;
 
 const MAX_THREADS: usize = 4;
 const JUDGE_EVERY: Duration = Duration::from_millis(100);
-/// The pool is used once the API takes this share of a core, and until it takes less than the second.
-const BUSY_SHARE: f64 = 0.6;
-const QUIET_SHARE: f64 = 0.45;
+/// The pool is used while the API takes this share of a core. The same work costs a quarter more there, so it
+/// comes back only once it has fallen by that much. It is less than the share at which a thread is [saturated](crate::saturation).
+const BUSY_SHARE: f64 = 0.7;
 
 pub struct Workers {
     /// This is the API's own runtime, if the operator has given that several threads.
@@ -76,8 +76,7 @@ impl Workers {
         let elapsed = now - load.measured_at;
         if elapsed >= JUDGE_EVERY {
             let spent = cpu_time(ClockId::ThreadCPUTime) + self.busy_time();
-            let limit = if load.is_high { QUIET_SHARE } else { BUSY_SHARE };
-            let is_high = spent.saturating_sub(load.spent) > elapsed.mul_f64(limit);
+            let is_high = spent.saturating_sub(load.spent) > elapsed.mul_f64(BUSY_SHARE);
             *load = Load { measured_at: now, spent, is_high };
             METRICS.api_uses_workers.set(is_high.into());
         }
