@@ -16,6 +16,7 @@ use stream::{Batch, Event, Start, StreamError};
 use tokio::runtime::Handle;
 
 pub use self::applier::{Applier, Threads};
+use self::applier::is_large;
 use self::loan::Loan;
 use crate::metrics::METRICS;
 use crate::placement::{Loop, Place};
@@ -25,8 +26,6 @@ use crate::shared::{Serving, Shared};
 
 /// Batches that are waiting are applied as one, up to about this many deliveries.
 const MAX_MERGED_DELIVERIES: usize = 512;
-/// The decider gets a batch of this many. For a smaller one, waking it costs more than the link's work.
-const WORTH_A_THREAD: usize = 96;
 /// How often a party without updates is told how far its node has read.
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
 
@@ -160,10 +159,7 @@ impl Feed {
             self.check_told(&applier, context)?;
         }
         if let Some(batch) = self.batch.take() {
-            if self.place == Place::OwnThread
-                && batch.deliveries.len() >= WORTH_A_THREAD
-                && applier.core.has_caught_up()
-            {
+            if is_large(&batch, self.place) && applier.core.has_caught_up() {
                 self.loan = Some(Loan::begin(applier, batch, self.read_at, &self.decider));
                 ask_for_a_turn(context);
                 return Ok(());

@@ -25,12 +25,10 @@ use crate::reader::Stop;
 use crate::shared::{Serving, Shared};
 use crate::{Config, retractions};
 
-/// A busy node has a batch of this many opened by helpers. A smaller one is done before they wake.
-const WORTH_LOOKING_AHEAD: usize = 16;
-/// From this many on, the bookkeeper's thread writes its books. Each such batch is two layers of the store.
-const WORTH_BOOKING_LATER: usize = 48;
+/// A smaller batch is done about as soon by one thread alone, for much less processor time.
+const LARGE_BATCH: usize = 96;
 /// One helper is woken for each so many deliveries, up to the number that keeps ahead of the core.
-const DELIVERIES_PER_OPENER: usize = 32;
+const DELIVERIES_PER_OPENER: usize = 64;
 const MAX_OPENERS: usize = 6;
 /// One batch's follow-ups take no more helpers than this, since the next batch needs the others at once.
 const MAX_SENDERS: usize = 3;
@@ -44,6 +42,12 @@ const PATIENCE_ON_API_THREAD: Duration = Duration::from_secs(2);
 pub struct Threads {
     pub helpers: Handle,
     pub bookkeeper: Handle,
+}
+
+/// A batch takes one of two ways. A large one goes through the pipeline of helpers, decider and bookkeeper.
+/// Any other stays on the loop's thread, from its envelopes to its answers.
+pub fn is_large(batch: &Batch, place: Place) -> bool {
+    place == Place::OwnThread && batch.deliveries.len() >= LARGE_BATCH
 }
 
 pub struct Applier {
@@ -120,15 +124,13 @@ impl Applier {
         if is_governed && let Some(keys) = link::reread_keys(&self.config.seed) {
             core.on_keys(keys)?;
         }
-        let is_busy = place == Place::OwnThread && batch.deliveries.len() >= WORTH_LOOKING_AHEAD;
-        let (threads, began) = (is_busy.then_some(&self.threads), is_busy.then(Instant::now));
+        let threads = is_large(batch, place).then_some(&self.threads);
+        let began = threads.map(|_| Instant::now());
         if let Some(Threads { helpers, .. }) = threads {
             let work = core.look_ahead(batch);
             let wanted = batch.deliveries.len().div_ceil(DELIVERIES_PER_OPENER).min(MAX_OPENERS);
             wake_openers(work, wanted, helpers, &self.openers);
-            if batch.deliveries.len() >= WORTH_BOOKING_LATER {
-                core.book_later();
-            }
+            core.book_later();
         }
         let later = (threads, &self.announcements);
         let own_votes = |after, through| read_own_votes(after, through, serving, place);
