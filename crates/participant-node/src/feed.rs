@@ -15,8 +15,8 @@ use link::Driver;
 use stream::{Batch, Event, Start, StreamError};
 use tokio::runtime::Handle;
 
-pub use self::applier::{Applier, Threads};
 use self::applier::is_large;
+pub use self::applier::{Applier, Threads};
 use self::loan::Loan;
 use crate::metrics::METRICS;
 use crate::placement::{Loop, Place};

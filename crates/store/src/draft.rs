@@ -55,8 +55,7 @@ impl Draft {
 
     /// The value that it gives a key, if it changes it.
     pub(crate) fn find(&self, key: &[u8], hash: u64) -> Option<Option<&[u8]>> {
-        let change =
-            self.changes.iter().find(|it| it.hash == hash && it.key(&self.bytes) == key)?;
+        let change = self.changes.iter().find(|it| it.is_of(key, hash, &self.bytes))?;
         Some(change.value(&self.bytes))
     }
 }

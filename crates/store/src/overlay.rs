@@ -1,8 +1,8 @@
 //! Changes that lie over a store, and hide its rows of the same keys.
 //!
-//! A node wakes with cold caches, so what a lookup costs is the memory that it touches. Here that
-//! is one slot of a hash table and one stretch of bytes, and a write allocates nothing. The price
-//! is that the first scan looks at every change, and that a value which a longer one replaces keeps its space.
+//! A node wakes with cold caches, so what a lookup costs is the memory that it touches. Changes and their bytes
+//! stay in the order of their making, so one trade's rows are neighbours, and a merge reads and writes in order.
+//! Only a small index of numbers is hashed. The price is that a value which a longer one replaces keeps its space.
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use hashbrown::hash_table::Entry;
 use hashbrown::{HashMap, HashTable};
+use memchr::memchr_iter;
 use parking_lot::Mutex;
 
 use crate::draft::Writer;
@@ -86,29 +87,39 @@ pub struct Overlay {
     tags: Tags,
     /// Each change's key, and then its value.
     bytes: Vec<u8>,
-    changes: HashTable<Change>,
+    changes: Vec<Change>,
+    /// The first byte of each change's key, by which a scan passes over most.
+    tag_by_change: Vec<u8>,
+    /// The place of each change that is not void.
+    by_hash: HashTable<u32>,
     /// The changes in order, for each range of tags that has been [scanned](Self::scan_staged) since the last write.
     indexes: Mutex<HashMap<RangeInclusive<u8>, Arc<[Change]>>>,
 }
 
 #[derive(Clone, Copy)]
 pub(crate) struct Change {
-    pub hash: u64,
-    start: usize,
+    hash: u64,
+    start: u32,
     key_bytes: u32,
     value_bytes: u32,
     /// In a transaction that expects drafts, who has made it. While layers are merged, which of them has it.
     writer: Writer,
-    /// The first byte of its key, by which a scan passes over most changes.
-    tag: u8,
     is_deletion: bool,
     /// There is no row beneath it. So a deletion only undoes it, and nothing need be written.
     is_new: bool,
+    /// Its row has come and gone.
+    is_void: bool,
+}
+
+fn narrow(size: usize) -> u32 {
+    u32::try_from(size).expect("no write comes near 4 GiB")
 }
 
 impl Change {
-    fn length(&self) -> usize {
-        self.key_bytes as usize + self.value_bytes as usize
+    /// Where its key and value are.
+    fn span(&self) -> Range<usize> {
+        let start = self.start as usize;
+        start..start + self.key_bytes as usize + self.value_bytes as usize
     }
 
     fn bytes_among<'a>(&self, layers: &'a [Arc<Overlay>]) -> &'a [u8] {
@@ -116,12 +127,15 @@ impl Change {
     }
 
     pub fn key<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
-        &bytes[self.start..][..self.key_bytes as usize]
+        &bytes[self.start as usize..][..self.key_bytes as usize]
+    }
+
+    pub fn is_of(&self, key: &[u8], hash: u64, bytes: &[u8]) -> bool {
+        self.hash == hash && self.key(bytes) == key
     }
 
     pub fn value<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
-        let start = self.start + self.key_bytes as usize;
-        (!self.is_deletion).then(|| &bytes[start..][..self.value_bytes as usize])
+        (!self.is_deletion).then(|| &bytes[self.span()][self.key_bytes as usize..])
     }
 }
 
@@ -133,27 +147,28 @@ impl Overlay {
         small
     }
 
+    fn live(&self) -> impl Iterator<Item = &Change> + Clone {
+        self.changes.iter().filter(|it| !it.is_void)
+    }
+
     /// The last change to each key in some overlays, oldest first. Its bytes are still in the one that it names as its writer.
-    fn net(layers: &[Arc<Self>]) -> HashTable<Change> {
-        let mut net = HashTable::<Change>::with_capacity(layers.iter().map(|it| it.count()).sum());
+    fn net(layers: &[Arc<Self>]) -> Vec<Change> {
+        let most = layers.iter().map(|it| it.count()).sum();
+        let (mut net, mut by_hash) = (Vec::with_capacity(most), HashTable::with_capacity(most));
         let key = |it: &Change| it.key(it.bytes_among(layers));
-        // Only a key that comes twice is read, and which will is known before its bytes are needed.
-        let mut repeats = Vec::new();
         for (number, layer) in layers.iter().enumerate().rev() {
-            for change in &layer.changes {
+            for change in layer.live() {
                 let change = Change { writer: Writer(number as u32), ..*change };
-                match net.entry(change.hash, |it| it.hash == change.hash, |it| it.hash) {
-                    Entry::Occupied(later) => repeats.push((*later.get(), change)),
-                    Entry::Vacant(entry) => _ = entry.insert(change),
+                let at = |place: &u32| -> &Change { &net[*place as usize] };
+                let is_same = |it: &u32| at(it).hash == change.hash && key(at(it)) == key(&change);
+                match by_hash.entry(change.hash, is_same, |it| at(it).hash) {
+                    Entry::Occupied(later) => net[*later.get() as usize].is_new = change.is_new,
+                    Entry::Vacant(entry) => {
+                        entry.insert(narrow(net.len()));
+                        net.push(change);
+                    }
                 }
             }
-        }
-        let fetch =
-            |(later, it): &(Change, Change)| [later, it].map(key).into_iter().for_each(prefetch);
-        for (_, change) in fetching_ahead(repeats.iter(), fetch) {
-            let is_same = |it: &Change| it.hash == change.hash && key(it) == key(change);
-            let entry = net.entry(change.hash, is_same, |it| it.hash);
-            entry.and_modify(|later| later.is_new = change.is_new).or_insert(*change);
         }
         net.retain(|it| !(it.is_new && it.is_deletion));
         net
@@ -161,53 +176,74 @@ impl Overlay {
 
     /// The net effect of some overlays, oldest first, without the space of the values that were replaced.
     pub(crate) fn merged(layers: &[Arc<Self>]) -> Self {
-        let (mut changes, mut tags) = (Self::net(layers), Tags::default());
-        let mut bytes = Vec::with_capacity(changes.iter().map(Change::length).sum());
-        let row = |it: &Change| &it.bytes_among(layers)[it.start..][..it.length()];
-        for change in fetching_ahead(changes.iter(), |it| prefetch(row(it))) {
-            bytes.extend_from_slice(row(change));
-            tags.add(&[change.tag]);
+        let (net, mut merged) = (Self::net(layers), Self::default());
+        merged.reserve(net.len(), net.iter().map(|it| it.span().len()).sum());
+        let row = |it: &Change| &it.bytes_among(layers)[it.span()];
+        for change in fetching_ahead(net.iter(), |it| prefetch(row(it))) {
+            let start = narrow(merged.bytes.len());
+            merged.bytes.extend_from_slice(row(change));
+            merged.add(Change { start, ..*change });
         }
-        let mut start = 0;
-        for change in &mut changes {
-            (change.start, start) = (start, start + change.length());
-        }
-        Self { tags, bytes, changes, indexes: Mutex::default() }
+        merged
+    }
+
+    /// For a key that it has no change for. The bytes are there already.
+    fn add(&mut self, change: Change) {
+        let (key, place) = (change.key(&self.bytes), narrow(self.changes.len()));
+        self.tags.add(key);
+        self.tag_by_change.push(tag(key));
+        self.changes.push(change);
+        self.by_hash.insert_unique(change.hash, place, |it| self.changes[*it as usize].hash);
     }
 
     pub(crate) fn reserve(&mut self, changes: usize, bytes: usize) {
-        self.changes.reserve(changes, |it| it.hash);
+        self.by_hash.reserve(changes, |it| self.changes[*it as usize].hash);
+        self.changes.reserve(changes);
+        self.tag_by_change.reserve(changes);
         self.bytes.reserve(bytes);
     }
 
     /// About the memory that it takes.
     pub fn weight(&self) -> usize {
-        self.bytes.len() + 2 * size_of::<Change>() * self.changes.len()
+        self.bytes.len() + 2 * size_of::<Change>() * self.count()
     }
 
     /// How many keys it changes.
     pub fn count(&self) -> usize {
-        self.changes.len()
+        self.by_hash.len()
     }
 
     pub(crate) fn hashes(&self) -> impl Iterator<Item = u64> + Clone {
-        self.changes.iter().map(|it| it.hash)
+        self.live().map(|it| it.hash)
+    }
+
+    fn with_hash(&self, hash: u64) -> impl Iterator<Item = &Change> {
+        let candidates = self.by_hash.iter_hash(hash).map(|it| &self.changes[*it as usize]);
+        candidates.filter(move |it| it.hash == hash)
     }
 
     /// Whether the last write of every key with that hash is this writer's.
     pub(crate) fn was_written_by(&self, hash: u64, writer: Writer) -> bool {
-        let mut writers = self.changes.iter_hash(hash).filter(|it| it.hash == hash);
+        let mut writers = self.with_hash(hash);
         writers.next().map_or(Writer::NOBODY, |it| it.writer) == writer
             && writers.all(|it| it.writer == writer)
     }
 
-    /// Leaves it empty, with the room that it had.
-    pub(crate) fn take_flat(&mut self) -> (Vec<Change>, Vec<u8>) {
-        let flat = (self.changes.drain().collect(), self.bytes.clone());
-        self.bytes.clear();
-        self.indexes.get_mut().clear();
+    /// What it changes, and the bytes of that.
+    pub(crate) fn to_flat(&self) -> (Vec<Change>, Vec<u8>) {
+        let mut changes = Vec::with_capacity(self.count());
+        changes.extend(self.live());
+        (changes, self.bytes.clone())
+    }
+
+    /// It keeps the room that it had.
+    pub(crate) fn clear(&mut self) {
         self.tags = Tags::default();
-        flat
+        self.bytes.clear();
+        self.changes.clear();
+        self.tag_by_change.clear();
+        self.by_hash.clear();
+        self.indexes.get_mut().clear();
     }
 
     /// A row that comes and goes leaves no trace, unless it has a `writer`.
@@ -218,45 +254,45 @@ impl Overlay {
         is_new: bool,
         writer: Writer,
     ) {
-        let length = |bytes: &[u8]| u32::try_from(bytes.len()).expect("no row comes near 4 GiB");
+        let Self { bytes, changes, by_hash, indexes, .. } = self;
+        let (is_deletion, value) = (value.is_none(), value.unwrap_or_default());
         let change = Change {
             hash,
-            start: self.bytes.len(),
-            key_bytes: length(key),
-            value_bytes: value.map_or(0, length),
+            start: narrow(bytes.len()),
+            key_bytes: narrow(key.len()),
+            value_bytes: narrow(value.len()),
             writer,
-            tag: tag(key),
-            is_deletion: value.is_none(),
+            is_deletion,
             is_new,
+            is_void: false,
         };
-        self.indexes.get_mut().clear();
-        let is_same = |it: &Change| it.hash == hash && it.key(&self.bytes) == key;
-        match self.changes.entry(hash, is_same, |it| it.hash) {
-            Entry::Occupied(entry)
-                if entry.get().is_new && value.is_none() && writer == Writer::NOBODY =>
-            {
-                entry.remove();
-                return;
-            }
-            Entry::Occupied(mut entry) => {
-                let earlier = entry.get_mut();
-                if change.value_bytes <= earlier.value_bytes {
-                    *earlier = Change { is_new: earlier.is_new, start: earlier.start, ..change };
-                    let row = &mut self.bytes[earlier.start..][..earlier.length()];
-                    return row[key.len()..].copy_from_slice(value.unwrap_or_default());
-                }
-                *earlier = Change { is_new: earlier.is_new, ..change };
-            }
-            Entry::Vacant(entry) => _ = entry.insert(change),
+        indexes.get_mut().clear();
+        let append = |bytes: &mut Vec<u8>| {
+            bytes.extend_from_slice(key);
+            bytes.extend_from_slice(value);
+        };
+        let Ok(place) =
+            by_hash.find_entry(hash, |it| changes[*it as usize].is_of(key, hash, bytes))
+        else {
+            append(bytes);
+            return self.add(change);
+        };
+        let earlier = &mut changes[*place.get() as usize];
+        if earlier.is_new && is_deletion && writer == Writer::NOBODY {
+            earlier.is_void = true;
+            place.remove();
+        } else if change.value_bytes <= earlier.value_bytes {
+            *earlier = Change { is_new: earlier.is_new, start: earlier.start, ..change };
+            bytes[earlier.span()][key.len()..].copy_from_slice(value);
+        } else {
+            *earlier = Change { is_new: earlier.is_new, ..change };
+            append(bytes);
         }
-        self.tags.add(key);
-        self.bytes.extend_from_slice(key);
-        self.bytes.extend_from_slice(value.unwrap_or_default());
     }
 
     /// Takes in changes that were made after its own.
     pub(crate) fn absorb(&mut self, later: &Self) {
-        self.absorb_flat(later.changes.iter(), &later.bytes, Writer::NOBODY);
+        self.absorb_flat(later.live(), &later.bytes, Writer::NOBODY);
     }
 
     pub(crate) fn absorb_flat<'a>(
@@ -289,8 +325,9 @@ impl Overlay {
         if !self.tags.may_have(key) {
             return None;
         }
-        let change = self.changes.find(hash, |it| it.hash == hash && it.key(&self.bytes) == key)?;
-        Some(change.value(&self.bytes))
+        let at = |place: &u32| &self.changes[*place as usize];
+        let place = self.by_hash.find(hash, |it| at(it).is_of(key, hash, &self.bytes))?;
+        Some(at(place).value(&self.bytes))
     }
 
     /// The row as it is with `overlays`, newest first, over `beneath`.
@@ -327,11 +364,11 @@ impl Overlay {
         tags: &RangeInclusive<u8>,
         is_wanted: impl Fn(&[u8]) -> bool,
     ) -> Vec<Change> {
-        if !tags.clone().any(|it| self.tags.may_have(&[it])) {
-            return Vec::new();
-        }
         let key = |change: &Change| change.key(&self.bytes);
-        let wanted = self.changes.iter().filter(|it| tags.contains(&it.tag) && is_wanted(key(it)));
+        let tags = tags.clone().filter(|it| self.tags.may_have(&[*it]));
+        let places = tags.flat_map(|it| memchr_iter(it, &self.tag_by_change));
+        let wanted =
+            places.map(|it| &self.changes[it]).filter(|it| !it.is_void && is_wanted(key(it)));
         let mut wanted = Vec::from_iter(wanted.map(|it| (prefix(key(it)), it)));
         wanted.sort_unstable_by(|one, other| {
             one.0.cmp(&other.0).then_with(|| key(one.1).cmp(key(other.1)))

@@ -52,7 +52,7 @@ impl<'a> Transaction<'a> {
     /// For a key that is known to have no row. If it is deleted before the next flush, the disk
     /// never hears of it.
     pub fn insert(&mut self, key: &[u8], value: &[u8]) {
-        assert!(
+        debug_assert!(
             !matches!(self.find(key, hash(key), |base| base.get(key)).1, Ok(Some(_))),
             "there is such a row"
         );
@@ -70,14 +70,15 @@ impl<'a> Transaction<'a> {
     /// It forgets its changes, and notes its reads from here on. They see the `earlier` draft.
     pub fn begin_draft(&mut self, earlier: Option<Arc<Draft>>) {
         let reads = Reads { rows: Vec::with_capacity(24), ..Reads::default() };
-        self.changes.take_flat();
+        self.changes.clear();
         (self.reads, self.earlier) = (Some(reads.into()), earlier);
     }
 
     /// No two drafts for one transaction may have the same `number`.
     pub fn end_draft(&mut self, number: u32) -> Draft {
         let reads = self.reads.take().expect("a draft has begun").into_inner();
-        let (changes, bytes) = self.changes.take_flat();
+        let (changes, bytes) = self.changes.to_flat();
+        self.changes.clear();
         Draft { writer: Writer(number), changes, bytes, reads, earlier: self.earlier.take() }
     }
 
