@@ -67,6 +67,8 @@ Four of those costs were bugs against the manual or against format 7, and there 
 | [12653](bugs/12653-an-issuers-freeze-used-up-the-holders-quota.md) | A notice for each instruction is cheap | One notice has up to 64 |
 | [12654](bugs/12654-after-the-upgrade-a-low-payment-passed-one-that-was-suspended.md) | The rescan comes before any lifting | The first lifting after the upgrade walks the book once |
 
+A third test broke three of those five, and [the sums were designed again](an-unwoken-claim-has-no-place.md).
+
 ## Measured
 
 On four cores of a very busy machine. The figures for format 7 are the test's own, from a quieter one.

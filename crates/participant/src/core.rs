@@ -186,6 +186,7 @@ impl Participant {
         let first_maturity =
             crate::state::schema::FIRST_MATURITY.get(&*db, &())?.unwrap_or(Offset::MAX);
         let waking = bars::waking(&*db, position.offset)?;
+        let unlisted = crate::state::schema::UNLISTED.get(&*db, &())?;
         let last_theft = LAST_THEFT.get(&*db, &())?;
         let instructions = Instructions::load(&*db, position.offset)?;
         instructions.scheduler.follow(state.scout.clone());
@@ -207,6 +208,7 @@ impl Participant {
                 has_account_states,
                 first_maturity,
                 waking,
+                unlisted,
                 accounts_opened: 0,
             },
             position,

@@ -64,9 +64,13 @@ pub fn is_frozen(
     payment: EventPayment,
 ) -> Result<bool, StoreError> {
     let event = EventKey { issuer: party.clone(), id: payment.event };
-    Ok(*party == key.submitter
-        && (OWN_EVENTS.get(db, &event)?.is_some_and(|it| context.was_resumed_after(it.given_at))
-            || EVENTS.get(db, &event)?.is_some_and(|it| it.cancelled_at.is_some())))
+    Ok(*party == key.submitter && is_stopped(db, context, &event)?)
+}
+
+/// The same for all payments of an event whose issuer is here.
+pub fn is_stopped(db: &dyn Read, context: &Context, event: &EventKey) -> Result<bool, StoreError> {
+    Ok(OWN_EVENTS.get(db, event)?.is_some_and(|it| context.was_resumed_after(it.given_at))
+        || EVENTS.get(db, event)?.is_some_and(|it| it.cancelled_at.is_some()))
 }
 
 /// Whether it is a payment that takes a holding and has no cash. Format 7 filed those, and some may still be open.

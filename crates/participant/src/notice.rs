@@ -291,6 +291,8 @@ pub enum Notice {
     Events(Box<crate::EventNotice>),
     /// In place of a [`Recheck`](Self::Recheck) for each, up to [`MAX_RECHECKS`].
     Rechecks(Vec<(Party, TradeKey)>),
+    /// A node tells itself that all which an earlier format had found stopped is listed under its bars.
+    AllListed,
 }
 
 /// The core looks at these in one step.

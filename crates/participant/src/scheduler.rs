@@ -25,6 +25,7 @@
 mod deferred;
 mod delay;
 mod line;
+mod listing;
 mod look;
 mod mailbox;
 mod netting_order;
@@ -43,12 +44,13 @@ use base::Bound;
 use hashbrown::HashMap;
 use ledger::Offset;
 use rand::CryptoRng;
-use store::{Read, ScanLimits, StoreError};
+use store::{Read, StoreError};
 use stream::wire::Role;
 use stream::{AdmissionError, Congestion, MemberId, Submission, TIME_TO_SPARE, Work};
 
 use self::deferred::{Deferred, Wait};
 use self::line::{Line, Ticket};
+use self::listing::Listing;
 pub use self::look::Looks;
 use self::look::{Blocked, Cause, Finding, Look, Queued, Report, Reports, Scene, TRY_AGAIN_AFTER};
 use self::mailbox::Moment;
@@ -78,8 +80,6 @@ const MAX_SETS_OUT: usize = 128;
 const PERIOD: Duration = Duration::from_millis(50);
 const REFUSALS_PER_PERIOD: u32 = 16;
 const RESCAN_SHARE: u32 = 16;
-/// The most rows and tombstones that a rescan passes in one period.
-const RESCAN_LIMITS: ScanLimits = ScanLimits { rows: 4 * LOOKS_PER_BATCH, tombstones: 32_768 };
 /// With this many attempts held back by overload, the node takes only coordinations that have time to spare.
 const MAX_HELD_BACK: usize = 64;
 /// The sides of an attempt that is held back are told so once no more than this is left of its time.
@@ -109,6 +109,8 @@ struct Scheduler {
     /// Where the rescan that is under way goes on, and whether another must begin after it.
     rescan_from: Option<Vec<u8>>,
     wants_rescan: bool,
+    /// For as long as the upgrade may have left stopped instructions in no list.
+    listing: Option<Listing>,
     pub scout: Arc<Scout>,
     /// It counts the changes that may concern every case.
     generation: u64,
@@ -170,6 +172,7 @@ impl Default for Scheduler {
             held_back: BTreeSet::new(),
             rescan_from: None,
             wants_rescan: true,
+            listing: None,
             scout: Arc::default(),
             generation: 0,
             period_ends: Offset::ZERO,
@@ -245,7 +248,10 @@ impl Scheduler {
             || self.waitlists.is_due(now)
             || self.netting.is_due(now)
             || self.deferred.is_due(now, &self.congestion)
-            || (self.wants_rescan || self.rescan_from.is_some() || !self.line.is_empty())
+            || (self.wants_rescan
+                || self.rescan_from.is_some()
+                || self.listing.is_some()
+                || !self.line.is_empty())
                 && self.period_ends <= now
     }
 
@@ -368,7 +374,7 @@ impl Scheduler {
             self.netting.follow_up(&surroundings, rng, &mut send)?;
             self.wants_rescan |= self.netting.book.take_wants_rescan();
         }
-        self.begin_period_if_due(db, now)?;
+        self.begin_period_if_due(db, &snapshot, &mut send)?;
         Ok(Some(snapshot))
     }
 
@@ -385,13 +391,26 @@ impl Scheduler {
         Ok(())
     }
 
-    fn begin_period_if_due(&mut self, db: &dyn Read, now: Offset) -> Result<(), StoreError> {
+    fn begin_period_if_due(
+        &mut self,
+        db: &dyn Read,
+        snapshot: &LedgerSnapshot,
+        send: &mut impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
+    ) -> Result<(), StoreError> {
+        let now = snapshot.offset();
         if now < self.period_ends {
             return Ok(());
         }
         self.period_ends = now.plus(PERIOD);
         (self.refusals, self.rescan_share) = ([0; QUEUES], RESCAN_SHARE);
         self.line.begin_period();
+        self.listing = snapshot.context().unlisted.map(|_| self.listing.take().unwrap_or_default());
+        if !self.is_standby()
+            && let Some(listing) = &mut self.listing
+            && !listing.go_on((db, snapshot), &self.scout, send)?
+        {
+            return Ok(());
+        }
         self.rescan(db, now)
     }
 
@@ -597,15 +616,9 @@ impl Scheduler {
         {
             return Ok(());
         }
-        let mut keys = EXPIRIES.keys(&now, &Offset::MAX);
-        keys.start = keys.start.max(self.rescan_from.take().unwrap_or_default());
-        let Some(clear_to) = self.scout.clear_to(&keys) else {
-            self.rescan_from = Some(keys.start);
-            return Ok(());
-        };
-        let rest = (clear_to < keys.end).then(|| clear_to.clone());
-        self.rescan_from = db.scan_limit(keys.start.clone()..clear_to, RESCAN_LIMITS)?.or(rest);
-        keys.end = self.rescan_from.clone().unwrap_or(keys.end);
+        let from = self.rescan_from.get_or_insert_default();
+        let Some((keys, rest)) = self.scout.next_stretch(db, from, now)? else { return Ok(()) };
+        self.rescan_from = rest;
         for row in EXPIRIES.scan(db, keys) {
             let (expiry, ()) = row?;
             if self.by_due[FOUND].len() == LOOKS_PER_BATCH {

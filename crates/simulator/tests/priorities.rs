@@ -3,6 +3,9 @@
 // Helpers may panic as freely as the tests that call them.
 #![allow(clippy::unwrap_used)]
 
+#[path = "priorities/liftings.rs"]
+mod liftings;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 

@@ -100,6 +100,9 @@ impl Step<'_> {
                 }
                 match before {
                     Some(before) if before != state => {
+                        if before == AccountState::Closed && self.context.is_revised() {
+                            self.lift_bar(Bar::Closed(name.clone()), now)?;
+                        }
                         self.follow_state(Bar::Account(name.clone()), state, now)
                     }
                     Some(_) => Ok(()),

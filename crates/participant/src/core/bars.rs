@@ -5,8 +5,8 @@
 //! One that is found stopped is listed under its bars. A lifted bar *wakes* its own list: one page at once, and the
 //! rest by the log's time.
 //!
-//! **Invariant: no payment passes another because that has yet to be woken.** While a list is being woken, what those
-//! in it need is [kept](crate::state::standing) from the same account's others, of their own rank or a lower one.
+//! **Invariant: no payment passes another because that has yet to be woken.** A stopped claim is summed with those that
+//! the same bars stop, and [counts](crate::state::standing) from the offset at which the last of them is lifted.
 //!
 //! **Invariant: a step reads a bounded number of rows.** A list's places are numbered, so no page takes a scan.
 
@@ -21,11 +21,11 @@ use crate::Context;
 use crate::core::Step;
 use crate::matching::Assessment;
 use crate::scheduler::News;
-use crate::state::bars::{behind, is_stop};
+use crate::state::bars::{behind, is_stop, stands};
 use crate::state::high_needs;
 use crate::state::schema::{
-    BAR_LISTS, BARRED, Bar, Claim, InstructionKey, InstructionRecord, Numbers, STOPPED_GROUPS,
-    STOPS, Stop, WAKING, WAKING_BARS,
+    BAR_LISTS, BARRED, Bar, BarList, Claim, InstructionKey, InstructionRecord, Numbers,
+    STOPPED_GROUPS, STOPS, Stop, StoppedGroup, WAKING,
 };
 
 /// A page ends with so many instructions. The offsets in the streams depend on this and the next two.
@@ -34,6 +34,10 @@ const PAGE: Bound = Bound::allowance(64, 2);
 const NUMBERS_PER_PAGE: Bound = Bound::allowance(1024, 3);
 /// Between any two later pages. Lists take turns, so a short one does not wait for a long one.
 const SPACING: Duration = Duration::from_millis(10);
+/// A resource's further claims share a group without bars, which counts while any list is being woken.
+const MAX_GROUPS: usize = 64;
+/// A claim with more is taken to go on once these have been lifted.
+const MAX_BARS_OF_GROUP: usize = 4;
 
 /// When the first and the last of the pages in [`WAKING`] are due, for a store that has read through `position`.
 pub fn waking(db: &dyn Read, position: Offset) -> Result<Option<(Offset, Offset)>, StoreError> {
@@ -59,13 +63,15 @@ impl Step<'_> {
         if !self.context.is_revised() {
             return self.begin_account_review(now);
         }
-        self.wake_unlisted(now)?;
-        let Some(listed) = BAR_LISTS.get(&self.db, &bar)?.filter(|it| !it.is_empty()) else {
-            return Ok(());
-        };
-        BAR_LISTS.put(&mut self.db, &bar, &(listed.end..listed.end));
-        self.count_waking(&bar, 1)?;
-        self.wake_page(bar, listed, now).map(drop)
+        self.note_lifting();
+        for has_claims in [true, false] {
+            let list = BarList { bar: bar.clone(), has_claims };
+            if let Some(listed) = BAR_LISTS.get(&self.db, &list)?.filter(|it| !it.is_empty()) {
+                BAR_LISTS.put(&mut self.db, &list, &(listed.end..listed.end));
+                self.wake_page(list, listed, now)?;
+            }
+        }
+        Ok(())
     }
 
     /// For a change to the registry, which has woken the rescan in any case.
@@ -82,9 +88,9 @@ impl Step<'_> {
     /// Takes the later page that is due `now`.
     pub(crate) fn wake_some(&mut self, now: Offset) -> Result<(), StoreError> {
         let lost = || StoreError::Damaged("a list that is being woken is gone".into());
-        let (bar, numbers) = WAKING.get(&self.db, &now)?.ok_or_else(lost)?;
+        let (list, numbers) = WAKING.get(&self.db, &now)?.ok_or_else(lost)?;
         WAKING.delete(&mut self.db, &now);
-        let is_woken = self.wake_page(bar, numbers, now)?;
+        let is_woken = self.wake_page(list, numbers, now)?;
         let last = self.context.waking.map(|(_, last)| last).filter(|last| now < *last);
         self.context.waking = last.map(|last| (now.plus(SPACING), last));
         if is_woken {
@@ -93,24 +99,16 @@ impl Step<'_> {
         Ok(())
     }
 
-    fn count_waking(&mut self, bar: &Bar, change: i128) -> Result<(), StoreError> {
-        match high_needs::changed(WAKING_BARS.get(&self.db, bar)?.unwrap_or(0), change)? {
-            0 => WAKING_BARS.delete(&mut self.db, bar),
-            lists => WAKING_BARS.put(&mut self.db, bar, &lists),
-        }
-        Ok(())
-    }
-
     /// Returns whether it was the last.
     fn wake_page(
         &mut self,
-        bar: Bar,
+        list: BarList,
         mut numbers: Numbers,
         now: Offset,
     ) -> Result<bool, StoreError> {
         let mut cases = Vec::new();
         for number in numbers.by_ref().take(NUMBERS_PER_PAGE.get()) {
-            cases.extend(BARRED.get(&self.db, &(bar.clone(), number))?);
+            cases.extend(BARRED.get(&self.db, &(list.clone(), number))?);
             if cases.len() == PAGE.get() {
                 break;
             }
@@ -118,18 +116,17 @@ impl Step<'_> {
         let is_last = numbers.is_empty();
         if !is_last {
             let at = self.context.waking.map_or(now, |(_, last)| last).plus(SPACING);
-            WAKING.put(&mut self.db, &at, &(bar.clone(), numbers));
+            WAKING.put(&mut self.db, &at, &(list, numbers));
             self.context.waking = Some((self.context.waking.map_or(at, |(first, _)| first), at));
         }
+        // Those of this page count too, so that all for which the funds are contested await their turns.
+        let later = self.context.waking;
+        self.context.waking.get_or_insert((now, now));
         for case in cases {
-            // Otherwise its own needs would be kept from it, and it could stay under a number that has been passed.
-            self.set_stop(&case, Vec::new(), None, now)?;
             self.reconsider(&case, now)?;
             self.review_offers(now)?;
         }
-        if is_last {
-            self.count_waking(&bar, -1)?;
-        }
+        self.context.waking = later;
         Ok(is_last)
     }
 
@@ -145,29 +142,22 @@ impl Step<'_> {
             return Ok(());
         }
         let bars = behind(&self.db, self.context, case, &found.waiting_for)?;
-        let may_go_on = !bars.is_empty()
-            && !found.waiting_for.iter().any(|it| matches!(it, Obstacle::Matured(_)));
-        let priority = life.controls().priority;
-        let priority = if priority.is_normal() { Priority::Normal } else { priority };
-        let claim = found.claim.as_ref().filter(|_| may_go_on).map(|it| (priority, it.clone()));
-        self.set_stop(case, bars, claim, now)
-    }
-
-    fn set_stop(
-        &mut self,
-        case: &InstructionKey,
-        bars: Vec<Bar>,
-        claim: Option<(Priority, Claim)>,
-        now: Offset,
-    ) -> Result<(), StoreError> {
+        let has_event = bars.iter().any(|it| matches!(it, Bar::ResumedEvent(_)));
+        let outlasts_bars = |it: &Obstacle| {
+            matches!(it, Obstacle::Matured(_)) || *it == Obstacle::Frozen && !has_event
+        };
+        let may_go_on = !bars.is_empty() && !found.waiting_for.iter().any(outlasts_bars);
         let before = STOPS.get(&self.db, case)?.unwrap_or_default();
-        let mut after = Stop { places: Vec::new(), claim };
-        for place in before.places.iter().filter(|(bar, _)| !bars.contains(bar)) {
-            BARRED.delete(&mut self.db, place);
+        let mut after = Stop::default();
+        if let Some(claim) = found.claim.clone().filter(|_| may_go_on) {
+            after.claim = Some((self.group_of(&bars, life.controls().priority, &claim)?, claim));
         }
         for bar in bars {
-            let kept = before.places.iter().find(|(it, _)| *it == bar).cloned();
-            after.places.push(kept.map_or_else(|| self.list_under(bar, case), Ok)?);
+            let list = BarList { bar, has_claims: after.claim.is_some() };
+            after.places.push(self.list_under(list, case, &before)?);
+        }
+        for place in before.places.iter().filter(|it| !after.places.contains(it)) {
+            BARRED.delete(&mut self.db, place);
         }
         if before == after {
             return Ok(());
@@ -181,32 +171,59 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Adds its claim to the sums of each of its bars, or takes it away if the `sign` is negative.
+    fn group_of(
+        &self,
+        bars: &[Bar],
+        priority: Priority,
+        (_, needs): &Claim,
+    ) -> Result<StoppedGroup, StoreError> {
+        let priority = if priority.is_normal() { Priority::Normal } else { priority };
+        let mut group = StoppedGroup { bars: Vec::new(), priority };
+        for bar in bars {
+            group.bars.extend(stands(&self.db, self.context, bar)?.then(|| bar.clone()));
+        }
+        group.bars.truncate(MAX_BARS_OF_GROUP);
+        for (resource, _) in needs {
+            let groups = STOPPED_GROUPS.get(&self.db, resource)?.unwrap_or_default();
+            if groups.len() >= MAX_GROUPS && !groups.contains_key(&group) {
+                return Ok(StoppedGroup { bars: Vec::new(), priority });
+            }
+        }
+        Ok(group)
+    }
+
+    /// Adds its claim to the sums of its group, or takes it away if the `sign` is negative.
     fn count_stop(&mut self, stop: &Stop, sign: i128, now: Offset) -> Result<(), StoreError> {
-        let Some((priority, (window, needs))) = &stop.claim else { return Ok(()) };
+        let Some((group, (window, needs))) = &stop.claim else { return Ok(()) };
         for (resource, need) in needs {
             let mut groups = STOPPED_GROUPS.get(&self.db, resource)?.unwrap_or_default();
-            for (bar, _) in &stop.places {
-                let group = (bar.clone(), *priority);
-                let claims = groups.entry(group.clone()).or_default();
-                *claims = high_needs::changed(*claims, sign)?;
-                let (sum, need) = ((resource.clone(), group), sign * need.cast_signed());
-                high_needs::STOPPED.add(&mut self.db, &sum, *window, need, now)?;
-            }
+            let claims = groups.entry(group.clone()).or_default();
+            *claims = high_needs::changed(*claims, sign)?;
             groups.retain(|_, claims| *claims > 0);
             match groups.is_empty() {
                 true => STOPPED_GROUPS.delete(&mut self.db, resource),
                 false => STOPPED_GROUPS.put(&mut self.db, resource, &groups),
             }
+            let (sum, need) = ((resource.clone(), group.clone()), sign * need.cast_signed());
+            high_needs::STOPPED.add(&mut self.db, &sum, *window, need, now)?;
             self.tell_scheduler(News::Stirred(resource.clone()));
         }
         Ok(())
     }
 
-    fn list_under(&mut self, bar: Bar, case: &InstructionKey) -> Result<(Bar, u64), StoreError> {
-        let listed = BAR_LISTS.get(&self.db, &bar)?.unwrap_or_default();
-        BAR_LISTS.put(&mut self.db, &bar, &(listed.start..listed.end + 1));
-        let place = (bar, listed.end);
+    /// It keeps a number that it had `before`, unless the bar has been lifted since that was given out.
+    fn list_under(
+        &mut self,
+        list: BarList,
+        case: &InstructionKey,
+        before: &Stop,
+    ) -> Result<(BarList, u64), StoreError> {
+        let listed = BAR_LISTS.get(&self.db, &list)?.unwrap_or_default();
+        if let Some(kept) = before.places.iter().find(|it| it.0 == list && listed.contains(&it.1)) {
+            return Ok(kept.clone());
+        }
+        BAR_LISTS.put(&mut self.db, &list, &(listed.start..listed.end + 1));
+        let place = (list, listed.end);
         BARRED.insert(&mut self.db, &place, case);
         Ok(place)
     }

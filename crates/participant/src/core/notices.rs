@@ -107,7 +107,7 @@ fn feature_of(notice: &Notice) -> Option<Feature> {
         | Notice::Accounts(_)
         | Notice::Events(_)
         | Notice::Recheck { .. } => Feature::LiveRules,
-        Notice::Rechecks(_) => Feature::RevisedRules,
+        Notice::Rechecks(_) | Notice::AllListed => Feature::RevisedRules,
         _ => return None,
     })
 }
@@ -172,6 +172,7 @@ impl Step<'_> {
                         self.review_offers(now)?;
                     }
                 }
+                Notice::AllListed if delivery.sender == self.context.me() => self.on_all_listed(),
                 Notice::Turn { party, key, release } if is_own(party) => {
                     self.on_turn(&(party.clone(), key.clone()), *release, delivery.timestamp)?;
                 }

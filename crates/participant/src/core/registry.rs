@@ -90,13 +90,14 @@ impl Step<'_> {
             deltas = opened.filter_map(|(at, delta)| Some((at, delta?))).collect();
         }
         self.amend_directory(deltas, protocol, delivery.timestamp)?;
+        let was_member = before.keyring.roster().members.contains_key(&self.context.me());
+        if was_member && self.context.is_revised() && !before.is_revised() {
+            self.note_unlisted()?;
+        }
         if self.has_standings() && !had_standings {
             self.adopt_standings(delivery.timestamp)?;
-        } else if before.is_revised() {
-            self.lift_suspensions(&before, delivery.timestamp)?;
         } else if self.context.is_revised() {
-            self.note_unlisted()?;
-            self.end_account_review(delivery.timestamp)?;
+            self.lift_suspensions(&before, delivery.timestamp)?;
         } else if had_standings && !self.context.suspends_as(&before) {
             self.review_standings(delivery.timestamp)?;
         }

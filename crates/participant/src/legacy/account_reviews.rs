@@ -15,13 +15,10 @@ use crate::state::schema::{
 const PAGE: Bound = Bound::allowance(1024, 2);
 
 impl Step<'_> {
-    /// For the offset of the upgrade to format 8. The scheduler's rescan takes over.
-    pub(crate) fn end_account_review(&mut self, now: Offset) -> Result<(), StoreError> {
-        if ACCOUNT_REVIEW.get(&self.db, &())?.is_none() {
-            return Ok(());
-        }
-        ACCOUNT_REVIEW.delete(&mut self.db, &());
-        self.wake_dormant(now)
+    /// For the offset of the upgrade to format 8. Returns whether one was under way.
+    pub(crate) fn end_account_review(&mut self) -> Result<bool, StoreError> {
+        let review = ACCOUNT_REVIEW.get(&self.db, &())?;
+        Ok(review.inspect(|_| ACCOUNT_REVIEW.delete(&mut self.db, &())).is_some())
     }
 
     pub(crate) fn begin_account_review(&mut self, now: Offset) -> Result<(), StoreError> {

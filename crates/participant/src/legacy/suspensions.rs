@@ -9,10 +9,10 @@ use store::StoreError;
 
 use crate::core::Step;
 use crate::matching::{Assessment, MatchState};
-use crate::state::bars::is_stop;
+use crate::scheduler::News;
 use crate::state::schema::{
-    DORMANT, EXPIRIES, HAS_UNLISTED, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord,
-    RETIMING, Rank, STOPS, Timer,
+    DORMANT, EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, RETIMING, Rank,
+    Timer, UNLISTED, Unlisted,
 };
 
 /// Of the timers, of which each open instruction has one.
@@ -24,7 +24,8 @@ impl Step<'_> {
         if !self.context.is_live() {
             return self.for_each_open(|step, case, _| step.review_standing(case, now));
         }
-        self.wake_dormant(now)?;
+        let dormant = DORMANT.with_prefix(&self.db, &()).collect::<Result<Vec<_>, _>>()?;
+        dormant.iter().try_for_each(|(case, ())| self.reconsider(case, now))?;
         let (page, rest) = EXPIRIES.page(&self.db, EXPIRIES.encode(&now), FIRST_PAGE.get())?;
         for (_, case, _) in page.iter().filter(|(.., timer)| *timer == Timer::InstructionRecord) {
             self.review_standing(case, now)?;
@@ -32,31 +33,34 @@ impl Step<'_> {
         rest.map_or(Ok(()), |_| self.begin_retiming((Offset::MAX, true), now))
     }
 
-    /// For the offset of the upgrade to format 8, which lists nothing under its bars.
+    /// For the offset of the upgrade to format 8, which lists nothing under its bars. A review that is under way
+    /// may be that of a lifting.
     pub(crate) fn note_unlisted(&mut self) -> Result<(), StoreError> {
-        if !self.context.suspension_bars().is_empty()
-            || self.context.ticket().is_some()
-            || crate::accounts::has_states(&self.db)?
-        {
-            HAS_UNLISTED.put(&mut self.db, &(), &());
-        }
+        let may_go_on = self.end_account_review()? || self.is_reviewing_standings()?;
+        self.set_unlisted(Some(if may_go_on { Unlisted::MayGoOn } else { Unlisted::Stopped }));
         Ok(())
     }
 
-    /// The rescan may not have listed them yet. So the first lifting since the upgrade reviews the book as format 7
-    /// did, which lists all that are still stopped.
-    pub(crate) fn wake_unlisted(&mut self, now: Offset) -> Result<(), StoreError> {
-        if HAS_UNLISTED.get(&self.db, &())?.is_none() {
-            return self.wake_dormant(now);
+    pub(crate) fn note_lifting(&mut self) {
+        if self.context.unlisted == Some(Unlisted::Stopped) {
+            self.set_unlisted(Some(Unlisted::MayGoOn));
         }
-        HAS_UNLISTED.delete(&mut self.db, &());
-        self.review_standings(now)
     }
 
-    /// Under format 8 these are the few that the rescan has yet to list under their bars.
-    pub(crate) fn wake_dormant(&mut self, now: Offset) -> Result<(), StoreError> {
-        let dormant = DORMANT.with_prefix(&self.db, &()).collect::<Result<Vec<_>, _>>()?;
-        dormant.iter().try_for_each(|(case, ())| self.reconsider(case, now))
+    /// The node has found none in its whole book.
+    pub(crate) fn on_all_listed(&mut self) {
+        if self.context.unlisted.is_some() {
+            self.set_unlisted(None);
+            self.tell_scheduler(News::ListWoken);
+        }
+    }
+
+    fn set_unlisted(&mut self, unlisted: Option<Unlisted>) {
+        self.context.unlisted = unlisted;
+        match unlisted {
+            Some(it) => UNLISTED.put(&mut self.db, &(), &it),
+            None => UNLISTED.delete(&mut self.db, &()),
+        }
     }
 
     pub(crate) fn review_standing(
@@ -67,11 +71,7 @@ impl Step<'_> {
         let life = INSTRUCTION_RECORDS.get(&self.db, case)?;
         let Some(life) = life.filter(|it| it.term.retries()) else { return Ok(()) };
         let was_suspended = life.waiting_for.iter().any(Obstacle::is_suspension);
-        let is_unlisted = self.context.is_revised()
-            && life.waiting_for.iter().any(is_stop)
-            && STOPS.get(&self.db, case)?.is_none();
-        let is_concerned = is_unlisted
-            || life.controls().priority == Priority::High
+        let is_concerned = life.controls().priority == Priority::High
             || self.context.is_live()
                 && life.alleged_at.is_some()
                 && was_suspended

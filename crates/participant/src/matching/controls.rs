@@ -12,7 +12,10 @@ use store::{Read, StoreError};
 
 use crate::Context;
 use crate::matching::MatchState;
-use crate::state::schema::{Claim, InstructionRecord, Needs, Rank, Resource, Shortfall};
+use crate::state::bars::is_stop;
+use crate::state::schema::{
+    Claim, InstructionKey, InstructionRecord, Needs, Rank, Resource, Shortfall,
+};
 use crate::state::standing::{Collected, Standing};
 
 /// What the controls that a node knows of say about one instruction now.
@@ -234,24 +237,26 @@ pub fn lacks(
 ) -> Result<Vec<Shortfall>, StoreError> {
     // The sums still have what it collected before this change.
     let mut counted = context.protocol().allows(Feature::Standing).then(|| Standing::stored(life));
-    if standing.is_low() {
-        let case = (side.party.clone(), side.key.clone());
-        counted = counted.map(|it| it.with_claim(db, &case)).transpose()?;
+    let case = || (side.party.clone(), side.key.clone());
+    if standing.is_low() || context.is_waking() {
+        counted = counted.map(|it| it.with_claim(db, &case())).transpose()?;
     }
+    let unwoken = (context.is_waking() && life.waiting_for.iter().any(is_stop)).then(case);
     let needs = needs_under(life.controls(), &side.party, side.legs.iter());
-    uncovered(db, context, needs, (standing, counted.as_ref()), now)
+    uncovered(db, context, needs, (standing, counted.as_ref(), unwoken.as_ref()), now)
 }
 
 fn uncovered(
     db: &dyn Read,
     context: &Context,
     needs: Needs,
-    (standing, counted): (&Standing, Option<&Standing>),
+    (standing, counted, unwoken): (&Standing, Option<&Standing>, Option<&InstructionKey>),
     now: Offset,
 ) -> Result<Vec<Shortfall>, StoreError> {
     let mut lacks = Vec::new();
     for (resource, need) in needs {
         let collected = Collected::of(db, context, &resource, now)?;
+        let collected = unwoken.map_or(Ok(collected), |it| collected.without_stop_of(it))?;
         let own = counted.map_or(0, |it| collected.kept_by(it, &[standing]));
         let is_spare = |kept: u128| resource.covers(db, need + kept.saturating_sub(own));
         if !collected.lets_spend(&[standing], is_spare)? {
@@ -276,7 +281,7 @@ pub fn may_release_at_once(
         || !controls.is_held
             && context.calendar().allows(window, now)
             && bars(db, context, &side.party, side.legs.iter(), now)?.is_empty()
-            && uncovered(db, context, needs(), (&newest, None), now)?.is_empty()
+            && uncovered(db, context, needs(), (&newest, None, None), now)?.is_empty()
             && context.earmarks.clash(db, needs())?.is_none()
             && context.earmarks.saved_from(controls.priority, needs()).is_none())
 }

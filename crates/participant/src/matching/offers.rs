@@ -39,13 +39,18 @@ pub fn deliverable(
     let Offer { terms, controls, .. } = &record.offer;
     let account = terms.account();
     let held = HOLDINGS.get_early(db, &account)?.map_or(0, |it| it.pooled.amount);
-    let life =
-        record.trade_key().map(|key| INSTRUCTION_RECORDS.get(db, &(terms.party.clone(), key)));
+    let case = record.trade_key().map(|key| (terms.party.clone(), key));
+    let life = case.as_ref().map(|it| INSTRUCTION_RECORDS.get(db, it));
     let mut standing =
         life.transpose()?.flatten().as_ref().map(Standing::stored).unwrap_or_default();
     standing.rank.priority = controls.priority;
-    let kept =
-        Collected::of(db, context, &Resource::Funds(account), now)?.kept_from(&[&standing])?;
+    let resource = Resource::Funds(account);
+    let mut collected = Collected::of(db, context, &resource, now)?;
+    if let Some(case) = case.filter(|_| context.is_waking()) {
+        (standing, collected) =
+            (standing.with_claim(db, &case)?, collected.without_stop_of(&case)?);
+    }
+    let kept = collected.kept_from(&[&standing])?;
     Ok(u64::try_from(held.saturating_sub(kept)).unwrap_or(u64::MAX).min(record.remainder()))
 }
 

@@ -47,7 +47,9 @@ impl Surroundings<'_> {
         let available = supply.saturating_sub(collected.kept_from(spenders)?);
         Ok(Funds {
             available,
-            is_same_for_all: collected.in_all == 0 && !spenders.iter().any(|it| it.is_low()),
+            is_same_for_all: collected.in_all == 0
+                && !snapshot.context().is_waking()
+                && !spenders.iter().any(|it| it.is_low()),
         })
     }
 }

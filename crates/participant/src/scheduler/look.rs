@@ -20,7 +20,7 @@ use crate::scheduler::mailbox::Moment;
 use crate::scheduler::precedence::MAX_PRECEDENCE;
 use crate::scheduler::{LOOKS_PER_SET, checked};
 use crate::state::bars;
-use crate::state::schema::{InstructionKey, Resource, STOPS, WAKING_BARS, WaitKey};
+use crate::state::schema::{InstructionKey, InstructionRecord, Resource, WaitKey};
 use crate::{CallError, Context, LedgerSnapshot};
 
 /// A message that could not be made is tried again after this long.
@@ -305,7 +305,7 @@ impl Look {
         let has_other_funds = self.has_turn() && blocked.is_none()
             || found.lack.is_some()
                 && match_state.life.lack.is_none()
-                && !awaits_waking(db, context, &self.case)?;
+                && !can_await_waking(&match_state.life, context);
         let finding = match found.next {
             // A turn at the funds is paced by its waitlist, and would be lost by waiting.
             Some((due, follow_up))
@@ -357,17 +357,13 @@ impl Look {
                 }
             }
             _ if has_other_funds => offer(snapshot.recount(match_state)?, Work::Unpaced, None, rng),
-            _ if has_other_bars(db, context, match_state, &found)? => {
-                Ok(Finding::Barred(repeat_at))
-            }
+            _ if has_other_bars(match_state, &found) => Ok(Finding::Barred(repeat_at)),
             Some((due, _)) => Ok(Finding::DueAt(due)),
             None => Ok(Finding::Nothing),
         }?;
         // The core would hear of a bar with the deferred message, and keep the funds from others until then.
         let is_barred = match finding {
-            Finding::Deferred(_) => {
-                found.claim.is_some() && has_other_bars(db, context, match_state, &found)?
-            }
+            Finding::Deferred(_) => found.claim.is_some() && has_other_bars(match_state, &found),
             _ => matches!(finding, Finding::Barred(_)),
         };
         match is_barred {
@@ -378,35 +374,14 @@ impl Look {
     }
 }
 
-/// Whether the core has yet to hear of a bar, or to list the instruction under one that an earlier format found.
-/// One that is listed is woken when its bar is lifted.
-fn has_other_bars(
-    db: &dyn Read,
-    context: &Context,
-    MatchState { case, life, .. }: &MatchState,
-    found: &Assessment,
-) -> Result<bool, StoreError> {
-    let told = &life.waiting_for;
-    if found.suspensions.iter().any(|it| !told.contains(it)) {
-        return Ok(true);
-    }
-    let is_listed = told.iter().any(bars::is_stop) && STOPS.get(db, case)?.is_some();
-    Ok(!is_listed && !bars::behind(db, context, case, told)?.is_empty())
+/// Whether the core has yet to hear of a bar. One that has been lifted wakes its own list.
+fn has_other_bars(MatchState { life, .. }: &MatchState, found: &Assessment) -> bool {
+    found.suspensions.iter().any(|it| !life.waiting_for.contains(it))
 }
 
-/// Its list's own needs may make it seem short, and the core is about to look at it in any case.
-fn awaits_waking(
-    db: &dyn Read,
-    context: &Context,
-    case: &InstructionKey,
-) -> Result<bool, StoreError> {
-    let stop = context.waking.map(|_| STOPS.get(db, case)).transpose()?.flatten();
-    for (bar, _) in stop.unwrap_or_default().places {
-        if WAKING_BARS.get(db, &bar)?.is_some() {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+/// It may seem short only until a list has been woken, and is about to be woken itself or has nothing to release.
+fn can_await_waking(life: &InstructionRecord, context: &Context) -> bool {
+    context.is_waking() && (life.released.is_some() || life.waiting_for.iter().any(bars::is_stop))
 }
 
 /// No holder instructs until it is told, so a payment's allegement does not wait for a burst to end.

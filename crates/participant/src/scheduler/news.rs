@@ -51,7 +51,7 @@ pub enum News {
     Netting(NettingNotice, Offset, MemberId),
     Absentees(Delivery),
     NewCalendar,
-    /// What is still listed under a lifted bar is no longer kept from any other.
+    /// Funds are no longer kept for those that had yet to be woken.
     ListWoken,
     /// Something has changed that may concern every case, including those whose looks are with other threads.
     ForAll,

@@ -13,7 +13,7 @@ use stream::{Abandoned, MemberId};
 
 use crate::state::directory::{Backing, StoredDirectory};
 use crate::state::earmarks::Earmarks;
-use crate::state::schema::{Bar, Names};
+use crate::state::schema::{Bar, Names, Unlisted};
 
 #[derive(Clone)]
 pub struct Context {
@@ -38,6 +38,7 @@ pub struct Context {
     pub(crate) first_maturity: Offset,
     /// While lifted [bars](crate::core::bars) have lists to wake: when the first and the last of their next pages are due.
     pub(crate) waking: Option<(Offset, Offset)>,
+    pub(crate) unlisted: Option<Unlisted>,
     /// How many sub-accounts the core has opened since it was loaded. No vote depends on it.
     pub accounts_opened: usize,
 }
@@ -77,6 +78,12 @@ impl Context {
             && self.has_account_states == other.has_account_states
             && self.first_maturity == other.first_maturity
             && self.waking.is_some() == other.waking.is_some()
+            && self.unlisted == other.unlisted
+    }
+
+    /// Whether an instruction may still be stored as stopped by a bar that has been lifted.
+    pub(crate) fn is_waking(&self) -> bool {
+        self.waking.is_some() || self.unlisted == Some(Unlisted::MayGoOn)
     }
 
     pub(crate) fn replica_count(&self) -> usize {

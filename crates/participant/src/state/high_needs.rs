@@ -11,7 +11,7 @@ use store::{Read, StoreError, Transaction};
 use crate::state::context::Context;
 use crate::state::schema::{
     HIGH_NEEDS, HighNeeds, LATER_HIGH_NEEDS, LATER_NORMAL_NEEDS, LATER_STOPPED_NEEDS, NORMAL_NEEDS,
-    Resource, STOPPED_GROUPS, STOPPED_NEEDS, StoppedGroup, SumsByHours, WAKING_BARS,
+    Resource, STOPPED_NEEDS, StoppedGroup, SumsByHours,
 };
 use crate::state::table::{Key, Table};
 
@@ -23,24 +23,9 @@ pub struct Sums<K = Resource> {
 pub const HIGH: Sums = Sums { due: HIGH_NEEDS, later: LATER_HIGH_NEEDS };
 /// These keep funds from low priorities alone.
 pub const NORMAL: Sums = Sums { due: NORMAL_NEEDS, later: LATER_NORMAL_NEEDS };
-/// What those that a [bar](crate::core::bars) has stopped would keep, by bar and rank.
+/// What those that a [bar](crate::core::bars) has stopped would keep, by their bars and rank.
 pub const STOPPED: Sums<(Resource, StoppedGroup)> =
     Sums { due: STOPPED_NEEDS, later: LATER_STOPPED_NEEDS };
-
-/// Those of the resource's [`STOPPED`] sums whose lists are being woken.
-pub fn being_woken(
-    db: &dyn Read,
-    context: &Context,
-    resource: &Resource,
-) -> Result<Vec<StoppedGroup>, StoreError> {
-    let mut groups = Vec::new();
-    if context.waking.is_some() {
-        for group in STOPPED_GROUPS.get(db, resource)?.unwrap_or_default().into_keys() {
-            groups.extend(WAKING_BARS.get(db, &group.0)?.map(|_| group));
-        }
-    }
-    Ok(groups)
-}
 
 impl<K: Key + Clone> Sums<K> {
     pub fn sum(

@@ -41,7 +41,7 @@ use stream::{DedupKey, EpochHistory, MemberId, Position};
 
 pub use self::account_states::{AccountReview, Reopening, SettingRecord, StateRecord};
 pub use self::accounts::{Holding, Lot, Pooled, Span, Total, Undo};
-pub use self::bars::{Bar, Claim, Numbers, Stop, StoppedGroup};
+pub use self::bars::{Bar, BarList, Claim, Numbers, Stop, StoppedGroup, Unlisted};
 pub use self::controls::{
     Chance, Contention, ControlRecord, HighNeeds, Lane, Rank, Retiming, RetimingPlace, Seniority,
     SumsByHours, Timing, WaitKey,
@@ -306,11 +306,11 @@ pub const DORMANT: Table<InstructionKey, ()> = Table::new(0xc8);
 /// Where each waiting instruction that a [bar](crate::core::bars) stops is listed, from format 8 on.
 pub const STOPS: Table<InstructionKey, Stop> = Table::new(0xaa);
 /// Those lists.
-pub const BARRED: Table<(Bar, u64), InstructionKey> = Table::new(0xab);
+pub const BARRED: Table<(BarList, u64), InstructionKey> = Table::new(0xab);
 /// The numbers that each list has given out since its bar was last lifted. None is ever pruned.
-pub const BAR_LISTS: Table<Bar, Numbers> = Table::new(0xac);
+pub const BAR_LISTS: Table<BarList, Numbers> = Table::new(0xac);
 /// What lifted bars have yet to wake, by when each has its next page.
-pub const WAKING: Table<Offset, (Bar, Numbers)> = Table::new(0xad);
+pub const WAKING: Table<Offset, (BarList, Numbers)> = Table::new(0xad);
 /// The sums of what the listed ones [would keep](Stop::claim), as for high priorities.
 pub const STOPPED_NEEDS: Table<(Resource, StoppedGroup), HighNeeds> = Table::new(0xae);
 pub const LATER_STOPPED_NEEDS: Table<((Resource, StoppedGroup), Offset), SumsByHours> =
@@ -318,10 +318,8 @@ pub const LATER_STOPPED_NEEDS: Table<((Resource, StoppedGroup), Offset), SumsByH
 /// Which of those sums a resource has, and how many claims are in each.
 pub const STOPPED_GROUPS: Table<Resource, std::collections::BTreeMap<StoppedGroup, u128>> =
     Table::new(0xb8);
-/// How many lists each bar has in [`WAKING`].
-pub const WAKING_BARS: Table<Bar, u128> = Table::new(0xb9);
-/// An earlier format may have left stopped instructions in no list, and no bar has been lifted since.
-pub const HAS_UNLISTED: Table<(), ()> = Table::new(0xba);
+/// It is there from the upgrade to format 8 until the node has listed all that was stopped.
+pub const UNLISTED: Table<(), Unlisted> = Table::new(0xba);
 /// What each instruction of normal priority, or of none, keeps from the low ones, and in which window.
 pub const NORMAL_CLAIMS: Table<InstructionKey, (ledger::Window, Vec<Shortfall>)> = Table::new(0xc3);
 /// The sums of those, as for high priorities.

@@ -3,6 +3,9 @@
 //! **Invariant:** no instruction takes what an earlier one of high priority *collects*, and one that does not
 //! collect comes after all that do. Nor does a low one take what those of normal priority or of none *claim*. Votes, waitlists, netting and queries all ask [`Collected::kept_from`], so
 //! none of them offers what another refuses. It is a function of the log.
+//!
+//! **Invariant:** claims that a lifted [bar](crate::core::bars) has yet to wake have no place in their rank. So until they
+//! have, every spender of that rank counts as its last, and spends only if the funds cover the whole rank.
 
 use base::version::Feature;
 use ledger::{Hours, Offset, Priority, TradeKey, Window};
@@ -10,15 +13,18 @@ use store::{Read, StoreError, Transaction};
 
 use crate::state::collectors::Collectors;
 use crate::state::context::Context;
-use crate::state::high_needs;
 use crate::state::legacy::collectors as earlier;
 use crate::state::schema::{
-    InstructionKey, InstructionRecord, NORMAL_CLAIMS, Rank, Resource, Seniority, Shortfall, WaitKey,
+    DEMANDS, InstructionKey, InstructionRecord, NORMAL_CLAIMS, Rank, Resource, STOPS, Seniority,
+    Shortfall, Unlisted, WaitKey,
 };
+use crate::state::{bars, high_needs};
 
 const FIRST: Seniority = (Offset::ZERO, Offset::ZERO);
 const NORMAL: Seniority = (Offset::MAX, Offset::ZERO);
 const LOW: Seniority = (Offset::MAX, Offset::MAX);
+/// More than any account holds, with room to add to it.
+const EVERYTHING: u128 = 1 << 120;
 
 /// [`MatchState::standing`](crate::matching::MatchState::standing) works it out, and the core stores it.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -44,7 +50,7 @@ impl Standing {
         this
     }
 
-    /// Adds what it claims, which must not be kept from a low one that it spends with, nor be counted beside its reservation.
+    /// Adds what it claims, which must not be kept from itself or from a low one that it spends with, nor be counted beside its reservation.
     pub fn with_claim(mut self, db: &dyn Read, case: &InstructionKey) -> Result<Self, StoreError> {
         if self.rank.priority.is_normal()
             && let Some((_, needs)) = NORMAL_CLAIMS.get(db, case)?
@@ -135,6 +141,25 @@ pub struct Collected<'a> {
     now: Offset,
     /// By those of high priority.
     pub in_all: u128,
+    unwoken: Unwoken,
+}
+
+/// What the instructions need that have yet to be woken, for each rank in which some are due.
+#[derive(Clone, Copy, Default)]
+struct Unwoken {
+    high: Option<u128>,
+    normal: Option<u128>,
+    low: Option<u128>,
+}
+
+impl Unwoken {
+    fn of(&mut self, priority: Priority) -> &mut Option<u128> {
+        match priority {
+            Priority::High => &mut self.high,
+            Priority::Normal | Priority::Unspecified => &mut self.normal,
+            Priority::Low => &mut self.low,
+        }
+    }
 }
 
 impl<'a> Collected<'a> {
@@ -148,7 +173,35 @@ impl<'a> Collected<'a> {
             true => high_needs::HIGH.sum(db, context, resource, now)?,
             false => 0,
         };
-        Ok(Self { db, context, resource, now, in_all })
+        let mut unwoken = Unwoken::default();
+        for group in bars::going_on(db, context, resource)? {
+            let rank = unwoken.of(group.priority);
+            let sum = high_needs::STOPPED.sum(db, context, &(resource.clone(), group), now)?;
+            *rank = Some(rank.unwrap_or(0) + sum).filter(|it| *it > 0);
+        }
+        if context.unlisted == Some(Unlisted::MayGoOn) {
+            unwoken.high = Some(EVERYTHING);
+        }
+        Ok(Self { db, context, resource, now, in_all, unwoken })
+    }
+
+    /// For an instruction that may be among those that have yet to be woken. It still counts as the last of its rank.
+    pub fn without_stop_of(mut self, case: &InstructionKey) -> Result<Self, StoreError> {
+        let Self { db, context, resource, now, .. } = self;
+        if let Some((group, (window, needs))) = STOPS.get(db, case)?.and_then(|it| it.claim)
+            && let Some((_, need)) = needs.iter().find(|(it, _)| it == resource)
+            && context.calendar().allows(window, now)
+            && bars::going_on(db, context, resource)?.contains(&group)
+            && let Some(sum) = self.unwoken.of(group.priority)
+        {
+            *sum = high_needs::changed(*sum, -need.cast_signed())?;
+        }
+        Ok(self)
+    }
+
+    /// Whether one of that priority spends only if the funds cover its whole rank.
+    pub fn is_last_of_rank(mut self, priority: Priority) -> bool {
+        self.unwoken.of(priority).is_some()
     }
 
     /// What must be left after these have spent from the resource together.
@@ -167,21 +220,17 @@ impl<'a> Collected<'a> {
         })
     }
 
-    /// By normal ones, and by those that may be about to be [woken](crate::core::bars). One of those may be the earliest of its rank.
+    /// By normal ones, and by those that have yet to be woken.
     fn claimed_from(&self, spenders: &[&Standing]) -> Result<u128, StoreError> {
-        let Self { db, context, resource, now, .. } = *self;
-        let has_low = spenders.iter().any(|it| it.is_low());
-        let mut sum =
-            if has_low { high_needs::NORMAL.sum(db, context, resource, now)? } else { 0 };
-        for group in high_needs::being_woken(db, context, resource)? {
-            let may_be_ahead = match group.1 {
-                Priority::High => true,
-                Priority::Low => has_low,
-                _ => spenders.iter().any(|it| it.rank.priority != Priority::High),
-            };
-            if may_be_ahead {
-                sum += high_needs::STOPPED.sum(db, context, &(resource.clone(), group), now)?;
-            }
+        let Self { db, context, resource, now, unwoken, .. } = *self;
+        let mut sum = unwoken.high.unwrap_or(0);
+        if self.last_of(spenders) == LOW {
+            sum += high_needs::NORMAL.sum(db, context, resource, now)?;
+            sum += unwoken.normal.unwrap_or(0);
+        }
+        // Low ones have no sum of their own, and that of all contenders is no less.
+        if let Some(low) = unwoken.low.filter(|_| spenders.iter().any(|it| it.is_low())) {
+            sum += low + DEMANDS.get(db, resource)?.unwrap_or(0);
         }
         Ok(sum)
     }
@@ -207,7 +256,11 @@ impl<'a> Collected<'a> {
     }
 
     fn last_of(&self, spenders: &[&Standing]) -> Seniority {
-        spenders.iter().map(|it| it.seniority(self.context)).max().unwrap_or(FIRST)
+        let seniority = |it: &&Standing| match self.unwoken.normal {
+            Some(_) if it.rank.priority.is_normal() => LOW,
+            _ => it.seniority(self.context),
+        };
+        spenders.iter().map(seniority).max().unwrap_or(FIRST)
     }
 
     fn ahead_of(&self, seniority: Seniority) -> Result<u128, StoreError> {

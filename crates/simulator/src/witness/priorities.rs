@@ -1,15 +1,17 @@
 //! Nothing settles with funds that an earlier instruction of high priority was collecting, and nothing low with those
-//! that a matched one of normal rank needs.
+//! that a matched one of normal rank needs. While a lifted bar has yet to wake one of normal rank, nothing of that rank
+//! settles either, unless the funds cover them all.
 //!
 //! For each settlement it asks what the payer's node showed just before the request, and adds up for itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ledger::{
     InstructionState as State, InstructionStatus, Instrument, Leg, LegKind, Obstacle, Offset,
-    Party, Priority,
+    Party, Priority, TradeKey,
 };
-use participant::{CallError, Holdings, InstructionQuery, LedgerSnapshot};
+use participant::{CallError, Holdings, InstructionQuery, LedgerSnapshot, Subscription};
 use stream::{MemberId, Position};
 
 use super::stores::replay;
@@ -18,10 +20,15 @@ use crate::consortium::member_of;
 use crate::environment::{Breach, Checked, Environment, require};
 use crate::tally::Group;
 
+const LOWEST: (Option<Offset>, Option<Offset>) = (Some(Offset::MAX), Some(Offset::MAX));
+
 /// What one party's node shows at one offset.
 struct Shown {
     instructions: Vec<InstructionStatus>,
     balances: BTreeMap<Instrument, u64>,
+    /// When the core found one no longer stopped, and which it has last found stopped.
+    wakings: BTreeSet<Offset>,
+    stopped: BTreeSet<TradeKey>,
 }
 
 pub fn judge(env: &mut Environment) -> Checked {
@@ -41,7 +48,9 @@ pub fn judge(env: &mut Environment) -> Checked {
                 (has_low || it.controls.priority == Priority::High || it.controls.revision > 0)
                     && it.filed_at < Some(at)
             };
-            if others.iter().any(may_have_collected) {
+            if others.iter().any(may_have_collected)
+                || end.wakings.range(at..at.plus(Duration::from_secs(1))).next().is_some()
+            {
                 let before = Shown::at(env, member_of(host), &party, Offset(at.0 - 1))?;
                 let count = before.check(&party, &settled)?;
                 env.tally.add(Group::Checked, "payments beside a high priority", count);
@@ -77,7 +86,28 @@ impl Shown {
                 account: None,
             };
             let balances = snapshot.balances(&holdings, offset)?.into_iter();
+            let wanted = Subscription {
+                allegements: false,
+                instructions: true,
+                offers: false,
+                accounts: false,
+            };
+            let (mut wakings, mut stopped, mut after) =
+                (BTreeSet::new(), BTreeSet::new(), Offset::ZERO);
+            while after < snapshot.offset() {
+                let news = snapshot.news(party, after, wanted)?;
+                for change in news.instructions {
+                    if change.waiting_for.iter().any(Obstacle::is_suspension) {
+                        stopped.insert(change.key);
+                    } else if stopped.remove(&change.key) {
+                        wakings.insert(change.offset);
+                    }
+                }
+                after = news.through;
+            }
             Ok(Self {
+                wakings,
+                stopped,
                 instructions: snapshot.instructions(&query, &|_| false)?.0,
                 balances: balances.map(|it| (it.instrument, it.amount)).collect(),
             })
@@ -94,7 +124,17 @@ impl Shown {
             let account = (party, instrument);
             let paid = outflow(account, settled.iter().flat_map(|it| &it.legs), true);
             let payers = own.iter().filter(|it| outflow(account, it.legs.iter(), false) > 0);
-            let last = payers.map(|it| self.place_of(it)).max();
+            let has_unwoken = others.iter().any(|it| {
+                self.stopped.contains(&it.key)
+                    && it.controls.priority.is_normal()
+                    && collects(it)
+                    && outflow(account, it.legs.iter(), it.controls.net_funding) > 0
+            });
+            let place = |it: &&InstructionStatus| match it.controls.priority.is_normal() {
+                true if has_unwoken => LOWEST,
+                _ => self.place_of(it),
+            };
+            let last = payers.map(place).max();
             let ahead = Vec::from_iter(
                 others.iter().filter(|it| collects(it) && Some(self.place_of(it)) < last),
             );
@@ -123,7 +163,7 @@ impl Shown {
         match it.controls.priority {
             Priority::High => (latest_date(it).max(filed_at), filed_at),
             Priority::Normal | Priority::Unspecified => (Some(Offset::MAX), None),
-            Priority::Low => (Some(Offset::MAX), Some(Offset::MAX)),
+            Priority::Low => LOWEST,
         }
     }
 }

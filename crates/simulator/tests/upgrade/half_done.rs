@@ -4,7 +4,9 @@
 //! and in `a/low`, which has a low one and an earlier deadline. All are matched.
 
 use base::Scale;
+use ledger::Priority;
 use seal::Subject;
+use stream::wire::Role;
 
 use super::*;
 
@@ -50,25 +52,50 @@ fn what_a_suspension_has_stopped_settles_by_rank_once_that_ends_after_the_upgrad
     });
 }
 
-/// The node's messages are held back, as if it read all this late. So its rescan has listed nothing.
+/// A standby lists nothing, as if the node had read both late. A new payment of any rank is ready meanwhile.
 #[test]
-fn a_suspension_that_ends_just_after_the_upgrade_wakes_every_rank_without_the_rescan() {
+fn a_suspension_that_ends_just_after_the_upgrade_lets_nothing_pass_what_is_not_yet_listed() {
+    for priority in [Priority::Low, Priority::Normal, Priority::High] {
+        SMALL.during(|| {
+            let mut stage = recorded("suspended", 7);
+            stage.give_role("a", Role::Standby);
+            stage.upgrade();
+            let subject = Subject::Party(party("b"));
+            stage.govern(&Change::Suspend { subject, is_suspended: false }).unwrap();
+            pay_c(&mut stage, priority);
+            pass(&mut stage, SECOND);
+            assert_nothing_is_paid(&stage);
+            stage.cancel("a", "c/new").unwrap();
+            stage.give_role("a", Role::Primary);
+            assert_the_high_ones_settle(&mut stage);
+        });
+    }
+}
+
+/// Each of the 200 idle ones would take a page of a walk.
+#[test]
+fn once_all_is_listed_the_first_lifting_holds_up_no_other_payment() {
     SMALL.during(|| {
         let mut stage = recorded("suspended", 7);
-        let is_stopped = |stage: &Stage| {
-            let last = stage.changes("a").into_iter().rfind(|it| it.key == key("a/low"));
-            last.unwrap().waiting_for.iter().any(Obstacle::is_suspension)
-        };
-        stage.delay("a");
         stage.upgrade();
-        assert!(is_stopped(&stage));
-        let subject = Subject::Party(party("b"));
-        stage.govern(&Change::Suspend { subject, is_suspended: false }).unwrap();
-        pass(&mut stage, SECOND);
-        assert!(!is_stopped(&stage));
-        stage.let_through("a");
-        assert_the_high_ones_settle(&mut stage);
+        stage.set_account("a opens a/idle").unwrap();
+        for number in 0..200 {
+            let idle = trade(&format!("a/idle{number}"), "c pays a 1 EUR");
+            stage.instruct_within(Some(HOUR), "a", idle).unwrap();
+        }
+        stage.set_account("a freezes a/idle").unwrap();
+        pass(&mut stage, 2 * SECOND);
+        stage.set_account("a opens a/idle").unwrap();
+        pay_c(&mut stage, Priority::Low);
+        assert_eq!(stage.instruction("a", "c/new").unwrap().state, Settled);
     });
+}
+
+fn pay_c(stage: &mut Stage, priority: Priority) {
+    let payment = ("c/new", "a pays c 10 EUR");
+    instruct(stage, "a", payment, Controls { priority, ..Controls::default() });
+    instruct(stage, "c", payment, Controls::default());
+    stage.coordinate_within(Some(HOUR), "c/new", &["a", "c"]).unwrap();
 }
 
 #[test]

@@ -26,7 +26,7 @@ use crate::state::schema::{
     CHANCES, CONTENDERS, CONTENTIONS, Contention, DEMANDS, InstructionKey, InstructionRecord, Lane,
     LocalTrade, Resource, WaitKey,
 };
-use crate::state::standing::Standing;
+use crate::state::standing::{Collected, Standing};
 
 /// A release is old if its instruction was filed, and last had a turn, longer ago than this.
 const IN_TURN_FOR: Duration = Duration::from_secs(1);
@@ -141,6 +141,13 @@ impl Step<'_> {
         let Some(demand) = DEMANDS.get(&self.db, resource)? else { return Ok(false) };
         if !self.context.is_live() {
             return self.overtook_any_priority(bid, demand, now);
+        }
+        // Then the sums have decided.
+        if self.context.is_waking()
+            && Collected::of(&self.db, self.context, resource, now)?
+                .is_last_of_rank(bid.place.priority)
+        {
+            return Ok(false);
         }
         let supply = resource.stored_supply(&self.db)?;
         let taken = self.spoken_for(resource, &[&Standing::at(&bid.place)], supply, now)?;

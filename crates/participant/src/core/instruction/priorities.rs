@@ -13,7 +13,7 @@ use crate::core::Step;
 use crate::core::instruction::contest::{Share, Sum};
 use crate::matching::{Assessment, needs_under, offer_link};
 use crate::scheduler::News;
-use crate::state::bars::is_stop;
+use crate::state::bars::{going_on, is_stop};
 use crate::state::high_needs;
 use crate::state::schema::{
     Claim, EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Lane, LocalTrade,
@@ -35,7 +35,10 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<bool, StoreError> {
         if life.term.retries() && self.may_keep_from(life) {
-            let standing = Standing::in_request(life);
+            let mut standing = Standing::in_request(life);
+            if self.context.is_waking() {
+                standing = standing.with_claim(&self.db, case)?;
+            }
             for (resource, need) in needs_under(life.controls(), &case.0, trade.legs()) {
                 if self.would_starve(&resource, need, &[&standing], now)? {
                     return Ok(true);
@@ -47,7 +50,7 @@ impl Step<'_> {
 
     pub(super) fn may_keep_from(&self, life: &InstructionRecord) -> bool {
         self.context.may_have_high_needs
-            || self.context.waking.is_some()
+            || self.context.is_waking()
             || life.controls().priority == Priority::Low
     }
 
@@ -63,14 +66,16 @@ impl Step<'_> {
             return Ok(false);
         }
         high_needs::HIGH.catch_up(&mut self.db, resource, now)?;
-        if spenders.iter().any(|it| it.is_low()) && self.context.is_live() {
-            if self.is_reviewing_standings()? {
-                return Ok(true);
-            }
+        let has_low = spenders.iter().any(|it| it.is_low()) && self.context.is_live();
+        if has_low && self.is_reviewing_standings()? {
+            return Ok(true);
+        }
+        let unwoken = going_on(&self.db, self.context, resource)?;
+        if has_low || !unwoken.is_empty() {
             self.count_earlier_claims(resource, now)?;
             high_needs::NORMAL.catch_up(&mut self.db, resource, now)?;
         }
-        for group in high_needs::being_woken(&self.db, self.context, resource)? {
+        for group in unwoken {
             high_needs::STOPPED.catch_up(&mut self.db, &(resource.clone(), group), now)?;
         }
         let supply = self.funds.books.supply(&self.db, resource)?;
