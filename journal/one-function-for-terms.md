@@ -10,7 +10,7 @@ The options were argued from the code, and none was timed.
 
 | question | chosen | not chosen, and why |
 | --- | --- | --- |
-| Does every second role take a revision? | Only one that changes something, or that holds | Always. The revision is in the row's controls, and a row with controls sends a release to itself before its attempt. Every trade whose roles come apart would pay a round of the log |
+| Does every second role take a revision? | Only one that changes something, or that holds. The others are now [counted without a write](bugs/10005-a-stale-amendment-undid-a-second-role.md) | Always. The revision is in the row's controls, and a row with controls sends a release to itself before its attempt. Every trade whose roles come apart would pay a round of the log |
 | What then protects a role that changed nothing? | The call compares `as_of` with that role, if the amendment would undo its terms | Always comparing with the later role. A program that instructs, coordinates on the same terms, and then amends as of its first answer would get a conflict for nothing |
 | Is a second role's deadline an amended one? | No. Each role's time is kept apart already, and a repeat is compared with that | Setting `first_deadline`. A repeat of the coordination could then give the instruction's time |
 | Are the issuers told of it? | No. Only a coordinator has a second role, and its release never leaves its node | |

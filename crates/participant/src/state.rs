@@ -29,6 +29,7 @@ pub(crate) mod rewind;
 pub(crate) mod rivals;
 pub mod schema;
 pub(crate) mod scout;
+pub(crate) mod second_role;
 pub(crate) mod small_map;
 pub(crate) mod standing;
 pub(crate) mod table;

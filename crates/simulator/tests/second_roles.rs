@@ -71,7 +71,10 @@ impl Desk {
 
     fn amend(&mut self, as_of: Option<Offset>, to: Amendment) -> Result<(), Code> {
         let amend = Amend::new(party("a"), key("a/t"), to).tied(Tie { id: String::new(), as_of });
-        let mut call = PendingCommand::new(amend, Duration::ZERO);
+        self.finish(PendingCommand::new(amend, Duration::ZERO))
+    }
+
+    fn finish(&mut self, mut call: PendingCommand<Amend>) -> Result<(), Code> {
         for _ in 0..10 {
             let polled = self.stage.poll_at(member("a"), &mut call, Duration::ZERO);
             self.stage.pass_to(self.stage.now().plus(MOMENT));
@@ -122,45 +125,82 @@ fn a_trade_keeps_to_its_date_if_it_is_coordinated_while_its_node_follows_a_calen
 #[test]
 fn an_amendment_that_was_decided_before_the_second_role_undoes_nothing_of_it() {
     // The instruction cuts the deadline, gives a priority, or gives a deadline that only the amendment would pass.
-    for (by, priority, takes_revision) in [
-        (30, Priority::Unspecified, true),
-        (100, Priority::High, true),
-        (150, Priority::Unspecified, false),
+    for (by, priority) in [
+        (30, Priority::Unspecified),
+        (100, Priority::High),
+        (100, Priority::Unspecified),
+        (150, Priority::Unspecified),
     ] {
         let mut desk = Desk::new();
         desk.coordinate(100);
         let seen = desk.status("a");
         desk.instruct("a", by, with_priority(priority));
         let given = desk.status("a");
-        assert_eq!(given.controls.revision, u32::from(takes_revision));
+        assert_eq!(given.controls.revision, 1);
         let late = match priority {
             Priority::High => Amendment { priority: Some(Priority::Low), ..Amendment::NONE },
             _ => Amendment { settle_by: Some(desk.at(by + 10)), ..Amendment::NONE },
         };
         assert_eq!(desk.amend(Some(seen.offset), late), Err(Code::IdConflict), "{by}");
-        if takes_revision {
-            let by_revision = Amendment { if_revision: Some(seen.controls.revision), ..late };
-            assert_eq!(desk.amend(None, by_revision), Err(Code::IdConflict), "{by}");
-        }
+        let by_revision = Amendment { if_revision: Some(seen.controls.revision), ..late };
+        assert_eq!(desk.amend(None, by_revision), Err(Code::IdConflict), "{by}");
         assert_eq!(
             (desk.status("a").term, desk.status("a").controls),
             (given.term, given.controls)
         );
-        assert_eq!(desk.amend(Some(given.offset), late), Ok(()));
+        assert_eq!(desk.amend(None, Amendment { if_revision: Some(1), ..late }), Ok(()));
+        assert_eq!(desk.status("a").controls.revision, 2);
     }
 }
 
 #[test]
-fn a_coordination_that_cuts_the_deadline_takes_a_revision_and_one_that_does_not_takes_none() {
+fn a_coordination_that_changes_nothing_stops_no_amendment_that_keeps_within_its_deadline() {
     for (by, answer) in [(30, Err(Code::IdConflict)), (100, Ok(())), (200, Ok(()))] {
-        let mut desk = Desk::new();
-        desk.instruct("a", 100, Controls::default());
-        let seen = desk.status("a");
-        desk.coordinate(by);
-        assert_eq!(desk.status("a").controls.revision, u32::from(answer.is_err()), "{by}");
-        let late = Amendment { settle_by: Some(desk.at(60)), ..Amendment::NONE };
-        assert_eq!(desk.amend(Some(seen.offset), late), answer, "{by}");
+        for is_by_revision in [false, true] {
+            let mut desk = Desk::new();
+            desk.instruct("a", 100, Controls::default());
+            let seen = desk.status("a");
+            desk.coordinate(by);
+            assert_eq!(desk.status("a").controls.revision, 1, "{by}");
+            let (as_of, if_revision) =
+                if is_by_revision { (None, Some(0)) } else { (Some(seen.offset), None) };
+            let late = Amendment { settle_by: Some(desk.at(60)), if_revision, ..Amendment::NONE };
+            assert_eq!(desk.amend(as_of, late), answer, "{by}");
+        }
     }
+}
+
+#[test]
+fn an_extension_that_is_on_its_way_does_not_pass_a_second_role_but_a_hold_does() {
+    for (hold, until, revision) in [(None, Some(900), 1), (Some(true), None, 2)] {
+        let mut desk = Desk::new();
+        desk.coordinate(100);
+        let settle_by = until.map(|it| desk.at(it));
+        let late = Amendment { hold, settle_by, if_revision: Some(0), ..Amendment::NONE };
+        let mut call =
+            PendingCommand::new(Amend::new(party("a"), key("a/t"), late), Duration::ZERO);
+        // The node has yet to read the instruction when it sends the amendment.
+        desk.stage.pause("a");
+        desk.instruct("a", 150, Controls::default());
+        let length = desk.stage.log.len();
+        desk.stage.poll_at(member("a"), &mut call, Duration::ZERO).unwrap();
+        assert!(desk.stage.log.len() > length);
+        desk.stage.wake("a");
+        assert_eq!(desk.finish(call).err(), hold.is_none().then_some(Code::IdConflict));
+        let status = desk.status("a");
+        assert_eq!(status.term, Some(Term::SettleBy(desk.at(100))));
+        assert_eq!((status.controls.is_held, status.controls.revision), (hold.is_some(), revision));
+    }
+}
+
+#[test]
+fn the_revision_of_a_second_role_outlasts_the_trade() {
+    let mut desk = Desk::new();
+    desk.stage.fund("a", "10 EUR");
+    desk.coordinate(100);
+    ["a", "b"].into_iter().for_each(|it| desk.instruct(it, 150, Controls::default()));
+    desk.pass_to(1);
+    assert_eq!((desk.status("a").state, desk.status("a").controls.revision), (Settled, 1));
 }
 
 #[test]

@@ -41,7 +41,7 @@ fn look(
     key: &TradeKey,
 ) -> Result<Found<InstructionStatus>, CallError> {
     use InstructionState as State;
-    let (match_state, amendment) = (snapshot.amendable(party, key)?, &change.amendment);
+    let ((match_state, role_at), amendment) = (snapshot.amendable(party, key)?, &change.amendment);
     let (life, now) = (&match_state.life, snapshot.offset());
     let (controls, settle_by, fate) = (life.controls(), life.term.end(), life.fate(now));
     let is_ending = snapshot.is_ending(&match_state);
@@ -53,10 +53,14 @@ fn look(
         let what = format!("The instruction is {}", state.as_str());
         return Ok(Found::Final(Err(Problem::new(Code::TooLate, what))));
     }
-    let turn = (controls.revision, None);
+    // A caller need not have seen a second role that has changed nothing, unless it would undo that.
+    let made_at = snapshot.made_at(&match_state, amendment)?;
+    let before_role = role_at.filter(|it| made_at < *it).map(|_| controls.revision - 1);
+    let revision = before_role.filter(|it| amendment.if_revision == Some(*it));
+    let turn = (revision.unwrap_or(controls.revision), role_at);
     let next = match !is_met && settle_by <= now {
         true => Next::Wait,
-        false => change.next(snapshot, snapshot.made_at(&match_state, amendment)?, turn, is_met)?,
+        false => change.next(snapshot, made_at, turn, is_met)?,
     };
     Ok(match next {
         Next::Send if !is_ending => {

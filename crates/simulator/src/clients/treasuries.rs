@@ -520,7 +520,7 @@ impl Script {
             OpenCall::Amend(call) => call.poll(env, node)?.map(|it| it.map(|_| true)),
         };
         self.call = matches!(answer, Ok(None)).then_some(call);
-        // A hold that joins the party's coordination takes a revision, from which its amendments then count.
+        // An instruction that joins the party's coordination takes a revision, from which its amendments then count.
         if let (Ok(Some(_)), Task::Instruct(side, ..)) = (&answer, task)
             && let Ok(status) = node.ask(|it| it.instruction(&side.party, key, &|_| false))?
         {

@@ -16,6 +16,7 @@ use crate::state::cut_deadlines::{self, Subject};
 use crate::state::schema::{
     INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, MadeChange, Role, Timing,
 };
+use crate::state::second_role;
 
 impl Step<'_> {
     /// One that an abandoned history had amended goes on from where it stood there.
@@ -102,11 +103,14 @@ impl Step<'_> {
         let applies = |it: &InstructionRecord| {
             (it.is_waiting(now) || it.state == InstructionState::InFlight && now <= it.term.end())
                 && it.term.retries()
-                && amendment.if_revision.is_none_or(|named| named == it.controls().revision)
         };
-        let Some(life) = INSTRUCTION_RECORDS.get(&self.db, case)?.filter(applies) else {
+        let Some(mut life) = INSTRUCTION_RECORDS.get(&self.db, case)?.filter(applies) else {
             return Ok(());
         };
+        second_role::count_revision(&self.db, case, &mut life)?;
+        if amendment.if_revision.is_some_and(|named| named != life.controls().revision) {
+            return Ok(());
+        }
         let (old, old_end) = (life.controls(), life.term.end());
         if amendment.settle_by.is_some() {
             cut_deadlines::take(&mut self.db, &Subject::Instruction(case))?;

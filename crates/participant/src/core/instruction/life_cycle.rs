@@ -29,11 +29,11 @@ use crate::netting::Book;
 use crate::notice::{CoordinatorSignal, Rider};
 use crate::overload;
 use crate::scheduler::News;
-use crate::state::cut_deadlines;
 use crate::state::schema::{
     DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, LocalTrade,
     OfferLink, REFUSALS, Role, Side, TIME_LIMITS, TRADES, Timer,
 };
+use crate::state::{cut_deadlines, second_role};
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
 
@@ -617,6 +617,7 @@ impl Step<'_> {
             if life.has_both_roles()
                 && DEADLINES.get(&self.db, &(case.clone(), Role::Side))?.is_some()
             {
+                second_role::count_revision(&self.db, case, &mut life)?;
                 for role in Role::ALL {
                     DEADLINES.delete(&mut self.db, &(case.clone(), role));
                 }

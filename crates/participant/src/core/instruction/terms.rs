@@ -88,6 +88,7 @@ impl Step<'_> {
             Cause::SecondRole { holds } if holds || new.as_amendable() != old.as_amendable() => {
                 self.take_revision(case, life, now)
             }
+            // Its revision is [counted](crate::state::second_role) without a write.
             Cause::SecondRole { .. } => return Ok(()),
             Cause::Rewriting => {
                 let control = life.control.get_or_insert_default();

@@ -166,6 +166,9 @@ impl LedgerSnapshot<'_> {
         let times = self.times_of(&case, &match_state.life)?;
         let controls = times.apply_to(match_state.life.controls());
         status.controls = Controls { netting: match_state.life.allows_netting(), ..controls };
+        let mut counted = match_state.life.clone();
+        crate::state::second_role::count_revision(self.db, &case, &mut counted)?;
+        status.controls.revision = counted.controls().revision;
         status.is_failing =
             !status.state.is_final() && match_state.is_failing(self.context, self.offset);
         status.obligation = self.obligation(&match_state, times)?;

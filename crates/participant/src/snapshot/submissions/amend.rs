@@ -7,19 +7,27 @@ use crate::matching::MatchState;
 use crate::snapshot::queries::instructions::unknown;
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
 use crate::state::schema::Timing;
+use crate::state::second_role;
 
 impl LedgerSnapshot<'_> {
-    pub(crate) fn amendable(&self, party: &Party, key: &TradeKey) -> Answer<MatchState> {
+    /// With when its party gave a second role, if that has [taken the last revision](second_role) and changed nothing.
+    pub(crate) fn amendable(
+        &self,
+        party: &Party,
+        key: &TradeKey,
+    ) -> Answer<(MatchState, Option<Offset>)> {
         self.check_hosts(party)?;
         let match_state = MatchState::read(self.db, &(party.clone(), key.clone()))?;
-        let match_state =
+        let mut match_state =
             match_state.filter(|it| !it.life.is_closure()).ok_or_else(|| unknown(party, key))?;
         match_state.check_is_the_partys_own()?;
         if !match_state.life.term.retries() {
             let rule = "Only an instruction with a settle-by time can be amended";
             return Err(Problem::new(Code::InvalidRequest, rule).into());
         }
-        Ok(match_state)
+        let MatchState { case, life, .. } = &mut match_state;
+        let role_at = second_role::count_revision(self.db, case, life)?;
+        Ok((match_state, role_at))
     }
 
     /// Whether the instruction is over, or will be with the attempt that is in flight.
