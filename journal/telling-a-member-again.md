@@ -7,6 +7,7 @@ That was bugs [10300](bugs/10300-a-lost-seed-stranded-a-coupon.md), [10301](bugs
 
 | it walks | and owes the member |
 | --- | --- |
+| the mandates that stand, and those that were revoked | each in an instrument that it issues |
 | the states that issuers have given holdings | each of its own |
 | the timers of open instructions | the record, the release if it coordinates, and a coordinator's words |
 | the open offers | the advice |
@@ -34,9 +35,8 @@ All were argued from the code, and none was timed.
 
 ## What it does not mend
 
-Only the first has been staged, once, on real processes: the trade aborted, and committed after the repeat.
+None of these has been staged.
 
-- Mandates. A grantor still has to repeat those that it gave or revoked in an instrument which the member issues.
 - A counterparty has extended its deadline, and the old one passes while the walk is on its way to that row. One that passes earlier is [mended](bugs/12301-a-lost-seed-hid-an-extension.md).
 - An expiry that had been answered once, to the lost keys, is not answered again.
 - An issuer is not told again of a cancellation. The release that this revokes is under keys that no longer count.

@@ -293,6 +293,11 @@ pub enum Notice {
     Rechecks(Vec<(Party, TradeKey)>),
     /// A node tells itself that all which an earlier format had found stopped is listed under its bars.
     AllListed,
+    /// From a grantor's host to an issuer's that has given up keys. It is copied, as [`Mandates`](Self::Mandates) is.
+    MandatesAgain {
+        grantor: Party,
+        mandates: Vec<crate::state::schema::MandateCopy>,
+    },
 }
 
 /// The core looks at these in one step.

@@ -9,7 +9,12 @@ use harbourline_simulator::stage::{
     Stage, coupon, key, legs, member, offer, party, redemption, trade,
 };
 use ledger::InstructionState::{Alleged, Cancelled, Expired, Settled};
-use ledger::{Amendment, Amount, Controls, Instruction, Obstacle, OfferFilter, Outcome, Term};
+use ledger::{
+    Amendment, Amount, Controls, Instruction, MandateTerms, Obstacle, OfferFilter, Offset, Outcome,
+    Rights, Term,
+};
+use participant::state::schema::MANDATES;
+use store::Store;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -19,17 +24,21 @@ fn pass(stage: &mut Stage, seconds: u32) {
     (0..10 * seconds).for_each(|_| stage.pass_to(stage.now().plus(SECOND / 10)));
 }
 
-/// The node of `a` is down from before the announcement of its lost keys until they are given up.
 fn lose_a_seed(stage: &mut Stage, meanwhile: impl FnOnce(&mut Stage)) {
+    lose_seed_of("a", stage, meanwhile);
+}
+
+/// Its node is down from before the announcement of its lost keys until they are given up.
+fn lose_seed_of(name: &str, stage: &mut Stage, meanwhile: impl FnOnce(&mut Stage)) {
     pass(stage, 1);
-    stage.pause("a");
-    stage.rotate_keys("a");
-    let lost = *stage.registry.roster.keys(member("a")).unwrap();
+    stage.pause(name);
+    stage.rotate_keys(name);
+    let lost = *stage.registry.roster.keys(member(name)).unwrap();
     meanwhile(stage);
     pass(stage, 3);
-    stage.rotate_giving_up("a", vec![lost]);
-    stage.restart_without_lost_keys("a");
-    stage.wake("a");
+    stage.rotate_giving_up(name, vec![lost]);
+    stage.restart_without_lost_keys(name);
+    stage.wake(name);
 }
 
 fn funded() -> Stage {
@@ -192,4 +201,44 @@ fn a_deadline_that_passes_meanwhile_ends_the_trade_only_if_it_was_not_extended()
         let states = ["a", "b"].map(|it| stage.instruction(it, name).unwrap().state);
         assert_eq!(states, [if is_extended { Settled } else { Expired }; 2], "{name}");
     }
+}
+
+/// `b` has used up a total that `a` has given it, and some of one from `c`.
+#[test]
+fn an_issuer_learns_of_the_mandates_that_it_missed_and_no_other_total_starts_afresh() {
+    let mut stage = funded();
+    stage.fund("c", "100 BOND");
+    let total_limit = Amount::new(10).ok();
+    let terms = MandateTerms {
+        total_limit,
+        ..MandateTerms::new(Rights::TRANSFER, Amount::MAX, Offset::MAX)
+    };
+    let takes = |stage: &mut Stage, taker: &str, amount: u64, from: &str| {
+        let name = format!("{taker}/t{}", stage.log.len());
+        stage.submit(&trade(&name, &format!("{from} pays {taker} {amount} BOND"))).unwrap();
+        stage.outcome(taker, &name) == Some(Outcome::Committed)
+    };
+    for (grantor, amount) in [("a", 10), ("c", 6)] {
+        stage.grant(grantor, "b", terms);
+        assert!(takes(&mut stage, "b", amount, grantor));
+    }
+    stage.trust("b", "a", Amount::MAX);
+    lose_seed_of("registrar", &mut stage, |stage| {
+        stage.revoke("a", "b");
+        stage.grant("a", "b", terms);
+        stage.trust("a", "c", Amount::MAX);
+        stage.revoke("b", "a");
+    });
+    let on_file = |stage: &Stage| {
+        let key = (party("b"), party("a"), "BOND".parse().unwrap());
+        MANDATES.get(&*stage.disk("registrar").snapshot(), &key).unwrap().is_some()
+    };
+    assert!(on_file(&stage) && !takes(&mut stage, "c", 1, "a"));
+    pass(&mut stage, 12);
+    assert!(!on_file(&stage) && takes(&mut stage, "c", 1, "a"));
+    assert_eq!([10, 1].map(|it| takes(&mut stage, "b", it, "a")), [true, false]);
+    assert_eq!([5, 4].map(|it| takes(&mut stage, "b", it, "c")), [false, true]);
+    let length = stage.log.len();
+    pass(&mut stage, 12);
+    assert_eq!(stage.log.len(), length);
 }

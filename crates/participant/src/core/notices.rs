@@ -107,7 +107,9 @@ fn feature_of(notice: &Notice) -> Option<Feature> {
         | Notice::Accounts(_)
         | Notice::Events(_)
         | Notice::Recheck { .. } => Feature::LiveRules,
-        Notice::Rechecks(_) | Notice::AllListed => Feature::RevisedRules,
+        Notice::Rechecks(_) | Notice::AllListed | Notice::MandatesAgain { .. } => {
+            Feature::RevisedRules
+        }
         _ => return None,
     })
 }

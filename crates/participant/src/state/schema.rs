@@ -56,7 +56,7 @@ pub use self::instructions::{
     Alleged, Expiry, InstructionKey, InstructionRecord, Kept, NettingConsent, Recorded, Role,
     Shortfall, ShownLegs, Side, TimeLimit, Timer,
 };
-pub use self::mandates::{Budget, Direction, MandateKey};
+pub use self::mandates::{Budget, Direction, MandateCopy, MandateKey};
 pub use self::names::{Dictionary, Names, Number};
 pub use self::offers::{
     Advice, AllegedOffer, Bond, Disclosure, OfferAllowance, OfferChange, OfferCounts, OfferId,
@@ -253,6 +253,10 @@ pub const DEFERRALS: Table<InstructionKey, Deferral> = Table::new(0x09);
 pub const BARRIERS: Table<(), VecDeque<u64>> = Table::new(b'W');
 /// The revocations that have taken effect here, and that the issuer's node has yet to be told.
 pub const UNTOLD_REVOCATIONS: Table<(MemberId, MandateKey), ()> = Table::new(b'v');
+/// The mandates of parties here that have been revoked under format 8 or later. Some may have been granted again.
+pub const ONCE_REVOKED: Table<MandateKey, ()> = Table::new(0xcc);
+/// The mandates whose present state is owed to an issuer's node that has given up keys.
+pub const UNTOLD_MANDATES: Table<(MemberId, MandateKey), ()> = Table::new(0xcf);
 /// The same for cancellations, each with its term and the parties of that node that it concerns.
 pub const UNTOLD_CANCELLATIONS: Table<(MemberId, InstructionKey), (Term, BTreeSet<Party>)> =
     Table::new(b'V');

@@ -20,8 +20,8 @@ use crate::core::offer::life_cycle::timer;
 use crate::matching::MatchState;
 use crate::state::schema::{
     Disclosure, EXPIRIES, Expiry, HOLDING_STATES, INSTRUCTION_RECORDS, InstructionKey,
-    InstructionRecord, OFFERS, OPEN_OFFERS, OfferKey, RETELLING, Retelling, Stance, TOLD_EVENTS,
-    Timer, Told, UNANSWERED, UNTOLD_STATES, VOID_THROUGH,
+    InstructionRecord, MANDATES, OFFERS, ONCE_REVOKED, OPEN_OFFERS, OfferKey, RETELLING, Retelling,
+    Stance, TOLD_EVENTS, Timer, Told, UNANSWERED, UNTOLD_MANDATES, UNTOLD_STATES, VOID_THROUGH,
 };
 
 /// So many rows are looked at in each such span.
@@ -48,7 +48,7 @@ impl Step<'_> {
             self.clear_expiry(&timer_at(under_way.next_at));
             members.extend(under_way.members);
         }
-        let (what, first) = (Told::Freezes, HOLDING_STATES.encode(&()));
+        let (what, first) = (Told::Mandates, MANDATES.encode(&()));
         self.go_on_retelling(Retelling { members, next_at, what, first });
         Ok(())
     }
@@ -79,6 +79,8 @@ impl Step<'_> {
         let rest = match self.retell_page(&members, (what, first), now)? {
             Some(first) => Some((what, first)),
             None => match what {
+                Told::Mandates => Some((Told::Revocations, ONCE_REVOKED.encode(&()))),
+                Told::Revocations => Some((Told::Freezes, HOLDING_STATES.encode(&()))),
                 Told::Freezes => Some((Told::Instructions, EXPIRIES.encode(&now))),
                 Told::Instructions => Some((Told::Offers, OPEN_OFFERS.encode(&()))),
                 Told::Offers => Some((Told::Endings, UNANSWERED.encode(&()))),
@@ -104,6 +106,21 @@ impl Step<'_> {
     ) -> Result<Option<Vec<u8>>, StoreError> {
         let (rows, directory) = (PACE.0.get(), self.context.directory.clone());
         match what {
+            Told::Mandates | Told::Revocations => {
+                let (page, next) = match what {
+                    Told::Mandates => MANDATES.page(&self.db, first, rows)?,
+                    _ => ONCE_REVOKED.page(&self.db, first, rows)?,
+                };
+                for key in page.into_iter().filter(|it| self.context.hosts(&it.0)) {
+                    let host = directory.issuer(&key.2).and_then(|it| directory.host(&it)).ok();
+                    if let Some(host) =
+                        host.filter(|it| members.contains(it) && *it != self.context.me())
+                    {
+                        UNTOLD_MANDATES.put(&mut self.db, &(host, key), &());
+                    }
+                }
+                Ok(next)
+            }
             Told::Freezes => {
                 let (page, next) = HOLDING_STATES.page(&self.db, first, rows)?;
                 for holding in page.into_iter().filter(|it| !self.context.hosts(&it.owner)) {

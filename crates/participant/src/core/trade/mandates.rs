@@ -29,7 +29,7 @@ use crate::notice::tag_of_share;
 use crate::state::change_log::{self, Changeable};
 use crate::state::schema::{
     BUDGETS, Budget, Direction, Draw, LAST_MANDATE_CHANGE, LocalTrade, MANDATE_CHANGES, MANDATES,
-    MandateKey, PendingRequest, UNTOLD_REVOCATIONS,
+    MandateCopy, MandateKey, ONCE_REVOKED, PendingRequest, UNTOLD_MANDATES, UNTOLD_REVOCATIONS,
 };
 use crate::state::small_map::SmallMap;
 use crate::{Context, Notice, freeze};
@@ -52,10 +52,64 @@ impl Step<'_> {
                         let tag = if is_whole { *tag } else { tag_of_share(*tag, recipient) };
                         self.note_change(grantor, &tag, delivery.timestamp);
                     }
+                } else if let Notice::MandatesAgain { grantor, mandates } = notice
+                    && self.context.directory.is_hosted_by(grantor, delivery.sender)
+                    && self.context.is_revised()
+                {
+                    for copy in mandates.iter().take(MAX_MANDATE_CHANGES) {
+                        self.file_copy(recipient, grantor, copy, delivery.timestamp)?;
+                    }
                 }
             }
         }
         Ok(())
+    }
+
+    /// The grantor's node files it too, and finds all as it says. So it starts no count afresh there, and thaws nothing.
+    fn file_copy(
+        &mut self,
+        recipient: MemberId,
+        grantor: &Party,
+        MandateCopy { grantee, instrument, terms, counts_since, is_frozen }: &MandateCopy,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if self.context.directory.host(grantee).is_err()
+            || !is_issued_at(self.context, instrument, recipient)
+        {
+            return Ok(());
+        }
+        let key = (grantor.clone(), grantee.clone(), instrument.clone());
+        let subject = Changeable::mandate(grantor, grantee, instrument);
+        let starts_afresh = match BUDGETS.get(&self.db, &key)? {
+            Some(budget) => Some(budget.since) < *counts_since,
+            None => counts_since.is_some() || terms.is_some_and(|it| it.total_limit.is_some()),
+        };
+        if starts_afresh {
+            BUDGETS.put(&mut self.db, &key, &Budget { since: now, ..Budget::default() });
+        }
+        if terms.is_some() && !is_frozen && freeze::has_mandate(&self.db, self.context, &key)? {
+            freeze::note_given(&mut self.db, subject, now);
+        }
+        let is_news = self.funds.mandates.get(&self.db, &key)? != *terms;
+        self.set_mandate(&key, *terms);
+        if self.context.hosts(grantor) {
+            // Only stolen keys send such a one.
+            if is_news {
+                subject.note_change(&mut self.db, self.context, None, now);
+            }
+            LAST_MANDATE_CHANGE.put(&mut self.db, grantor, &now);
+            self.effects.touched.push(Topic::Mandates(grantor.clone()));
+            UNTOLD_MANDATES.delete(&mut self.db, &(recipient, key));
+            self.instructions.reminders.wake();
+        }
+        Ok(())
+    }
+
+    fn set_mandate(&mut self, key: &MandateKey, terms: Option<MandateTerms>) {
+        self.funds.mandates.set(&mut self.db, key, terms);
+        if terms.is_none() && self.context.is_revised() && self.context.hosts(&key.0) {
+            ONCE_REVOKED.put(&mut self.db, key, &());
+        }
     }
 
     /// No trade commits without the grantor's node, so the mandates end here and now.
@@ -73,7 +127,7 @@ impl Step<'_> {
             for instrument in instruments {
                 let key = (grantor.clone(), grantee.clone(), instrument.clone());
                 if self.funds.mandates.get(&self.db, &key)?.is_some() {
-                    self.funds.mandates.set(&mut self.db, &key, None);
+                    self.set_mandate(&key, None);
                     self.owe_revocation(key);
                 }
             }
@@ -158,9 +212,6 @@ impl Step<'_> {
         }
         let revoked = revoke.iter().map(|it| (&it.grantee, &it.instruments, None));
         let granted = grant.iter().map(|it| (&it.grantee, &it.instruments, Some(it.terms)));
-        let is_recipients = |Context { directory, .. }: &Context, instrument: &Instrument| {
-            directory.issuer(instrument).is_ok_and(|it| directory.is_hosted_by(&it, recipient))
-        };
         // Each change touches only keys that the directory vouches for. Nothing here scans, or a
         // stranger could leave tombstones and then have us walk over them again and again.
         for (grantee, instruments, terms) in revoked.chain(granted) {
@@ -168,7 +219,7 @@ impl Step<'_> {
                 continue;
             }
             for instrument in instruments {
-                if !is_recipients(self.context, instrument) {
+                if !is_issued_at(self.context, instrument, recipient) {
                     continue;
                 }
                 let key = (grantor.clone(), grantee.clone(), instrument.clone());
@@ -181,7 +232,7 @@ impl Step<'_> {
                     let subject = Changeable::mandate(grantor, grantee, instrument);
                     freeze::note_given(&mut self.db, subject, now);
                 }
-                self.funds.mandates.set(&mut self.db, &key, terms);
+                self.set_mandate(&key, terms);
                 let untold = (recipient, key);
                 if recipient != self.context.me()
                     && UNTOLD_REVOCATIONS.get(&self.db, &untold)?.is_some()
@@ -270,6 +321,14 @@ impl Step<'_> {
         }
         Ok(())
     }
+}
+
+fn is_issued_at(
+    Context { directory, .. }: &Context,
+    instrument: &Instrument,
+    host: MemberId,
+) -> bool {
+    directory.issuer(instrument).is_ok_and(|it| directory.is_hosted_by(&it, host))
 }
 
 /// What a trade asks of each mandate for which this node answers: its rights, and its sums by

@@ -9,8 +9,9 @@ use stream::{DedupKey, MemberId, Submission};
 
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
-    EARLY_DEADLINES, INSTRUCTION_RECORDS, InstructionKey, LATE_DEADLINES, UNTOLD_CANCELLATIONS,
-    UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS, UNTOLD_STATES,
+    BUDGETS, EARLY_DEADLINES, INSTRUCTION_RECORDS, InstructionKey, LATE_DEADLINES, MANDATES,
+    MandateCopy, MandateKey, UNTOLD_CANCELLATIONS, UNTOLD_EXPIRIES, UNTOLD_MANDATES,
+    UNTOLD_REVOCATIONS, UNTOLD_STATES,
 };
 use crate::state::table::{Key, Row, Table};
 use crate::{Notice, OfferNotice, SideRecord, SideState};
@@ -46,6 +47,21 @@ impl LedgerSnapshot<'_> {
                 let notice = Notice::Mandates { grantor, revoke, grant: Vec::new(), tag };
                 let reminder = self.notices([(member, notice)], &subject, Offset::MAX)?;
                 reminders.push(reminder.with_copies_for(me).urgent());
+            }
+        }
+        for (member, rows) in self.first_rows(&UNTOLD_MANDATES)? {
+            for rows in rows.chunk_by(|(one, ()), (other, ())| one.0 == other.0) {
+                let grantor = rows[0].0.0.clone();
+                let subject = self.next_mandate_change(&grantor)?;
+                if admits(member, self.dedup_key(&(member, &subject))) {
+                    let mandates = rows.iter().map(|(key, ())| self.mandate_copy(key));
+                    let notice = Notice::MandatesAgain {
+                        grantor,
+                        mandates: mandates.collect::<Answer<_>>()?,
+                    };
+                    let reminder = self.notices([(member, notice)], &subject, Offset::MAX)?;
+                    reminders.push(reminder.with_copies_for(me));
+                }
             }
         }
         for (member, rows) in self.first_rows(&UNTOLD_CANCELLATIONS)? {
@@ -90,6 +106,16 @@ impl LedgerSnapshot<'_> {
             reminders.push(self.note_to_self(notice.clone().into(), notice, Offset::MAX)?.urgent());
         }
         Ok(reminders)
+    }
+
+    fn mandate_copy(&self, key: &MandateKey) -> Answer<MandateCopy> {
+        Ok(MandateCopy {
+            grantee: key.1.clone(),
+            instrument: key.2.clone(),
+            terms: MANDATES.get(self.db, key)?,
+            counts_since: BUDGETS.get(self.db, key)?.map(|it| it.since),
+            is_frozen: crate::freeze::has_mandate(self.db, self.context, key)?,
+        })
     }
 
     fn expiry_notice(&self, case: &InstructionKey, to: Party) -> Answer<Notice> {

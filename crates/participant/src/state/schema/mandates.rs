@@ -1,6 +1,6 @@
 //! The rows that count what has been used of a mandate's total limit.
 
-use ledger::{Instrument, Offset, Party};
+use ledger::{Instrument, MandateTerms, Offset, Party};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
@@ -8,6 +8,18 @@ use crate::state::schema::BUDGETS;
 
 /// A grantor, a grantee and an instrument.
 pub type MandateKey = (Party, Party, Instrument);
+
+/// How a mandate stands at its grantor's node.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MandateCopy {
+    pub grantee: Party,
+    pub instrument: Instrument,
+    /// `None` if it has been revoked.
+    pub terms: Option<MandateTerms>,
+    /// That of its [`Budget`].
+    pub counts_since: Option<Offset>,
+    pub is_frozen: bool,
+}
 
 /// As the grantor sees it.
 #[derive(Clone, Copy)]

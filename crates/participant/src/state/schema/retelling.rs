@@ -18,6 +18,8 @@ pub struct Retelling {
 /// In the order of the walk.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Told {
+    Mandates,
+    Revocations,
     Freezes,
     Instructions,
     Offers,
