@@ -23,7 +23,7 @@ mod accounts;
 pub(crate) mod bars;
 pub(crate) mod calendar;
 mod consequence;
-mod events;
+pub(crate) mod events;
 pub(crate) mod instruction;
 mod memory;
 mod notices;

@@ -31,6 +31,8 @@ pub enum EventNotice {
     Void(Vec<TradeKey>),
     /// From an issuer's host to another participant, from format 8, in the same part as `Announced`.
     Reopened(Vec<Reopening>),
+    /// From an issuer's host to itself, from format 8: lines of the register that format 7 left without an instruction.
+    Arrears { key: EventKey, lines: Vec<Entitlement> },
 }
 
 impl EventNotice {

@@ -6,6 +6,7 @@
 
 mod account_reviews;
 mod allegements;
+pub(crate) mod arrears;
 pub(crate) mod census;
 mod changes;
 pub(crate) mod dates;

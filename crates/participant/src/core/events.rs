@@ -4,7 +4,7 @@
 //! The issuer's node lists its changes by their offsets, and keeps how far the log shows that it has told each member.
 
 mod maturities;
-mod payments;
+pub(crate) mod payments;
 pub(crate) mod registers;
 mod review;
 
@@ -74,6 +74,9 @@ impl Step<'_> {
             }
             EventNotice::Void(keys) if is_own && self.context.is_revised() => {
                 keys.iter().try_for_each(|key| self.end_void_payment(key, now))
+            }
+            EventNotice::Arrears { key, lines } if is_own && self.context.is_revised() => {
+                self.file_arrears(key, lines, now)
             }
             _ => Ok(()),
         }

@@ -1,6 +1,7 @@
 use std::num::NonZero;
 
 use participant::Sweep;
+use participant::state::schema::{EVENT_SUMS, OWN_EVENTS, OwnEvent, REVISED_AT, UNFILED_EVENTS};
 
 use super::*;
 
@@ -287,4 +288,36 @@ fn cash_that_no_leg_holds_is_shown_as_owed_and_paid_in_instalments() {
     pass(&mut stage);
     let shown = ["registrar", "a"].map(|it| sums(&stage, it, "registrar/c1"));
     assert_eq!(shown, [(cash(9), cash(9), 0); 2]);
+}
+
+/// The issuer's rows are made as format 7 left them: the register is filed, and its one line is counted and has no instruction.
+#[test]
+fn a_line_that_format_7_passed_over_is_filed_after_the_upgrade_and_only_once() {
+    let (mut stage, rate) = (Stage::default(), 1u64 << 60);
+    stage.list_bond("GILT", "registrar");
+    stage.fund("a", "9 GILT");
+    let pay_from = stage.now().plus(SECOND);
+    let event = coupon("registrar/c1", "GILT", &rate.to_string(), [stage.now(), pay_from]);
+    stage.announce(&event).unwrap();
+    stage.pause("registrar");
+    pass(&mut stage);
+    let (key, due) = (event.key, 9 * u128::from(rate));
+    let disk = stage.altered_disk("registrar", |db| {
+        let own = OWN_EVENTS.get(db, &key).unwrap().unwrap();
+        OWN_EVENTS.put(db, &key, &OwnEvent { pages: 1, filed_at: Some(pay_from), ..own });
+        UNFILED_EVENTS.delete(db, &(pay_from, key.clone()));
+        let sums = EventSums { due, paid: 0, payments: 1, unpaid: 1 };
+        EVENT_SUMS.put(db, &(party("registrar"), key.clone()), &sums);
+        REVISED_AT.put(db, &(), &pay_from);
+    });
+    stage.restart("registrar", disk);
+    stage.wake("registrar");
+    stage.fund("registrar", &format!("{} EUR", 3 * rate));
+    for _ in 0..2 {
+        pass(&mut stage);
+        let shown = ["registrar", "a"].map(|it| sums(&stage, it, "registrar/c1"));
+        assert_eq!(shown, [(due, due / 3, 1); 2]);
+        assert_eq!(open(&stage, "registrar").len(), 1);
+        stage.restart("registrar", stage.disk("registrar"));
+    }
 }

@@ -62,7 +62,7 @@ impl Step<'_> {
     }
 
     /// Files the issuer's side, and its coordination, under that id and round, and after any pause. Returns what is owed.
-    fn file_payment(
+    pub(crate) fn file_payment(
         &mut self,
         (record @ EventRecord { event, .. }, own): (&EventRecord, &OwnEvent),
         line: &Entitlement,
@@ -234,7 +234,7 @@ fn owe(sums: &mut EventSums, event: &Event, line: &Entitlement) {
 }
 
 /// Under the event's secret, so that an id tells nobody else whose it is.
-fn hash(own: &OwnEvent, subject: &impl serde::Serialize) -> [u8; 12] {
+pub(crate) fn hash(own: &OwnEvent, subject: &impl serde::Serialize) -> [u8; 12] {
     let mut hash = blake3::Hasher::new();
     hash.update(&own.secret.0).update(&commit::codec::encode(subject));
     *hash.finalize().as_bytes().first_chunk().expect("it has 32 bytes")

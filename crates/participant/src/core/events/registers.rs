@@ -10,6 +10,7 @@ use store::{Read, StoreError};
 use stream::{AdmissionError, Submission, Work};
 
 use super::review::Review;
+use crate::legacy::arrears::Arrears;
 use crate::state::schema::UNFILED_EVENTS;
 use crate::{CallError, Context, LedgerSnapshot};
 
@@ -25,6 +26,7 @@ pub struct Registers {
     /// Events that are due together take turns, so that a large one holds up no other.
     last: Option<(Offset, EventKey)>,
     review: Review,
+    arrears: Arrears,
 }
 
 impl Registers {
@@ -55,10 +57,10 @@ impl Registers {
         };
         let (now, mut due) = (snapshot.offset(), Vec::new());
         self.looked_at = now;
-        if let Some(notice) = self.review.read_page(&snapshot)? {
-            let _ = send(notice, Work::Unpaced);
+        for notice in [self.review.read_page(&snapshot)?, self.arrears.read_page(db, &snapshot)?] {
+            let _ = notice.map(|it| send(it, Work::Unpaced));
         }
-        self.next_at = self.review.due_at().max(now.plus(PAUSE.0));
+        self.next_at = self.review.due_at().min(self.arrears.due_at).max(now.plus(PAUSE.0));
         for row in UNFILED_EVENTS.with_prefix(db, &()) {
             match row?.0 {
                 (pay_from, _) if now < pay_from => {

@@ -182,7 +182,7 @@ impl LedgerSnapshot<'_> {
     }
 
     /// A coupon goes by each account's whole position at `record_at`. A redemption goes by what is there now, lot by lot.
-    fn register_page(
+    pub(crate) fn register_page(
         &self,
         Event { key, kind, instrument, payout }: &Event,
         first: Option<RegisterPlace>,
