@@ -6,10 +6,11 @@ An independent, model-run reading of the journal listed six ways. None moved mon
 ## A counterparty asks to cancel and lifts that, again and again
 
 Each change is true, and the party must see the latest, so its history grew. A cap at the receiver would hide a standing request, and replacing earlier changes would rewrite what followers have read.
-So the offer's own node refuses a release once the offer has had 1,000 changes. The offer then stays held, which is true, and can be cancelled. A cap of 100 was considered, but a refused release leaves a funded trade unsettled, and no honest day should reach it.
-That stops a client. A member that rewrites its node is bound by its quota, as with anything else that it sends.
+At first the offer's own node refused a release once the offer had had 1,000 changes. That was a bug of its own, since it left a funded trade held for good. No rule has both: if every release is taken and told, the history has no end.
+So such a release now waits until a second has passed since the last change. A looping client then adds about two changes a second, which are pruned as usual, and a hold or a cancellation never waits. The cap had bounded no member in any case, since a new offer begins a new count.
+A member that rewrites its node is bound by its quota, as with anything else that it sends.
 
-`a_counterparty_cannot_lengthen_a_partys_history_at_will` now runs to the cap, and then wants no growth at all.
+`a_counterparty_cannot_lengthen_a_partys_history_at_will_but_can_always_release` runs to the cap, wants no growth while releases come sooner than that, and then wants one to succeed. The script 2032 makes 1,100 changes.
 
 ## A token lies in `sent_us`
 

@@ -340,22 +340,26 @@ fn a_coordinator_that_has_asked_already_hears_of_a_held_side_that_expires_unalle
 }
 
 #[test]
-fn a_counterparty_cannot_lengthen_a_partys_history_at_will() {
+fn a_counterparty_cannot_lengthen_a_partys_history_at_will_but_can_always_release() {
     let mut stage = Stage::default();
     stage.make_offer(offer("sale", "a delivers b 1 BOND")).unwrap();
     stage.make_offer(offer("purchase", "b receives a 1 BOND")).unwrap();
     let release = Amendment { hold: Some(false), ..Amendment::default() };
+    let told = |stage: &Stage| stage.offer_changes("a", Offset::ZERO).unwrap().len();
     let [earlier, later] = [501, 50].map(|rounds| {
-        let refusals = (0..rounds).filter_map(|_| {
-            pass(&mut stage, SECOND);
+        let waits = (0..rounds).filter(|_| {
+            pass(&mut stage, SECOND / 10);
             stage.cancel_offer("b", "purchase").unwrap();
-            pass(&mut stage, SECOND);
-            stage.amend_offer("b", "purchase", release).err().map(|it| it.code)
+            pass(&mut stage, SECOND / 10);
+            stage.amend_offer("b", "purchase", release).unwrap().is_none()
         });
-        (Vec::from_iter(refusals), stage.offer_changes("a", Offset::ZERO).unwrap().len())
+        (waits.count(), told(&stage))
     });
-    assert_eq!(earlier.0, [ledger::Code::TooLarge]);
-    assert_eq!(later, (vec![ledger::Code::TooLarge; 50], earlier.1));
+    assert_eq!(earlier.0, 1);
+    assert_eq!(later, (50, earlier.1));
+    pass(&mut stage, SECOND);
+    assert!(!stage.amend_offer("b", "purchase", release).unwrap().unwrap().controls.is_held);
+    stage.cancel_offer("b", "purchase").unwrap();
     stage.cancel_offer("a", "sale").unwrap();
     assert!(stage.offer("a", "sale").state.is_final());
 }

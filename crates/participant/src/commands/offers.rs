@@ -19,7 +19,8 @@ use crate::state::change_log::Changeable;
 use crate::state::schema::OfferRecord;
 use crate::{CallError, LedgerSnapshot, Tie, Topic};
 
-const MAX_REVISION_TO_RELEASE: u32 = 1_000;
+/// After so many changes, an offer is released no sooner than this long after the last.
+const PACED_RELEASES: (u32, Duration) = (1_000, Duration::from_secs(1));
 
 pub struct MakeOffer {
     offer: Offer,
@@ -229,17 +230,19 @@ fn change_of(
     Ok(change.filter(|it| *it != OfferChange::standing(record)))
 }
 
-/// The counterparty's history has each hold and each release, so they cannot alternate without end.
-fn check_release(change: &OfferChange, record: &OfferRecord) -> Result<(), Problem> {
-    let controls = record.offer.controls;
-    let releases = controls.is_held && !change.controls.is_held
+/// The counterparty's history has each hold and each release, so they cannot alternate at any speed.
+fn is_hasty_release(
+    snapshot: &LedgerSnapshot,
+    change: &OfferChange,
+    record: &OfferRecord,
+) -> Result<bool, CallError> {
+    let (offer, (free, pause)) = (&record.offer, PACED_RELEASES);
+    let releases = offer.controls.is_held && !change.controls.is_held
         || record.is_cancel_requested && !change.is_cancel_requested;
-    if releases && controls.revision >= MAX_REVISION_TO_RELEASE {
-        let rule =
-            "An offer that has had 1,000 changes is released no more. Cancel it, and make another";
-        return Err(Problem::new(Code::TooLarge, rule));
-    }
-    Ok(())
+    Ok(releases
+        && offer.controls.revision >= free
+        && (snapshot.last_change(Changeable::offer(&offer.terms.party, &offer.reference))?)
+            .is_some_and(|(at, _)| snapshot.offset() < at.plus(pause)))
 }
 
 fn look(
@@ -276,7 +279,9 @@ fn look(
     let next = call.next(snapshot, record.made_at, turn, change.is_none())?;
     Ok(match next {
         Next::Send if !is_ending => {
-            change.iter().try_for_each(|it| check_release(it, &record))?;
+            if change.as_ref().map_or(Ok(false), |it| is_hasty_release(snapshot, it, &record))? {
+                return Ok(Found::Waits);
+            }
             // A date may have moved beyond the deadline, and that must not block a hold.
             if let Some(change) = change.filter(|_| call.amendment.settle_by.is_some()) {
                 if change.settle_by <= now {
