@@ -728,7 +728,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10003: a trade settled before its settlement date](10003-a-trade-settled-before-its-date.md)
 - [10004: an extended day ended the trade of a node that went down](10004-an-extended-day-ended-a-trade.md)
 - [10302 to 10304: claims left out trades, differed between the sides, or guessed](10302-claims-left-out-trades-or-guessed.md)
-- [10390: a coupon that no leg holds stayed due, and a payment ended after `ID.255`](10390-a-coupon-that-no-leg-holds-stayed-due.md) **(open)**
+- [10390: a coupon that no leg holds stayed due, and a payment ended after `ID.255`](10390-a-coupon-that-no-leg-holds-stayed-due.md)
 - [10391: returning one unit stranded the rest of a matured holding](10391-returning-one-unit-stranded-the-rest-of-a-holding.md)
 - [12801: a late cancellation denied the claim on a coupon that was paid](12801-a-late-cancellation-denied-the-claim-on-a-paid-coupon.md)
 
@@ -788,10 +788,10 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12652: a suspension freed no cash while allegements trickled](12652-a-suspension-freed-no-cash-while-allegements-trickled.md)
 - [12653: an issuer's freeze used up the holder's quota](12653-an-issuers-freeze-used-up-the-holders-quota.md)
 - [12654: after the upgrade, a low payment passed a normal one that had been suspended](12654-after-the-upgrade-a-low-payment-passed-one-that-was-suspended.md)
-- [12900: a small later payment takes the cash when an account opens](12900-a-small-later-payment-takes-the-cash-when-an-account-opens.md) **(open)**
-- [12902: the first lifting after the upgrade stops every low payment](12902-the-first-lifting-after-the-upgrade-stops-every-low-payment.md) **(open)**
-- [12903: after the upgrade, a later payment passes one that was suspended](12903-after-the-upgrade-a-later-payment-passes-a-suspended-one.md) **(open)**
-- [12904: a payment under two bars keeps its cash when one is lifted](12904-a-payment-under-two-bars-keeps-its-cash.md) **(open)**
+- [12900: a small later payment takes the cash when an account opens](12900-a-small-later-payment-takes-the-cash-when-an-account-opens.md)
+- [12902: the first lifting after the upgrade stops every low payment](12902-the-first-lifting-after-the-upgrade-stops-every-low-payment.md)
+- [12903: after the upgrade, a later payment passes one that was suspended](12903-after-the-upgrade-a-later-payment-passes-a-suspended-one.md)
+- [12904: a payment under two bars keeps its cash when one is lifted](12904-a-payment-under-two-bars-keeps-its-cash.md)
 
 ## Repeats and changes (87)
 
@@ -876,7 +876,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [7300: a cancelled coordination was told of a mismatch](7300-a-cancelled-coordination-was-told-of-a-mismatch.md)
 - [9200: a coordination that had ended its id was told of a conflict](9200-a-coordination-that-had-ended-its-id-was-told-of-a-conflict.md)
 - [9300: each try of an account's setting cost quota](9300-each-try-of-a-setting-cost-quota.md)
-- [10005: a stale amendment undid a later instruction's deadline or priority](10005-a-stale-amendment-undid-a-second-role.md) **(open)**
+- [10005: a stale amendment undid a later instruction's deadline or priority](10005-a-stale-amendment-undid-a-second-role.md)
 - [10007: a stale hold with a priority undid a later priority](10007-a-stale-hold-undid-a-later-priority.md)
 - [12100: Python's `exchange` filed a withdrawn cancellation again](12100-pythons-exchange-filed-a-withdrawn-cancellation-again.md)
 - [12110: a grant or a release that waited for its line undid a later revocation or hold](12110-a-grant-that-waited-for-its-line-undid-a-revocation.md) **(open)**
@@ -972,7 +972,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10002: the deadline of a later coordination was not told](10002-a-later-coordinations-deadline-was-not-told.md)
 - [10006: a cancellation that crossed its own coordination was not told](10006-a-cancellation-crossed-its-own-coordination.md)
 - [10008: a seller's offer that had expired unmatched ended the buyer's](10008-a-sellers-expired-offer-ended-the-buyers.md)
-- [10300: a lost seed stranded a coupon, or a bond's principal](10300-a-lost-seed-stranded-a-coupon.md) **(open)**
+- [10300: a lost seed stranded a coupon, or a bond's principal](10300-a-lost-seed-stranded-a-coupon.md)
 - [10301: after a lost seed, a member's events and freezes stayed wrong](10301-a-lost-seed-left-events-and-freezes-wrong.md)
 - [10307: a lot told a counterparty of a freeze](10307-a-lot-told-a-counterparty-of-a-freeze.md)
 - [10309: the manual's remedy for a lost seed did nothing](10309-the-remedy-for-a-lost-seed-did-nothing.md)
@@ -1139,7 +1139,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [1451: a veto of a leap wore off](1451-a-veto-of-a-leap-wore-off.md)
 - [2030: the dependencies had had no full audit](2030-dependencies-have-had-no-full-audit.md)
 - [2031: a renumbered name made an honest trade malformed](2031-a-renumbered-name-made-an-honest-trade-malformed.md)
-- [2032: one member or caller could slow others](2032-one-member-can-slow-others.md) **(open)**
+- [2032: one member or caller could slow others](2032-one-member-can-slow-others.md)
 - [2033: a header that opens in two ways](2033-a-header-that-opens-in-two-ways.md)
 - [2302: a trade in flight was not listed](2302-a-trade-in-flight-was-not-listed.md)
 - [2303: an exact read listed a later account](2303-an-exact-read-listed-a-later-account.md)
