@@ -16,3 +16,5 @@ Moving the offset up to the last own change would have passed over a desk's hold
 
 **What it cost.** A read barrier for each claim or HTTPS call with a release or a priority, and about 50 bytes in each note. In doubt it denies, and the bank sends another.
 A hold within the second between a file's coming and its being taken still counts as seen. Tasks that an earlier release has accepted have no offset, and go as before.
+
+**The second fix.** That second is gone, and so are the revisions in the notes, with [a change of design](../what-a-release-has-seen.md). The test's desk now acts 50 ms after the file, where it waited 1.5 s. The second script shows it too.

@@ -16,4 +16,5 @@ The answer's own way back makes the call seem older than it is. So that a change
 
 **What it cost.** No further call. If an answer takes over 0.5 s to come back, another client's change from just before the call can give a needless `ID_CONFLICT`.
 
-**What is left.** A change that comes in a call's first 0.5 s, and before its read has reached a node, can still be undone. A caller that gives `as_of` or `if_revision` has no such window.
+**The second fix.** A change in a call's first 0.5 s could still be undone. The allowance is gone with [a change of design](../what-a-release-has-seen.md), and a conflict has the start reckoned again.
+The tests' desk now acts after 50 ms, and `test_a_slow_answer_does_not_make_a_release_conflict_with_the_hold_before_it` shows the other side.

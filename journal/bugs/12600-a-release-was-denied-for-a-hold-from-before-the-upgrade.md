@@ -13,3 +13,5 @@ The report proposed to read the offer as of the state's offset, but no call read
 **Which tests show it.** `the_node_judges_a_revision_whose_making_the_stream_has_not_shown`, and the script.
 
 **What it cost.** The Rust library has `amend_offer_as_of`. If the sender's own amendment comes between the undated revision and the release, the node cannot date the former any more. That release is still denied, and the bank sends another (read from the code, not run).
+
+**The second fix.** Since [a change of design](../what-a-release-has-seen.md) the gateway dates no revision, and the node judges every release. That ends the case which was left, and the unit test went with the code. The script still shows the first.

@@ -86,8 +86,8 @@ CHANGES = {
 # Without a `change_id`, each try of these would be a new change. The node takes a name in either spelling.
 TAKE_AN_ID = {"amend_instruction", "amend_offer", "cancel_offer", "set_mandates", "set_account"}
 TAKE_AN_ID |= {"amendInstruction", "amendOffer", "cancelOffer", "setMandates", "setAccount"}
-# An answer may have been this long on its way, which makes the call seem older than it is.
-WAY_BACK_SECONDS = 0.5
+# After a conflict the start of a call is reckoned so many times more, since a slow answer may have caused it.
+CLOSER_READS = 4
 Batch = TypeVar("Batch", UpdateBatch, AllUpdatesBatch)
 
 
@@ -479,12 +479,16 @@ class Client:
         """Opens, freezes or closes an account, by its full name. Returns the offset after which that holds.
 
         With `instrument`, its issuer freezes or opens what anybody's account holds of it. An opening
-        raises `ID_CONFLICT` if the account has been frozen or closed after `as_of`, by default the present.
+        raises `ID_CONFLICT` if the account has been frozen or closed after `as_of`, by default the start of this call.
         """
-        if as_of is None:
-            as_of = self._offset_before_change(counts_with_holds=False) if state == "open" else 0
         request = {"party": self.party, "account": account, "state": f"STATE_{state.upper()}", "instrument": instrument}
-        return int(self.call("/v1/set-account", **request, change_id=uuid.uuid4().hex, as_of=as_of)["offset"])
+        request["change_id"] = uuid.uuid4().hex
+
+        def change(as_of: int) -> Json:
+            return self.call("/v1/set-account", **request, as_of=as_of)
+
+        answer = self._as_of_now(change) if as_of is None and state == "open" else change(as_of or 0)
+        return int(answer["offset"])
 
     def accounts(self, *, as_issuer: bool = False, at_least: int = 0) -> Iterator[AccountStatus]:
         """This party's accounts or, with `as_issuer`, those in which it has frozen one of its instruments."""
@@ -770,22 +774,28 @@ class Client:
         }
 
     def _amend(self, path: str, amendment: Json, **name: str) -> Json:
-        """Every try has one id and, unless it is a hold and nothing else, one `as_of`, by which the log decides."""
+        """Every try has one id and, unless it is a hold and nothing else, an `as_of`, by which the log decides."""
         tie: Json = {"party": self.party, "change_id": uuid.uuid4().hex}
         has_deadline = "settle_by" in amendment or "settle_by_date" in amendment
         holds = amendment["hold"] == "HOLD_ON"
         only_holds = holds and not has_deadline and amendment["priority"] == "PRIORITY_UNSPECIFIED"
-        if "if_revision" not in amendment and not only_holds:
-            counts_with_holds = holds or (has_deadline and amendment["hold"] != "HOLD_OFF")
-            tie["as_of"] = self._offset_before_change(counts_with_holds)
-        return self._persist(path, amendment | name | tie, lambda answer: True)
 
-    def _set_mandates(self, **change: list[Json] | bool) -> int:
-        as_of = self._offset_before_change(counts_with_holds=False) if "grant" in change else 0
-        expires_at = self.offset(LIFETIME) if "grant" in change else self._expiry_of_revocation()
-        tie = {"change_id": uuid.uuid4().hex, "expires_at": expires_at, "as_of": as_of}
-        request = {"grantor": self.party, **change, **tie}
-        return int(self._persist("/v1/set-mandates", request, lambda answer: True)["offset"])
+        def change(as_of: int) -> Json:
+            return self._persist(path, amendment | name | tie | {"as_of": as_of}, lambda answer: True)
+
+        if "if_revision" in amendment or only_holds:
+            return change(0)
+        return self._as_of_now(change, counts_with_holds=holds or (has_deadline and amendment["hold"] != "HOLD_OFF"))
+
+    def _set_mandates(self, **asked: list[Json] | bool) -> int:
+        request = {"grantor": self.party, **asked, "change_id": uuid.uuid4().hex}
+
+        def change(as_of: int) -> Json:
+            expires_at = self.offset(LIFETIME) if "grant" in asked else self._expiry_of_revocation()
+            tie = {"expires_at": expires_at, "as_of": as_of}
+            return self._persist("/v1/set-mandates", request | tie, lambda answer: True)
+
+        return int((self._as_of_now(change) if "grant" in asked else change(0))["offset"])
 
     def _expiry_of_revocation(self) -> int:
         """No quota may hold a revocation up, so the node chooses if the clock cannot be read."""
@@ -797,13 +807,25 @@ class Client:
             return 0
         return int(clock["now"]) + LIFETIME // timedelta(microseconds=1)
 
-    def _offset_before_change(self, counts_with_holds: bool) -> int:
-        """An offset that follows every change which was confirmed before this call, and none that came while it waited."""
+    def _as_of_now(self, change: Callable[[int], Json], *, counts_with_holds: bool = False) -> Json:
+        """Makes a change as of the start of this call, and never as of a later moment.
+
+        A node's clock is a lower bound on the log's time, and an answer's way back only makes the call seem older.
+        """
         purpose = "before_change" if counts_with_holds else "before_ordinary_change"
-        seen, began = self._seen, time.monotonic()
-        answer = self._persist("/v1/offset", {purpose: True}, lambda answer: True)
-        offset, waited = int(answer["offset"]), time.monotonic() - began - WAY_BACK_SECONDS
-        return min(offset, max(seen, max(offset, int(answer["now"])) - int(waited * 1e6)))
+        seen, began = self._seen, time.monotonic_ns()
+
+        def reckon() -> int:
+            answer = self._persist("/v1/offset", {purpose: True}, lambda answer: True)
+            return min(int(answer["offset"]), int(answer["now"]) - (time.monotonic_ns() - began) // 1000)
+
+        as_of = max(seen, reckon())
+        try:
+            return change(as_of)
+        except Problem as problem:
+            if problem.code != "ID_CONFLICT" or (closer := max(reckon() for _ in range(CLOSER_READS))) <= as_of:
+                raise
+        return change(closer)
 
     def _ask(self, path: str, at_least: int, **request: str) -> Json:
         return self.call(path, party=self.party, min_offset=max(at_least, self._seen), **request)

@@ -85,7 +85,7 @@ class RetractionsTest(unittest.TestCase):
     def test_a_release_that_waits_for_its_line_lifts_no_hold_that_came_meanwhile(self) -> None:
         job, desk, lines = client("bank-b"), client("bank-b"), Transport.lines
         job.make_offer("waited", "deliver", "pension-fund", "XS0001", 80, settle_by=HOUR, hold=True)
-        outages = [2]
+        outages = [0.05]
 
         def down_once(transport: Transport, path: str, request: Json) -> Iterator[Json]:
             if outages:
@@ -98,6 +98,21 @@ class RetractionsTest(unittest.TestCase):
             job.amend_offer("waited", hold=False)
         self.assertEqual((refusal.exception.code, desk.offer("waited").hold), ("ID_CONFLICT", True))
         desk.cancel_offer("waited")
+
+    def test_a_slow_answer_does_not_make_a_release_conflict_with_the_hold_before_it(self) -> None:
+        job, desk, lines = client("bank-b"), client("bank-b"), Transport.lines
+        desk.make_offer("slow", "deliver", "pension-fund", "XS0001", 82, settle_by=HOUR, hold=True)
+        delays = [1]
+
+        def slow_once(transport: Transport, path: str, request: Json) -> Iterator[Json]:
+            for line in lines(transport, path, request):
+                time.sleep(delays.pop() if delays else 0)
+                yield line
+
+        time.sleep(0.2)
+        with mock.patch.object(Transport, "lines", slow_once):
+            self.assertFalse(job.amend_offer("slow", hold=False).hold)
+        desk.cancel_offer("slow")
 
     def test_a_raw_hold_whose_answer_is_lost_is_not_made_again_over_a_release(self) -> None:
         job, desk, lines = client("bank-b"), client("bank-b"), Transport.lines

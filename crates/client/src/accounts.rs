@@ -20,11 +20,11 @@ impl Client {
     /// The state holds for every trade that is sequenced after the offset returned. One call takes effect at most once.
     /// An opening fails with [`IdConflict`](ledger::Code::IdConflict) if the account is frozen or closed while it is on its way.
     pub async fn set_account(&self, setting: &AccountSetting) -> Result<Offset, Problem> {
-        let as_of = match setting.state {
-            AccountState::Open => self.offset_before_change(false).await?,
-            AccountState::Frozen | AccountState::Closed => Offset::ZERO,
-        };
-        self.set_account_as_of(as_of, setting).await
+        let set = |as_of| self.set_account_as_of(as_of, setting);
+        match setting.state {
+            AccountState::Open => self.as_of_now(false, set).await,
+            AccountState::Frozen | AccountState::Closed => set(Offset::ZERO).await,
+        }
     }
 
     /// The same, for an opening that was decided on [a listing](Self::accounts) with this offset. With
@@ -48,7 +48,10 @@ impl Client {
     /// Opens all accounts and instruments of these parties that only a resumed log has frozen. Make their lost freezes
     /// again first. If it fails, call it again.
     pub async fn reopen(&self, parties: &[Party]) -> Result<Offset, Problem> {
-        let as_of = self.offset_before_change(false).await?;
+        self.as_of_now(false, |as_of| self.reopen_as_of(as_of, parties)).await
+    }
+
+    async fn reopen_as_of(&self, as_of: Offset, parties: &[Party]) -> Result<Offset, Problem> {
         let mut openings = stream::iter(parties.to_vec())
             .map(|party| async move {
                 self.set_account_as_of(as_of, &AccountSetting::reopening(party)).await

@@ -93,6 +93,18 @@ impl Client {
         key: &TradeKey,
         amendment: Amendment,
     ) -> Result<InstructionStatus, Problem> {
+        let id = new_change_id();
+        let change = |as_of| self.amend_instruction_as_of((&id, as_of), party, key, amendment);
+        self.amend(amendment, change).await
+    }
+
+    async fn amend_instruction_as_of(
+        &self,
+        (change_id, as_of): (&str, ledger::Offset),
+        party: &Party,
+        key: &TradeKey,
+        amendment: Amendment,
+    ) -> Result<InstructionStatus, Problem> {
         let deadline = api::DeadlineFields::of_amendment(&amendment);
         let request = v1::AmendInstructionRequest {
             party: party.to_string(),
@@ -103,8 +115,8 @@ impl Client {
             settle_by: deadline.settle_by,
             settle_by_date: deadline.settle_by_date,
             if_revision: amendment.if_revision,
-            change_id: new_change_id(),
-            as_of: self.as_of(&amendment).await?,
+            change_id: change_id.into(),
+            as_of: as_of.0,
         };
         let (doubt, TradeKey { submitter, id }) = (Doubt::default(), key);
         let status =

@@ -50,21 +50,31 @@ impl Client {
         if grant.iter().any(|mandate| mandate.terms.rights.is_empty()) {
             return Err(Problem::new(Code::InvalidRequest, "A mandate needs at least one right"));
         }
-        let as_of = match as_of {
-            None if !grant.is_empty() => self.offset_before_change(false).await?,
-            given => given.unwrap_or_default(),
-        };
+        let id = new_change_id();
+        let change = |as_of| self.change_mandates((&id, as_of), grantor, grant, revoke);
+        match as_of {
+            None if !grant.is_empty() => self.as_of_now(false, change).await,
+            given => change(given.unwrap_or_default()).await,
+        }
+    }
+
+    async fn change_mandates(
+        &self,
+        (id, as_of): (&str, Offset),
+        grantor: &Party,
+        grant: &[Mandate],
+        revoke: &[Revocation],
+    ) -> Result<Offset, Problem> {
         let expires_at = match self.now().await {
             // No quota may stop a revocation, so the node then chooses its expiry.
             Err(Problem { code: Code::QuotaExceeded, .. }) if grant.is_empty() => Offset::ZERO,
             now => now?.plus(CHANGE_LIFETIME),
         };
-        let id = new_change_id();
         let request = v1::SetMandatesRequest {
             grantor: grantor.to_string(),
             grant: convert_all(grant.iter().cloned()),
             revoke: convert_all(revoke.iter().cloned()),
-            change_id: id.clone(),
+            change_id: id.into(),
             as_of: as_of.0,
             renew: false,
             expires_at: expires_at.0,

@@ -12,7 +12,7 @@ use ledger::{
 
 use crate::client::rpc;
 use crate::doubt::Doubt;
-use crate::{AsOf, Client, Wait, new_change_id};
+use crate::{AsOf, ChangeSpan, Client, Wait, new_change_id};
 
 impl Client {
     /// Answers once the offer is in the log, or with [`Wait::ForOutcome`] once it has ended. It is safe to
@@ -39,16 +39,34 @@ impl Client {
         party: &Party,
         reference: &Reference,
     ) -> Result<OfferStatus, Problem> {
+        self.read_offer(party, reference, false).await?.try_into()
+    }
+
+    /// The offer's making, or else the hold with which it was last given again after a resumption. The token must act for the party.
+    pub async fn giving_of_offer(
+        &self,
+        party: &Party,
+        reference: &Reference,
+    ) -> Result<Option<ChangeSpan>, Problem> {
+        Ok(ChangeSpan::of(&self.read_offer(party, reference, true).await?))
+    }
+
+    async fn read_offer(
+        &self,
+        party: &Party,
+        reference: &Reference,
+        before_ordinary_change: bool,
+    ) -> Result<v1::Offer, Problem> {
         let request = v1::GetOfferRequest {
             party: party.to_string(),
             reference: reference.to_string(),
             min_offset: self.floor().unwrap_or_default().0,
             before_change: self.is_before_change,
-            before_ordinary_change: false,
+            before_ordinary_change,
         };
         let offer = self.call(request, rpc!(get_offer)).await?;
         self.observe(offer.offset);
-        offer.try_into()
+        Ok(offer)
     }
 
     /// Every page, newest first. Each status has its own offset, and the answer's is the last of those.
@@ -102,14 +120,23 @@ impl Client {
         party: &Party,
         reference: &Reference,
     ) -> Result<OfferStatus, Problem> {
+        Ok(self.cancel_offer_with_span(change_id, party, reference).await?.0)
+    }
+
+    /// The same, and it tells which change of the offer this was, if it was any.
+    pub async fn cancel_offer_with_span(
+        &self,
+        change_id: &str,
+        party: &Party,
+        reference: &Reference,
+    ) -> Result<(OfferStatus, Option<ChangeSpan>), Problem> {
         let request = v1::CancelOfferRequest {
             change_id: change_id.into(),
             party: party.to_string(),
             reference: reference.to_string(),
             min_offset: self.floor().unwrap_or_default().0,
         };
-        let doubt = Doubt::default();
-        self.accept_offer(self.hand_in(Call::CancelOffer(request), &doubt).await, &doubt)
+        self.change_offer(Call::CancelOffer(request)).await
     }
 
     /// Lifting the hold also withdraws the party's request to cancel.
@@ -142,11 +169,15 @@ impl Client {
         reference: &Reference,
         amendment: Amendment,
     ) -> Result<OfferStatus, Problem> {
-        let change = (change_id, Offset(self.as_of(&amendment).await?));
-        self.amend_offer_as_of(withdraw_cancellation, change, party, reference, amendment).await
+        let change = |as_of| {
+            let change = (change_id, as_of);
+            self.amend_offer_as_of(withdraw_cancellation, change, party, reference, amendment)
+        };
+        Ok(self.amend(amendment, change).await?.0)
     }
 
-    /// The same as of an offset that you have seen. It fails if the offer has been changed since.
+    /// The same as of an offset that you have seen. It fails if the offer has been changed since, and tells which
+    /// change of the offer it was, if it was any.
     pub async fn amend_offer_as_of(
         &self,
         withdraw_cancellation: bool,
@@ -154,7 +185,7 @@ impl Client {
         party: &Party,
         reference: &Reference,
         amendment: Amendment,
-    ) -> Result<OfferStatus, Problem> {
+    ) -> Result<(OfferStatus, Option<ChangeSpan>), Problem> {
         let deadline = api::DeadlineFields::of_amendment(&amendment);
         let request = v1::AmendOfferRequest {
             withdraw_cancellation,
@@ -169,8 +200,14 @@ impl Client {
             change_id: change_id.into(),
             as_of: as_of.0,
         };
+        self.change_offer(Call::AmendOffer(request)).await
+    }
+
+    async fn change_offer(&self, call: Call) -> Result<(OfferStatus, Option<ChangeSpan>), Problem> {
         let doubt = Doubt::default();
-        self.accept_offer(self.hand_in(Call::AmendOffer(request), &doubt).await, &doubt)
+        let answer = self.hand_in(call, &doubt).await;
+        let span = answer.as_ref().ok().and_then(ChangeSpan::of);
+        Ok((self.accept_offer(answer, &doubt)?, span))
     }
 
     pub(crate) fn accept_offer(

@@ -195,7 +195,7 @@ impl Client {
         Ok((AsOf { offset: self.observe(offset), value }, next_page_token))
     }
 
-    /// An offset that follows every change which was confirmed before this call, for a program that carries out
+    /// How far the log had surely come when this was called, for a program that carries out
     /// changes later than it takes them. Through [`before_change`](Self::before_change) it waits for no other work.
     pub async fn offset_for_changes(&self) -> Result<Offset, Problem> {
         self.offset_before_change(self.is_before_change).await

@@ -106,11 +106,12 @@ impl Caller {
             let retry_after = Some(Duration::from_secs(1));
             return Err(Refusal(Problem { retry_after, ..Code::Overloaded.into() }));
         }
-        let came_at = message.may_undo.then(SystemTime::now);
-        (message.party, message.came_at) = (Some(self.party.clone()), came_at);
+        let (came_at, may_undo) = (SystemTime::now(), message.may_undo);
+        (message.party, message.came_at) = (Some(self.party.clone()), Some(came_at));
+        message.is_posted = true;
         // It takes its place before anything waits for the log, or a later hold would get ahead of it.
         let tasks = self.session.state.change(move |tables| tables.accept(message)).await?;
-        if let Some(came_at) = came_at {
+        if may_undo {
             // The message is accepted, and its tasks try again if this fails.
             _ = self.session.time_arrival(tasks, came_at).await;
         }

@@ -305,13 +305,13 @@ impl Session {
         for ((name, asked), came_at) in contents {
             let taken = match name.strip_suffix(STATEMENTS) {
                 Some(stem) => self.statements_named(stem).map(|it| orders.push(it)),
-                None => asked.map(|it| messages.push((it, came_at))),
+                None => asked.map(|it| messages.push(Incoming { came_at: Some(came_at), ..it })),
             };
             refused.extend(taken.err().map(|it| (name, it)));
         }
-        if messages.iter().any(|it| it.0.may_undo) {
+        if messages.iter().any(|it| it.may_undo) {
             let seen_through = self.clock_of_arrivals(&self.client.before_change()).await?;
-            messages.iter_mut().for_each(|(it, came_at)| it.seen_through = seen_through(*came_at));
+            messages.iter_mut().for_each(|it| it.seen_through = it.came_at.and_then(&seen_through));
         }
         let to = match inbox.party.as_ref().filter(|_| !refused.is_empty()) {
             Some(party) => Some(self.persist(|| self.directory_for_holds.holder(party)).await?),
@@ -320,7 +320,7 @@ impl Session {
         let at = self.state.place().offset.max(self.opened_at);
         let take = self.state.change(move |tables| {
             if tables.place.claim.replace(number) != Some(number) {
-                messages.into_iter().try_for_each(|it| tables.accept(it.0).map(drop))?;
+                messages.into_iter().try_for_each(|it| tables.accept(it).map(drop))?;
                 orders.iter().try_for_each(|it| tables.order(it))?;
                 for (name, why) in refused {
                     let id = MessageId::new(at, format_args!("unreadable {number} {name}"), 0);

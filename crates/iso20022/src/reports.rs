@@ -13,7 +13,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use client::{AllUpdatesBatch, Subscription, UpdateBatch};
+use client::{AllUpdatesBatch, ChangeSpan, Subscription, UpdateBatch};
 use futures::{StreamExt, TryStreamExt};
 use jiff::civil::Date;
 use ledger::{
@@ -192,7 +192,10 @@ impl Tables<'_> {
             self.report(&about, (Report::Cancellation, place), document)?;
             note.decided.push((request, offer.offset));
         }
-        note.revisions.show(offer.controls, offer.offset);
+        if note.made_by.is_some() && note.changed_at == Offset::ZERO && offer.controls.revision == 0
+        {
+            note.own_changes.add(ChangeSpan { after: Offset::ZERO, offset: offer.offset }, None);
+        }
         (note.changed_at, note.is_void) = (offer.offset, false);
         self.notes.put(key, &note)
     }

@@ -9,7 +9,7 @@ mod changes;
 mod instruct;
 pub(crate) mod own_accounts;
 mod queue;
-mod revisions;
+mod seen;
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -22,7 +22,7 @@ use ledger::{Amendment, Code, OfferStatus, Offset, Party, Problem, Reference};
 pub(crate) use self::changes::cancellation_verdict;
 use self::queue::Kind;
 pub(crate) use self::queue::Queue;
-pub(crate) use self::revisions::Revisions;
+pub(crate) use self::seen::OwnChanges;
 use crate::GatewayError;
 use crate::directory::{Directory, Holder};
 use crate::read::many::Piece;
@@ -30,7 +30,7 @@ use crate::read::{
     Action, Message, PartyId, Reason, Request, Unreadable, decode, read_text, read_whole,
 };
 use crate::session::Session;
-use crate::state::{Incoming, Passer, Tables, Task, broken};
+use crate::state::{Incoming, Tables, Task, broken};
 use crate::write::answers::{Verdict, cancellation_status, modification_status};
 use crate::write::{Document, MessageId, Outgoing};
 
@@ -57,7 +57,8 @@ impl Incoming {
             .iter()
             .any(|it| matches!(it.action, Action::Modify(Ok(it)) if !it.is_plain_hold()));
         let (party, xml, requests) = (party.cloned(), xml.into(), requests.len());
-        Self { party, xml, requests, withholds, may_undo, came_at: None, seen_through: None }
+        let (came_at, is_posted, seen_through) = (None, false, None);
+        Self { party, xml, requests, withholds, may_undo, came_at, is_posted, seen_through }
     }
 }
 
@@ -238,20 +239,19 @@ impl Session {
     ) -> impl Stream<Item = (u64, Reference)> {
         self.firsts_of(lines).filter_map(move |(case, owner)| async move {
             let (number, line) = (case.number, case.request.reference.clone());
-            let Request { reference, action, .. } = case.request;
-            let offer = self.client.before_change().offer(&owner, &reference).await.ok()?;
-            let sets_priority =
-                matches!(action, Action::Modify(Ok(Amendment { priority: Some(_), .. })));
+            let reference = case.request.reference;
+            // It had passed before a restart, and a priority may be waiting for it.
+            if self
+                .state
+                .note(&owner, &reference)
+                .ok()?
+                .is_some_and(|it| it.passing.contains(&number))
+            {
+                return Some((number, line));
+            }
+            self.client.before_change().offer(&owner, &reference).await.ok()?;
             let noted = self.state.change(move |tables| {
-                let key = (owner.as_str(), reference.as_str());
-                let mut note = tables.notes.get(key)?.unwrap_or_default();
-                let revision = offer.controls.revision;
-                note.passers.entry(number).or_insert(Passer {
-                    sets_priority,
-                    revision,
-                    has_taken_effect: false,
-                });
-                tables.notes.put(key, &note)
+                tables.change_note(&owner, &reference, |note| note.passing.insert(number))
             });
             noted.await.is_ok().then_some((number, line))
         })

@@ -2,7 +2,7 @@
 //!
 //! Rows are JSON, so a later release can add fields to them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::ops::Range;
 use std::path::Path;
@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::GatewayError;
 use crate::read::{Particulars, PartyId};
-use crate::requests::Revisions;
+use crate::requests::OwnChanges;
 use crate::write::Outgoing;
 
 const PLACE: TableDefinition<(), &[u8]> = TableDefinition::new("place");
@@ -76,8 +76,9 @@ pub struct Incoming {
     pub withholds: bool,
     /// Whether any is a release or a priority, which may undo another change.
     pub may_undo: bool,
-    /// Such a message gets one of these two as it is accepted.
+    /// These are set as it is accepted.
     pub came_at: Option<SystemTime>,
+    pub is_posted: bool,
     pub seen_through: Option<Offset>,
 }
 
@@ -95,16 +96,23 @@ pub struct Task {
     pub index: usize,
     /// The `MakeOfferRequest` in hex, from before its first send. So a restart repeats the very same call.
     pub offer: Option<String>,
-    /// The revision that a modification was tied to before it was sent. So a restart cannot apply it to a later one.
-    /// A cancellation, or the instruction of a frozen offer, has the one that it first found.
+    /// The revision to which an earlier release has tied a modification that it may have sent.
     pub revision: Option<u32>,
     /// Every try of a modification or a cancellation gives this, so that it takes effect once.
     #[serde(default = "client::new_change_id")]
     pub change_id: String,
-    /// When the message came, if it was stored before the log could be asked.
+    /// When the message came, and whether over HTTPS.
     pub came_at: Option<SystemTime>,
+    #[serde(default)]
+    pub is_posted: bool,
     /// How far the sender can have seen the log when the message came.
     pub seen_through: Option<Offset>,
+}
+
+impl Task {
+    pub fn posted_at(&self) -> Option<SystemTime> {
+        self.came_at.filter(|_| self.is_posted)
+    }
 }
 
 /// A date's statements that are owed to a party. They have a queue of their own, so that they hold up no request.
@@ -140,24 +148,17 @@ pub struct Note {
     /// The ledger has given up its last change, and perhaps the whole offer.
     #[serde(default)]
     pub is_void: bool,
-    /// By their tasks.
-    #[serde(default)]
-    pub passers: BTreeMap<u64, Passer>,
+    /// The tasks of the holds and cancellations that were let pass other requests.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub passing: BTreeSet<u64>,
+    /// The last of the tasks that have held the offer and given it a priority.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ranked_by: Option<u64>,
     /// The reference is that of a move between own accounts, and of no offer.
     #[serde(default)]
     pub is_move: bool,
-    #[serde(default, skip_serializing_if = "Revisions::is_empty")]
-    pub revisions: Revisions,
-}
-
-/// A hold or a cancellation that was let pass other requests.
-#[derive(Serialize, Deserialize)]
-pub struct Passer {
-    pub sets_priority: bool,
-    /// The offer's, when it passed.
-    pub revision: u32,
-    /// It has ended, and was neither rejected nor a copy of an earlier one.
-    pub has_taken_effect: bool,
+    #[serde(default, skip_serializing_if = "OwnChanges::is_empty")]
+    pub own_changes: OwnChanges,
 }
 
 /// The hash that a note keeps of a text.
@@ -248,7 +249,7 @@ impl Tables<'_> {
     /// Makes a task of each request, and returns their numbers.
     pub fn accept(
         &mut self,
-        Incoming { party, mut xml, requests, came_at, seen_through, .. }: Incoming,
+        Incoming { party, mut xml, requests, came_at, is_posted, seen_through, .. }: Incoming,
     ) -> Result<Range<u64>> {
         let first = self.place.next_task;
         if requests > 1 {
@@ -264,6 +265,7 @@ impl Tables<'_> {
                 offer: None,
                 revision: None,
                 came_at,
+                is_posted,
                 seen_through,
                 change_id,
             };
@@ -505,6 +507,7 @@ mod tests {
                     withholds: true,
                     may_undo: false,
                     came_at: None,
+                    is_posted: false,
                     seen_through: None,
                 })?;
             }

@@ -540,6 +540,11 @@ impl Ledger for Service {
             false if it.before_ordinary_change => Purpose::Change,
             false => Purpose::Ordinary,
         });
-        self.answer(request, consortium::get_offset).await
+        let mut response: Response<v1::GetOffsetResponse> =
+            self.answer(request, consortium::get_offset).await?;
+        // The answer may have waited for the disk, and a client reckons the start of its call from this.
+        let answer = response.get_mut();
+        answer.now = answer.now.max(self.shared.now().0);
+        Ok(response)
     }
 }

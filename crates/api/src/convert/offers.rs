@@ -156,6 +156,7 @@ impl From<OfferStatus> for v1::Offer {
         });
         Self {
             sole_change: false,
+            change: None,
             offset: status.offset.0,
             party: terms.party.to_string(),
             reference: or_empty(status.reference),

@@ -193,7 +193,7 @@ async fn a_release_that_waits_for_its_node_lifts_no_hold_that_came_meanwhile() {
     let release = Amendment { hold: Some(false), ..Amendment::NONE };
     let (released, ()) = tokio::join!(job.amend_offer(&owner, &made.reference, release), async {
         // The time that the release has waited. It is no wait for anything to happen.
-        tokio::time::sleep(Duration::from_secs(2)).await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
         eventually("the offer is held again", &hold).await;
         test.nodes.resume("bank-a").unwrap();
     });

@@ -125,6 +125,48 @@ async fn a_release_that_a_killed_gateway_repeats_lifts_no_later_hold() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_is_killed_during_its_holds_takes_no_later_hold_for_its_own() {
+    let test = market().await;
+    let (client, seller) = (test.client("bank-b").await, party("bank-b"));
+    let mut bank = Bank::start(&test, "bank-b", "--wait-for-writer 1h");
+    let references =
+        Vec::from_iter((0..200).map(|it| format!("R{it}").parse::<Reference>().unwrap()));
+    let ids = || references.iter().map(Reference::as_str);
+    ids().for_each(|id| bank.send(&with(SELL, &[("TxId", id)])));
+    let answers = async |bank: &mut Bank, kind, count| {
+        eventually("every answer", async || {
+            bank.collect();
+            (distinct(bank, kind).len() >= count).then_some(())
+        })
+        .await
+    };
+    answers(&mut bank, "sese.024", references.len()).await;
+    bank.kill();
+    ids().for_each(|id| bank.send(&modification(&format!("hold-{id}"), id, HOLD)));
+    bank.start_again();
+    let is_held = async |it| client.offer(&seller, it).await.unwrap().controls.is_held;
+    while !is_held(&references[0]).await {}
+    bank.kill();
+
+    ids().for_each(|id| bank.send(&modification(&format!("release-{id}"), id, RELEASE)));
+    // The desk acts a moment later. It is no wait for anything to happen.
+    tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    let hold = Amendment { hold: Some(true), ..Amendment::default() };
+    let (held_by_desk, others) = references.split_at(references.len() / 2);
+    for reference in held_by_desk {
+        client.amend_offer(&seller, reference, hold).await.unwrap();
+    }
+    bank.start_again();
+    answers(&mut bank, "sese.031", 2 * references.len()).await;
+    for reference in held_by_desk {
+        assert!(is_held(reference).await, "{reference}");
+    }
+    for reference in others {
+        assert!(!is_held(reference).await, "{reference}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_outlasts_its_node_and_repeats_confirmations_under_their_ids_if_it_loses_its_state()
  {
     let test = market().await;

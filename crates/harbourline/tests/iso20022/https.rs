@@ -129,3 +129,22 @@ async fn a_release_that_waits_for_the_log_stays_ahead_of_a_later_hold() {
     }
     assert_eq!(run(&test, "offers show S/204 --as bank-b")["hold"], true);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_release_in_the_inbox_lifts_no_hold_that_is_posted_after_it() {
+    let test = market().await;
+    let (mut bank, address, web) = serve(&test);
+    bank.send(SELL);
+    bank.expect("sese.024", &["<AckdAccptd>"]).await;
+    (0..3).for_each(|it| test.nodes.kill(&format!("sequencer-{it}")).unwrap());
+    bank.send(&modification("release", "S/204", RELEASE));
+    let request = web.post(format!("https://localhost:{}/v1/bank-b/inbox", address.port()));
+    let request = request.bearer_auth(test.profile("bank-b").token);
+    let answer = request.body(modification("hold", "S/204", HOLD)).send().await;
+    assert_eq!(answer.unwrap().status(), 202);
+    (0..3).for_each(|it| test.nodes.start_node(&format!("sequencer-{it}")).unwrap());
+    for id in [">release<", ">hold<"] {
+        bank.expect("sese.031", &[id]).await;
+    }
+    assert_eq!(run(&test, "offers show S/204 --as bank-b")["hold"], true);
+}

@@ -430,8 +430,8 @@ async fn a_request_that_has_waited_undoes_no_later_change_but_its_senders_own() 
         seller.kill();
         seller.send(&modification(&format!("own{later}"), "S/204", HOLD));
         seller.send(&modification(&format!("stale{later}"), "S/204", change));
-        // The files must be older than one that is taken at once.
-        tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+        // The desk acts a moment later. It is no wait for anything to happen.
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
         run(&test, &format!("offers amend S/204 {later} --as bank-b"));
         seller.start_again();
         seller.expect("sese.031", &[&format!("stale{later}"), "<Dnd>"]).await;

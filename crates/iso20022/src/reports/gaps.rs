@@ -28,7 +28,6 @@ pub(super) enum Gap {
 impl Note {
     /// Takes back what followed `shared`. The next change of the offer shows which requests to cancel still stand.
     fn wind_back(&mut self, shared: Offset) {
-        self.revisions.wind_back(shared);
         self.confirmed.retain(|it| it.0 <= shared);
         self.cancellations.extend(self.decided.extract_if(.., |it| shared < it.1));
         self.cancellations.iter_mut().for_each(|it| it.1 = it.1.min(shared));

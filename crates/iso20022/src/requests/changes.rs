@@ -1,8 +1,11 @@
 //! Cancels and modifies offers.
 
-use client::Client;
+use std::collections::BTreeSet;
+use std::mem::take;
+
+use client::{ChangeSpan, Client};
 use ledger::{
-    Amendment, Code, Controls, InstructionState, Obstacle, OfferStatus, Party, Problem, Reference,
+    Amendment, Code, InstructionState, Obstacle, OfferStatus, Offset, Party, Problem, Reference,
 };
 
 use super::{Case, Stop};
@@ -10,7 +13,7 @@ use crate::GatewayError;
 use crate::directory::{Directory, Holder};
 use crate::read::{Cancellation, Reason, Request};
 use crate::session::{RETRY_AFTER, Session};
-use crate::state::{Note, Passer, Tables};
+use crate::state::{Note, Tables};
 use crate::write::Outgoing;
 use crate::write::answers::{Verdict, cancellation_status, modification_status};
 
@@ -53,13 +56,6 @@ fn change_id(case: &Case, repeat_key: Option<[u8; 32]>) -> String {
     repeat_key.map_or_else(|| case.task.change_id.clone(), |it| blake3::Hash::from(it).to_string())
 }
 
-/// Whether only holds and requests to cancel have come since a priority was `tied`. So many were let pass it.
-fn is_only_passed(tied: Amendment, now: Controls, passers: usize) -> bool {
-    let changes = tied.if_revision.map_or(0, |it| now.revision.saturating_sub(it)) as usize;
-    let is_one_hold = changes == 1 && Some(now.priority) != tied.priority;
-    now.is_held && (is_one_hold || (1..=passers).contains(&changes))
-}
-
 impl Session {
     pub(super) async fn cancel(
         &self,
@@ -82,19 +78,13 @@ impl Session {
         if self.check_meant(&self.directory_for_holds, &standing, meant).await.is_err() {
             self.check_meant(&self.directory, &standing, meant).await?;
         }
-        let found = case.task.revision.unwrap_or(standing.controls.revision);
-        self.note_revision(case, Some(found)).await?;
         let id = change_id(case, key);
-        let cancel = || client.cancel_offer_as(&id, party, reference);
-        let mut offer = match self.persist(cancel).await {
-            Err(Problem { code: Code::TooLate, .. }) => self.latest(request, owner).await?,
+        let cancel = || client.cancel_offer_with_span(&id, party, reference);
+        let (mut offer, own) = match self.persist(cancel).await {
+            Err(Problem { code: Code::TooLate, .. }) => (self.latest(request, owner).await?, None),
             answer => answer?,
         };
-        let own = match offer.controls.revision {
-            revision if standing.controls.revision < revision => Some(revision),
-            // It took effect before a restart.
-            revision => (found < revision).then(|| found + 1),
-        };
+        let posted_at = case.task.posted_at();
         loop {
             let verdict = cancellation_verdict(&offer);
             let document = cancellation_status(name, reference.as_str(), &verdict);
@@ -103,7 +93,7 @@ impl Session {
             let (number, as_of) = (case.number, offer.offset);
             let is_answered = self.state.change(move |tables| {
                 tables.change_note(&party, &reference, |note| {
-                    own.map(|it| note.revisions.add_own(it))
+                    own.map(|it| note.own_changes.add(it, posted_at))
                 })?;
                 if verdict == Verdict::Pending {
                     let offer = (party.as_str(), reference.as_str());
@@ -139,65 +129,46 @@ impl Session {
         if self.answer_again(case, key).await? {
             return Ok(());
         }
-        let (verdict, offer) = self.amend(case, owner, amendment, key).await?;
-        // The answer may show a later change. One that was tied took the next revision, if it took any.
-        let own = match self.state.task(case.number)?.revision {
-            Some(tied) => Some(tied + 1).filter(|it| *it <= offer.controls.revision),
-            None => Some(offer.controls.revision).filter(|_| amendment.is_plain_hold()),
-        };
-        let own = own.filter(|_| verdict == Verdict::Done);
+        let (verdict, own) = self.amend(case, owner, amendment, key).await?;
         let document = modification_status(case.name(), reference.as_str(), amendment, &verdict);
         let now = self.now().await?;
         let answer = case.answer(now, Some(owner), document);
         let (party, reference) = (owner.party.clone(), reference.clone());
-        let number = case.number;
+        let (number, posted_at) = (case.number, case.task.posted_at());
+        let ranks = amendment.hold == Some(true) && amendment.priority.is_some();
         let finish = self.finish(number, move |tables| {
-            tables.change_note(&party, &reference, |note| {
-                own.inspect(|it| note.revisions.add_own(*it));
-                if let Some(passer) = note.passers.get_mut(&number) {
-                    passer.has_taken_effect = passer.revision < offer.controls.revision;
-                }
-            })?;
+            if let Some(own) = own {
+                tables.change_note(&party, &reference, |note| {
+                    // A copy of an earlier hold is told of that one's change.
+                    let is_new = note.own_changes.add(own, posted_at);
+                    note.ranked_by = note.ranked_by.max((ranks && is_new).then_some(number));
+                })?;
+            }
             key.map_or(Ok(()), |key| tables.answers.put(key, &answer))?;
             tables.send(&answer)
         });
         Ok(finish.await?)
     }
 
-    async fn note_revision(&self, case: &Case, revision: Option<u32>) -> Result<(), Stop> {
-        if revision == case.task.revision {
-            return Ok(());
-        }
-        let number = case.number;
-        let note = self
-            .state
-            .change(move |tables| tables.tasks.change(number, |it| it.revision = revision));
-        Ok(note.await?)
-    }
-
-    /// The later requests that were let pass this one, once those that may set a priority have ended.
-    async fn passers(&self, case: &Case, owner: &Holder) -> Result<Vec<Passer>, GatewayError> {
+    /// The offer's note, once the later requests that were let pass this one have ended.
+    async fn note_after_passers(&self, case: &Case, owner: &Holder) -> Result<Note, GatewayError> {
         loop {
             let (party, reference, next) =
                 (owner.party.clone(), case.request.reference.clone(), case.number + 1);
             let note = self.state.note(&party, &reference)?.unwrap_or_default();
-            if note.passers.range(next..).next().is_none() {
-                return Ok(Vec::new());
+            if note.passing.range(next..).next().is_none() {
+                return Ok(note);
             }
-            let ended = self.state.change(move |tables| {
-                let mut note =
-                    tables.notes.get((party.as_str(), reference.as_str()))?.unwrap_or_default();
-                let later = note.passers.split_off(&next);
-                for (number, passer) in &later {
-                    if passer.sets_priority && tables.tasks.get(*number)?.is_some() {
-                        return Ok(None);
-                    }
+            let have_ended = self.state.change(move |tables| {
+                let mut open = BTreeSet::new();
+                for number in tables.change_note(&party, &reference, |it| take(&mut it.passing))? {
+                    open.extend(tables.tasks.get(number)?.map(|_| number));
                 }
-                Ok(Some(later.into_values().collect()))
+                let have_ended = open.range(next..).next().is_none();
+                tables.change_note(&party, &reference, |it| it.passing = open).map(|()| have_ended)
             });
-            match ended.await? {
-                Some(passers) => return Ok(passers),
-                None => tokio::time::sleep(RETRY_AFTER).await,
+            if !have_ended.await? {
+                tokio::time::sleep(RETRY_AFTER).await;
             }
         }
     }
@@ -208,66 +179,40 @@ impl Session {
         owner: &Holder,
         amendment: Amendment,
         key: Option<[u8; 32]>,
-    ) -> Result<(Verdict, OfferStatus), Stop> {
-        let reference = &case.request.reference;
-        let mut if_revision = case.task.revision.or(amendment.if_revision);
-        if if_revision.is_none() && !amendment.is_plain_hold() {
-            self.present().await?;
-            let offer = self.latest(&case.request, owner).await?;
-            // A hold that has passed it is known for the gateway's own once it has ended.
-            self.passers(case, owner).await?;
-            if self.is_outdated(case, owner, amendment, &offer).await? {
-                return Ok((outdated(), offer));
-            }
-            if_revision = Some(offer.controls.revision);
-        }
-        let tied = Amendment { if_revision, ..amendment };
-        self.note_revision(case, tied.if_revision).await?;
-        // A hold that is noted later than this takes effect after the tie, which then guards its priority.
-        let replaces_it = |it: &Passer| it.sets_priority && it.has_taken_effect;
-        if amendment.hold.is_none() && self.passers(case, owner).await?.iter().any(replaces_it) {
-            let offer = self.latest(&case.request, owner).await?;
-            let is_over = offer.state.is_final();
-            return Ok((if is_over { too_late(offer.state) } else { Verdict::Done }, offer));
-        }
-        let id = change_id(case, key);
-        let client = self.client_for(case);
-        let (party, as_of) = (&owner.party, self.judged_as_of(case, owner, tied)?);
-        let send = async || match as_of {
-            Some(as_of) => {
-                client.amend_offer_as_of(false, (&id, as_of), party, reference, tied).await
-            }
-            None => client.amend_offer_as(&id, party, reference, tied).await,
-        };
-        match self.persist(send).await {
-            Err(Problem { code: Code::IdConflict, .. }) if as_of.is_some() => {
-                Ok((outdated(), self.latest(&case.request, owner).await?))
-            }
-            Err(Problem { code: Code::TooLate, .. }) => {
-                let offer = self.latest(&case.request, owner).await?;
-                Ok((too_late(offer.state), offer))
-            }
-            Err(conflict @ Problem { code: Code::IdConflict, .. }) if amendment.hold.is_none() => {
-                let controls = self.latest(&case.request, owner).await?.controls;
-                if !is_only_passed(tied, controls, self.passers(case, owner).await?.len()) {
-                    return Err(conflict.into());
+    ) -> Result<(Verdict, Option<ChangeSpan>), Stop> {
+        let (party, reference) = (&owner.party, &case.request.reference);
+        let (id, client) = (change_id(case, key), self.client_for(case));
+        let amendment = Amendment { if_revision: case.task.revision, ..amendment };
+        let mut refused_as_of = None;
+        loop {
+            let mut as_of = Offset::ZERO;
+            if !amendment.is_plain_hold() {
+                let arrival = self.offset_of_arrival(case).await?;
+                let note = self.note_after_passers(case, owner).await?;
+                if amendment.hold.is_none() && note.ranked_by > Some(case.number) {
+                    let state = self.latest(&case.request, owner).await?.state;
+                    return Ok((
+                        if state.is_final() { too_late(state) } else { Verdict::Done },
+                        None,
+                    ));
                 }
-                self.note_revision(case, Some(controls.revision)).await?;
-                let case = Case::of((case.number, self.state.task(case.number)?))?;
-                Box::pin(self.amend(&case, owner, amendment, key)).await
+                // A priority undoes no hold, whenever that came.
+                let came_at = case.task.came_at.filter(|_| amendment.hold.is_some());
+                as_of = note.own_changes.seen_through(arrival, came_at);
             }
-            // It has a priority too, and has crossed one of the changes that it passes.
-            Err(Problem { code: Code::IdConflict, .. }) if if_revision.is_none() => {
-                Box::pin(self.amend(case, owner, amendment, key)).await
+            // Otherwise a hold has passed it on its way.
+            if refused_as_of >= Some(as_of) {
+                return Ok((outdated(), None));
             }
-            Err(Problem { code: Code::IdConflict, .. }) if amendment.hold == Some(false) => {
-                let why = "Another change has followed this release, and stands. To lift a hold, send another release";
-                Ok((
-                    Verdict::Denied(Reason::new("OTHR", why)),
-                    self.latest(&case.request, owner).await?,
-                ))
+            let send =
+                || client.amend_offer_as_of(false, (&id, as_of), party, reference, amendment);
+            match self.persist(send).await {
+                Err(Problem { code: Code::IdConflict, .. }) => refused_as_of = Some(as_of),
+                Err(Problem { code: Code::TooLate, .. }) => {
+                    return Ok((too_late(self.latest(&case.request, owner).await?.state), None));
+                }
+                answer => return Ok((Verdict::Done, answer?.1)),
             }
-            answer => Ok((Verdict::Done, answer?)),
         }
     }
 
@@ -338,7 +283,7 @@ impl Session {
 }
 
 impl Tables<'_> {
-    fn change_note<T>(
+    pub(super) fn change_note<T>(
         &mut self,
         party: &Party,
         reference: &Reference,
@@ -348,22 +293,5 @@ impl Tables<'_> {
         let mut note = self.notes.get(offer)?.unwrap_or_default();
         let value = change(&mut note);
         self.notes.put(offer, &note).map(|()| value)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_priority_is_tied_again_after_as_many_changes_as_have_passed_it() {
-        let priority = Some(ledger::Priority::High);
-        let tied = Amendment { priority, if_revision: Some(4), ..Amendment::default() };
-        let held_at = |revision| Controls { revision, is_held: true, ..Controls::default() };
-        assert_eq!(
-            [4, 5, 6, 7].map(|it| is_only_passed(tied, held_at(it), 2)),
-            [false, true, true, false]
-        );
-        assert!(!is_only_passed(tied, Controls { is_held: false, ..held_at(6) }, 2));
     }
 }

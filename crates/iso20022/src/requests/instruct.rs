@@ -63,8 +63,7 @@ enum Noted {
 #[derive(Clone, Copy, PartialEq)]
 enum Loss {
     Whole,
-    /// With its revision.
-    Frozen(u32),
+    Frozen,
 }
 
 impl Tables<'_> {
@@ -132,9 +131,6 @@ impl Session {
                     tables.owners.put((key.1, key.0), &ids)?;
                 }
             }
-            if let Some(Loss::Frozen(revision)) = loss {
-                task.revision = Some(revision);
-            }
             task.offer = Some(stored_form(&offer));
             tables.tasks.put(number, &task).map(|()| Noted::ToMake(offer.into()))
         });
@@ -200,12 +196,7 @@ impl Session {
         };
         match offer {
             Err(Problem { code: Code::UnknownOffer, .. }) => Ok(is_void.then_some(Loss::Whole)),
-            offer => {
-                let OfferStatus { waiting_for, controls, .. } = offer?;
-                Ok(waiting_for
-                    .contains(&Obstacle::Frozen)
-                    .then_some(Loss::Frozen(controls.revision)))
-            }
+            offer => Ok(offer?.waiting_for.contains(&Obstacle::Frozen).then_some(Loss::Frozen)),
         }
     }
 
@@ -276,7 +267,16 @@ impl Session {
             (case.number, offer.terms.party.clone(), offer.reference.clone());
         let owner = self.holder(&party).await?;
         let made = self.make(case, offer.clone(), was_sent).await.map_err(Stop::from);
-        let reached = made.as_ref().map_or(0, |it| it.controls.revision);
+        // The stream shows the making of a new offer. One that a resumed log has frozen or lost may have revisions.
+        let giving = match &made {
+            Ok(status) if status.controls.revision > 0 => {
+                match self.persist(|| self.client.giving_of_offer(&party, &reference)).await {
+                    Err(problem) if crate::is_own_trouble(&problem) => return Err(problem.into()),
+                    giving => giving.ok().flatten(),
+                }
+            }
+            _ => None,
+        };
         let (is_made, answer) =
             match made.and_then(|it| check_particulars(&case.request.action, it)) {
                 Ok(status) => (true, self.status_answer(case, &owner, status).await?),
@@ -292,13 +292,9 @@ impl Session {
         let ids = case.request.owner.clone();
         let is_answered = self.state.change(move |tables| {
             let key = (party.as_str(), reference.as_str());
-            // Giving a frozen offer again takes its next revision.
-            if let Some(frozen) = tables.tasks.get(number)?.and_then(|it| it.revision)
-                && frozen < reached
-                && let Some(mut note) = tables.notes.get(key)?
-            {
-                note.revisions.add_own(frozen + 1);
-                tables.notes.put(key, &note)?;
+            if let Some(giving) = giving.filter(|_| is_made) {
+                tables
+                    .change_note(&party, &reference, |note| note.own_changes.add(giving, None))?;
             }
             // The node has taken it as a repeat of an offer that this state knew only from the stream.
             if let Some((particulars, instruction)) = given

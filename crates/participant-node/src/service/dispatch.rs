@@ -2,7 +2,7 @@
 
 use api::v1::exchange_request::Call;
 use api::v1::exchange_response::Answer;
-use ledger::{Code, InstructionStatus, OfferStatus, Problem, TradeStatus};
+use ledger::{Code, InstructionStatus, Problem, TradeStatus};
 
 use crate::service::{Caller, Service, instructions, offers, submit};
 
@@ -13,7 +13,6 @@ impl Service {
         let directory_size = shared.directory_size();
         let trade = |status: TradeStatus| Answer::Status(status.into());
         let instruction = |status: InstructionStatus| Answer::Instruction(Box::new(status.into()));
-        let offer = |status: OfferStatus| Answer::Offer(Box::new(status.into()));
         // The rarer calls are boxed, so that they add nothing to the size of the others' tasks.
         let answer = match call {
             Some(Call::Submit(it)) => submit::submit(shared, caller, it).await.map(trade),
@@ -33,9 +32,9 @@ impl Service {
             Some(Call::AmendOffer(it)) => Box::pin(offers::amend_offer(shared, caller, it))
                 .await
                 .map(|it| Answer::Offer(it.into())),
-            Some(Call::CancelOffer(it)) => {
-                Box::pin(offers::cancel_offer(shared, caller, it)).await.map(offer)
-            }
+            Some(Call::CancelOffer(it)) => Box::pin(offers::cancel_offer(shared, caller, it))
+                .await
+                .map(|it| Answer::Offer(it.into())),
             Some(
                 Call::Instruct(_) | Call::Coordinate(_) | Call::MakeOffer(_) | Call::Cancel(_),
             ) => {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
-use ledger::{Code, Offer, OfferStatus, Party, Problem, Reference, Term};
+use ledger::{Code, Offer, OfferStatus, Offset, Party, Problem, Reference, Term};
 use participant::{ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, Tie, Topic, admission};
 
 use crate::deferred_calls::{Admitted, Subject};
@@ -89,7 +89,9 @@ pub async fn get_before_change(
     // A token that has run out meanwhile must not pass for one that may not read.
     caller.claims.check_live()?;
     if caller.claims.read.contains(&party) {
-        return Ok(status.into());
+        let change =
+            shown_span(&caller, &party, shared.ask(|it| it.span_of_giving(&party, &reference))?);
+        return Ok(v1::Offer { change, ..status.into() });
     }
     Ok(v1::Offer {
         revision: status.controls.revision,
@@ -130,14 +132,13 @@ pub async fn cancel_offer(
     shared: &Arc<Shared>,
     caller: Caller,
     body: v1::CancelOfferRequest,
-) -> Result<OfferStatus, Problem> {
+) -> Result<v1::Offer, Problem> {
     let (party, reference) = (caller.acting_for(&body.party)?, body.reference.parse()?);
     let_in(shared, &party, &reference).await;
-    let command = ChangeOffer::cancel(party.clone(), reference.clone());
     reach_for(Purpose::Retraction, shared, &caller, body.min_offset).await?;
-    let command = command.tied(Tie { id: body.change_id, as_of: None });
-    let call = shared.run(&caller, command);
-    call.await.map(|it| caller.shown_offer(it))
+    let tie = Tie { id: body.change_id, as_of: None };
+    let command = || ChangeOffer::cancel(party.clone(), reference.clone()).tied(tie.clone());
+    change_offer(shared, &caller, command).await
 }
 
 pub async fn amend_offer(
@@ -176,9 +177,29 @@ pub async fn amend_offer(
             .keeping_own_hold_if(body.withdraw_cancellation)
             .tied(tie.clone())
     };
-    let status = shared.run(&caller, command()).await?;
-    let sole_change = shared.ask(|it| command().is_sole_change(it)).unwrap_or_default();
-    Ok(v1::Offer { sole_change, ..caller.shown_offer(status).into() })
+    change_offer(shared, &caller, command).await
+}
+
+async fn change_offer(
+    shared: &Arc<Shared>,
+    caller: &Caller,
+    command: impl Fn() -> ChangeOffer,
+) -> Result<v1::Offer, Problem> {
+    let status = shared.run(caller, command()).await?;
+    let asked = shared.ask(|it| Ok((command().is_sole_change(it)?, command().span(it)?)));
+    // The change has been made, so no other code would be true.
+    let (sole_change, span) = asked.map_err(|it| Problem::new(Code::Unavailable, it.message))?;
+    let change = shown_span(caller, &status.terms.party, span);
+    Ok(v1::Offer { sole_change, change, ..caller.shown_offer(status).into() })
+}
+
+fn shown_span(
+    caller: &Caller,
+    party: &Party,
+    span: Option<(Offset, Offset)>,
+) -> Option<v1::ChangeSpan> {
+    let (after, offset) = span.filter(|_| caller.claims.read.contains(party))?;
+    Some(v1::ChangeSpan { after: after.0, offset: offset.0 })
 }
 
 fn subject(party: &Party, reference: &Reference) -> Subject {

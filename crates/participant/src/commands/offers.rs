@@ -212,6 +212,11 @@ impl ChangeOffer {
     pub fn is_sole_change(&self, snapshot: &LedgerSnapshot) -> Result<bool, CallError> {
         self.change.has_seen_all(snapshot)
     }
+
+    /// When the offer had last been changed or made before this change, and when this took a revision.
+    pub fn span(&self, snapshot: &LedgerSnapshot) -> Result<Option<(Offset, Offset)>, CallError> {
+        self.change.span(snapshot)
+    }
 }
 
 /// `None` if the offer is already as the call asks.

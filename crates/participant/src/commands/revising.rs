@@ -173,6 +173,11 @@ impl Revising {
             && last == self.shared_nonce(snapshot))
     }
 
+    /// When its subject had last been changed before this change, and when this took effect. It needs an id.
+    pub fn span(&self, snapshot: &LedgerSnapshot) -> Result<Option<(Offset, Offset)>, CallError> {
+        self.shared_nonce(snapshot).map_or(Ok(None), |it| snapshot.span_of(self.subject, it))
+    }
+
     fn read(
         &mut self,
         snapshot: &LedgerSnapshot,

@@ -7,12 +7,14 @@ use stream::DedupKey;
 
 use crate::Context;
 use crate::state::schema::{
-    AMENDMENTS, BARRIERS, FIRST_CANCELLATIONS, HELD_TO_CANCEL, LAST_CHANGES, LOST_CHANGES,
-    LostChanges, MadeChange,
+    AMENDMENTS, BARRIERS, CHANGE_SPANS, FIRST_CANCELLATIONS, HELD_TO_CANCEL, LAST_CHANGES,
+    LOST_CHANGES, LostChanges, MadeChange,
 };
 
 /// Stands in the place of a nonce in a repetition that puts on no hold but that of a request to cancel.
 pub const ONLY_TO_CANCEL: u64 = 0;
+/// Stands in that place for the span of the hold with which a frozen offer was last given again.
+pub const THAW: u64 = 1;
 
 /// Something that its party can change. It is a hash of its names, so the rows are small.
 #[derive(
@@ -65,6 +67,25 @@ impl Changeable {
 
     pub fn was_amended_by(self, db: &dyn Read, nonce: u64) -> Result<bool, StoreError> {
         Ok(AMENDMENTS.get(db, &(self.0, nonce))?.is_some())
+    }
+
+    pub fn span(self, db: &dyn Read, nonce: u64) -> Result<Option<(Offset, Offset)>, StoreError> {
+        CHANGE_SPANS.get(db, &(self.0, nonce))
+    }
+
+    /// For a change that is about to be noted, of an offer that was `made_at` that offset.
+    pub fn note_span(
+        self,
+        db: &mut Transaction,
+        context: &Context,
+        nonce: u64,
+        (made_at, now): (Offset, Offset),
+    ) -> Result<(), StoreError> {
+        if context.is_revised() {
+            let after = self.last_change(db)?.map_or(made_at, |(at, _)| at.max(made_at));
+            CHANGE_SPANS.put(db, &(self.0, nonce), &(after, now));
+        }
+        Ok(())
     }
 
     pub fn lost_changes(self, db: &dyn Read) -> Result<LostChanges, StoreError> {

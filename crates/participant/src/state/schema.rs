@@ -241,6 +241,8 @@ pub const LAST_CHANGES: Table<DedupKey, (Offset, Option<u64>)> = Table::new(0x1a
 /// The nonces of the amendments and requests to cancel that have taken effect. None is ever pruned, since a
 /// copy may come at any time.
 pub const AMENDMENTS: Table<(DedupKey, u64), ()> = Table::new(0x1b);
+/// For those of offers, from format 8 on: when the offer had last been changed or made before, and when it took effect.
+pub const CHANGE_SPANS: Table<(DedupKey, u64), (Offset, Offset)> = Table::new(0xfa);
 /// The last revision at which an offer was on hold for no other reason than a request to cancel.
 pub const HELD_TO_CANCEL: Table<DedupKey, u32> = Table::new(0x1c);
 /// How far the member has accounted for each abandoned history, by the offset at which the log went on.

@@ -33,6 +33,9 @@ impl Step<'_> {
             subject.note_held_to_cancel(&mut self.db, self.context, revision);
         }
 
+        if let Some(nonce) = nonce {
+            subject.note_span(&mut self.db, self.context, nonce, (record.made_at, now))?;
+        }
         let holds = is_held && !withdraws;
         let made =
             MadeChange { at: now, revision, nonce, holds, sets_deadline, leaves_held: is_held };

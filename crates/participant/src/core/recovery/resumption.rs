@@ -14,7 +14,7 @@ use crate::core::Step;
 use crate::core::offer::life_cycle::{case_of, offer_key};
 use crate::notice::Thawed;
 use crate::offer_notice::OfferChange;
-use crate::state::change_log::Changeable;
+use crate::state::change_log::{Changeable, THAW};
 use crate::state::schema::{EXPIRIES, FREEZE_SHOWN_TO, INSTRUCTION_RECORDS, Timer};
 use crate::{Topic, freeze};
 
@@ -102,13 +102,15 @@ impl Step<'_> {
             if !freeze::has_offer(&step.db, step.context, record)? {
                 return Ok(());
             }
+            let subject = Changeable::offer(party, reference);
             if holds {
+                subject.note_span(&mut step.db, step.context, THAW, (record.made_at, now))?;
                 let mut change = OfferChange::standing(record);
                 (change.controls, change.settle_by) =
                     (hold().apply(change.controls), OfferChange::SAME_DEADLINE);
                 step.change_offer(record, &change, None, now)?;
             }
-            freeze::note_given(&mut step.db, Changeable::offer(party, reference), now);
+            freeze::note_given(&mut step.db, subject, now);
             step.effects.touched.push(Topic::Offer(party.clone(), reference.clone()));
             // The counterparty's node has dropped what was alleged before the resumption.
             (record.made_with.1.is_held, record.allege_at) = (holds, None);

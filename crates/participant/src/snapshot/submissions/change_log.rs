@@ -1,12 +1,12 @@
 //! What a call asks of [the record of changes](crate::state::change_log).
 
-use ledger::{Mandate, Offer, Offset, Priority};
+use ledger::{Mandate, Offer, Offset, Party, Priority, Reference};
 use serde::Serialize;
 use stream::Submission;
 
 use crate::matching::MatchState;
 use crate::snapshot::{Answer, LedgerSnapshot};
-use crate::state::change_log::{Changeable, nonce_of};
+use crate::state::change_log::{Changeable, THAW, nonce_of};
 use crate::state::change_rule::{Asked, Past, Verdict, judge};
 use crate::state::schema::{
     BUDGETS, DEADLINES, MANDATE_CHANGES, MANDATES, OfferKey, PUT_OFF_CHANGES, Role,
@@ -58,6 +58,25 @@ impl LedgerSnapshot<'_> {
 
     pub(crate) fn last_change(&self, subject: Changeable) -> Answer<Option<(Offset, Option<u64>)>> {
         Ok(subject.last_change(self.db)?)
+    }
+
+    pub(crate) fn span_of(
+        &self,
+        subject: Changeable,
+        nonce: u64,
+    ) -> Answer<Option<(Offset, Offset)>> {
+        Ok(subject.span(self.db, nonce)?)
+    }
+
+    /// The span of the hold with which the offer was last given again, or else of its making.
+    pub fn span_of_giving(
+        &self,
+        party: &Party,
+        reference: &Reference,
+    ) -> Answer<Option<(Offset, Offset)>> {
+        let making = self.find_offer(party, reference)?.map(|(_, it)| (Offset::ZERO, it.made_at));
+        let thaw = self.span_of(Changeable::offer(party, reference), THAW)?;
+        Ok([making, thaw].into_iter().flatten().max_by_key(|(_, offset)| *offset))
     }
 
     /// The notice that records the nonce of a change which found all as it asks.

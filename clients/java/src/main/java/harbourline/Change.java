@@ -20,18 +20,37 @@ final class Change<Q extends Message, A extends Message> {
   private final Calls calls;
   private final MethodDescriptor<Q, A> method;
   private final Doubt doubt = new Doubt();
+
+  /** It is null unless the client chooses the change's {@code as_of}. */
+  private final Start start;
+
   private Q request;
 
   Change(Calls calls, MethodDescriptor<Q, A> method, Q request) {
     this.calls = calls;
     this.method = method;
-    this.request =
-        Ties.tie(
-            Fields.spokenFor(calls.party(), request),
-            () -> Ties.offsetBeforeChange(calls, Ties.countsWithHolds(request)));
+    start = Ties.needsAsOf(request) ? new Start(calls, Ties.countsWithHolds(request)) : null;
+    this.request = Ties.tie(Fields.spokenFor(calls.party(), request), () -> start.reckon(1));
   }
 
   A make() {
+    try {
+      return makeOnce();
+    } catch (ProblemException failure) {
+      // A slow answer may have made the call seem older than a change that preceded it.
+      if (start == null || !failure.code().equals("ID_CONFLICT")) {
+        throw failure;
+      }
+      long closer = start.reckon(Start.CLOSER_READS);
+      if (closer <= Fields.number(request, "as_of")) {
+        throw failure;
+      }
+      request = Fields.with(request, "as_of", closer);
+      return makeOnce();
+    }
+  }
+
+  private A makeOnce() {
     return explained(() -> Fields.lacksDeadline(request) ? sendWithDefaultExpiry() : send());
   }
 

@@ -134,7 +134,8 @@ final class Exchange {
       return 0;
     }
     try {
-      return Ties.offsetBeforeChange(calls, changes.stream().anyMatch(Ties::countsWithHolds));
+      boolean countsWithHolds = changes.stream().anyMatch(Ties::countsWithHolds);
+      return new Start(calls, countsWithHolds).reckon(Start.CLOSER_READS);
     } catch (ProblemException failure) {
       unread = failure;
       return 0;

@@ -1,26 +1,20 @@
 package harbourline;
 
 import com.google.protobuf.Message;
-import harbourline.v1.LedgerGrpc;
 import harbourline.v1.LedgerOuterClass.AccountStatus;
 import harbourline.v1.LedgerOuterClass.AmendInstructionRequest;
 import harbourline.v1.LedgerOuterClass.AmendOfferRequest;
 import harbourline.v1.LedgerOuterClass.CancelInstructionRequest;
 import harbourline.v1.LedgerOuterClass.CancelOfferRequest;
-import harbourline.v1.LedgerOuterClass.GetOffsetRequest;
 import harbourline.v1.LedgerOuterClass.Hold;
 import harbourline.v1.LedgerOuterClass.SetAccountRequest;
 import harbourline.v1.LedgerOuterClass.SetMandatesRequest;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** What a change takes along on every try, so that the log can decide on it. */
 final class Ties {
-  /** An answer may have been this long on its way, which makes the call seem older than it is. */
-  private static final long WAY_BACK_US = 500_000;
-
   private Ties() {}
 
   /** Gives a change an id and says what it follows, where its caller has left those open. */
@@ -75,23 +69,5 @@ final class Ties {
       return List.of(it.getParty(), it.getReference());
     }
     return List.of();
-  }
-
-  /**
-   * Returns an offset that follows every change which was confirmed before this call, and none that
-   * came while it waited for a node.
-   */
-  static long offsetBeforeChange(Calls calls, boolean countsWithHolds) {
-    GetOffsetRequest request =
-        GetOffsetRequest.newBuilder()
-            .setBeforeChange(countsWithHolds)
-            .setBeforeOrdinaryChange(!countsWithHolds)
-            .build();
-    long seen = calls.seen().get();
-    long began = System.nanoTime();
-    var answer = calls.read(LedgerGrpc.getGetOffsetMethod(), request);
-    long waitedUs = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - began) - WAY_BACK_US;
-    long beganAt = Math.max(answer.getOffset(), answer.getNow()) - waitedUs;
-    return Math.min(answer.getOffset(), Math.max(seen, beganAt));
   }
 }

@@ -68,7 +68,7 @@ class RetractionsTest {
               .setState(AccountStatus.State.STATE_OPEN);
       long opened = bank.setAccount(opening.build()).getOffset();
       long asOf = tap.sent(SetAccountRequest.class).get(0).getAsOf();
-      assertTrue(asOf < opened - 1_000_000, asOf + " is too near to " + opened);
+      assertTrue(asOf < opened - 1_900_000, asOf + " is too near to " + opened);
     }
   }
 
