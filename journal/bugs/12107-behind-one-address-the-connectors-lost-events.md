@@ -14,4 +14,5 @@ would have had all its reads fail after `resume-log`, where they go on today.
 
 **What it cost.** One header on each read, which was not measured.
 
-**What is left.** Behind one address, the answer to a repeated change can still come from the replica that lags. It has its own offset.
+**The second fix.** The answer to a repeated change could still come from the replica that lags, since it was compared with what the client had seen only if the profile had two endpoints. It now always is.
+That asks nothing about abandoned history, so it needed no exception. The same test shows it.

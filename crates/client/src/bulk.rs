@@ -142,7 +142,7 @@ struct Group<'a> {
     client: &'a Client,
     lane: Lane,
     first: Try,
-    floor: Option<Offset>,
+    floor: Offset,
     /// Each is taken once its first try is over.
     members: Vec<Option<Member>>,
     stage: Stage,
@@ -157,7 +157,7 @@ enum Stage {
 
 impl<'a> Group<'a> {
     fn new(client: &'a Client, (lane, slot): (Lane, usize)) -> Self {
-        let (first, floor) = (client.first_try(slot), client.floor());
+        let (first, floor) = (client.first_try(slot), client.highest_offset());
         let (members, retries) = Default::default();
         Self { client, lane, first, floor, members, stage: Stage::Unsent, retries }
     }

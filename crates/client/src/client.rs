@@ -251,7 +251,7 @@ impl Client {
         doubt: &Doubt,
     ) -> Result<A, Problem> {
         let call = self.encode(call, &mut BytesMut::with_capacity(USUAL_CALL_BYTES))?;
-        let (first, floor) = (self.first_try(self.slot_of(&call)), self.floor());
+        let (first, floor) = (self.first_try(self.slot_of(&call)), self.highest_offset());
         self.hand_in_from(first, floor, &call, doubt).await
     }
 
@@ -289,11 +289,11 @@ impl Client {
         Try { turn: self.turn(), slot, deadline, miss: None }
     }
 
-    /// `floor` is as of when the call began.
+    /// `floor` is what the client had seen when the call began.
     pub(crate) async fn hand_in_from<A: Answered>(
         &self,
         mut next: Try,
-        floor: Option<Offset>,
+        floor: Offset,
         call: &Encoded,
         doubt: &Doubt,
     ) -> Result<A, Problem> {
@@ -481,9 +481,10 @@ impl Client {
     }
 }
 
-/// A replica answers a repeat from what it has read, which may be less than the client had seen.
-pub(crate) fn is_behind(answer: &impl Answered, floor: Option<Offset>) -> bool {
-    answer.open_as_of().zip(floor).is_some_and(|(offset, floor)| offset < floor)
+/// A replica answers a repeat from what it has read, which may be less than the client had seen. Even one address
+/// may lead to several.
+pub(crate) fn is_behind(answer: &impl Answered, floor: Offset) -> bool {
+    answer.open_as_of().is_some_and(|offset| offset < floor)
 }
 
 /// The node's own answer.

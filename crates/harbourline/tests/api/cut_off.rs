@@ -178,6 +178,8 @@ async fn behind_one_address_a_client_reads_nothing_older_than_it_has_seen() {
         answer => Some(answer),
     };
     assert_eq!(failed(eventually("the first replica answers", read).await), Code::NotReady);
+    let repeat = client.make_offer(&made, Wait::No).await;
+    assert!(repeat.is_err(), "{repeat:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
