@@ -1,13 +1,14 @@
 # 10412: a statement never ends under a token's quota
 
-**It is open, and no fix has been tried.**
-
 **Who found it.** An independent test of the clients and connectors.
 
 **How it shows.** With 1,500 unsettled trades and a small quota, every run of `statement` ends with `QUOTA_EXCEEDED`.
 
 **The cause.** The command makes a call for each instruction, and does not wait for its quota.
 
-**A likely remedy.** Wait between those calls, or page them.
+**The fix.** The command reads through a handle whose every read waits for the quota, for up to `--timeout` each. Waiting only around the calls for instructions would have left
+the pages, the balances and the names, of which `--all-parties` needs as many as there are parties.
 
-**Which test shows it.** Its script, which is expected to fail.
+**Which tests show it.** `a_statement_that_needs_more_calls_than_a_tokens_burst_waits_for_the_quota`, and the script.
+
+**What it cost.** Such a statement takes as long as its quota says.

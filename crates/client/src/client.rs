@@ -56,6 +56,7 @@ pub struct Client {
     connections: usize,
     brief: bool,
     closes_ids: bool,
+    waits_for_quota: bool,
     ticket: Option<Ticket>,
     pub(crate) is_before_change: bool,
 }
@@ -153,6 +154,7 @@ impl Client {
             connections: 1,
             brief: false,
             closes_ids: false,
+            waits_for_quota: false,
             ticket: None,
             is_before_change: false,
         }
@@ -188,6 +190,11 @@ impl Client {
         Self { ticket, ..self.clone() }
     }
 
+    /// A handle on the same connections, for a job of many reads. Each waits for the token's quota, for up to its timeout.
+    pub fn waiting_for_quota(&self) -> Self {
+        Self { waits_for_quota: true, ..self.clone() }
+    }
+
     pub(crate) fn closing_ids(&self) -> Self {
         Self { closes_ids: true, ..self.clone() }
     }
@@ -208,6 +215,13 @@ impl Client {
     where
         F: Future<Output = Result<Response<A>, Status>>,
     {
+        let (began, mut backoff) = (Instant::now(), Backoff::default());
+        while self.waits_for_quota && began.elapsed() < self.timeout {
+            match Box::pin(self.change(message.clone(), &Doubt::default(), &method)).await {
+                Err(it) if it.code == Code::QuotaExceeded => backoff.wait(it.retry_after).await,
+                answer => return answer,
+            }
+        }
         self.change(message, &Doubt::default(), method).await
     }
 

@@ -12,6 +12,8 @@ use tower::ServiceExt;
 
 use crate::curl::Curl;
 use crate::helpers::*;
+use crate::importing::command;
+use crate::support::success;
 
 /// `custodian` hosts `bank-b` and `pension-fund`, and each of their tokens has this quota.
 pub async fn market_with(quota: TokenQuota) -> TestCluster {
@@ -193,4 +195,12 @@ async fn and_for_what_it_reads_in_many_calls_at_once() {
             Err(status) => assert_ne!(status.code(), tonic::Code::ResourceExhausted),
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_statement_that_needs_more_calls_than_a_tokens_burst_waits_for_the_quota() {
+    let (calls_per_s, burst_seconds) = (figure(2), figure(1));
+    let test = market_with(TokenQuota { calls_per_s, burst_seconds, ..Default::default() }).await;
+    let today = jiff::Timestamp::now().to_zoned(jiff::tz::TimeZone::UTC).date();
+    success(&mut command(&test, &format!("statement {today} --as pension-fund")));
 }

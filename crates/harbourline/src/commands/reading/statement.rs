@@ -72,7 +72,9 @@ struct Statement<'a> {
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let Arguments { date, instrument, accounts, all_parties, csv, caller } = arguments;
-    caller.call(async |connection| {
+    caller.call(async |mut connection| {
+        // It makes a call for each of its fails.
+        connection.client = connection.client.waiting_for_quota();
         let client = &connection.client;
         // A replica catches up before it gives the calendar. So the present is recent, and the calendar no older.
         client.calendar().await?;
