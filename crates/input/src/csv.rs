@@ -4,7 +4,7 @@
 //! Titles above it, empty rows, spaces around cells and other columns are passed over.
 //!
 //! No row is wider than the header. One may leave out its last cells, so a number that a comma has split can still
-//! fit. Hence a bare comma between two digits never parts a number from a column that is passed over.
+//! fit. Hence a bare comma between two digits never parts a number from a column that takes any text.
 //!
 //! Nothing in the text tells a cell of several lines from rows that stray quotes have joined. So a file with
 //! such a cell is read only if its user says how many rows it has.
@@ -18,6 +18,7 @@ use std::str::FromStr;
 
 use self::rows::{Row, Rows};
 use crate::BadEncoding;
+use crate::number::{self, BadNumber, DecimalMark};
 
 /// The header must be within this much of the file's beginning.
 const MAX_HEAD_BYTES: usize = 64 << 10;
@@ -29,11 +30,13 @@ const MAX_LINES_AHEAD: usize = 64;
 pub enum Column {
     Required(&'static [&'static str]),
     Optional(&'static [&'static str]),
+    /// An optional one that takes any text, and so would take the rest of a number too.
+    Text(&'static [&'static str]),
 }
 
 impl Column {
     fn names(self) -> &'static [&'static str] {
-        let (Self::Required(names) | Self::Optional(names)) = self;
+        let (Self::Required(names) | Self::Optional(names) | Self::Text(names)) = self;
         names
     }
 
@@ -332,8 +335,11 @@ impl CsvFile {
             return Ok(());
         };
         let (left, right) = (text_of(left), text_of(right));
+        let joined = format!("{left},{right}");
         let is_ambiguous = self.delimiter == b','
-            && (self.is_passed_over(place) || self.is_passed_over(place + 1))
+            && (self.is_passed_over(place)
+                || self.is_passed_over(place + 1)
+                || self.may_end_in_text(place, &joined))
             && [left.as_bytes().last(), right.as_bytes().first()]
                 .iter()
                 .all(|it| it.is_some_and(u8::is_ascii_digit))
@@ -341,11 +347,20 @@ impl CsvFile {
         if !is_ambiguous {
             return Ok(());
         }
-        let joined = format!("{left},{right}").escape_debug().to_string();
+        let joined = joined.escape_debug().to_string();
         Err(self.error(format!(
             "{joined:.40} may be one number or two cells. Put quotes around each number, \
-             delete the unused column beside it, or save the file with semicolons"
+             or save the file with semicolons"
         )))
+    }
+
+    /// Whether the text after `place` may be the rest of a number. A split row fits its header only if its writer
+    /// leaves out empty last cells, and such a row does not end with one.
+    fn may_end_in_text(&self, place: usize, joined: &str) -> bool {
+        let is_number = |mark| number::units(joined, 0, Some(mark)) != Err(BadNumber::NoNumber);
+        matches!(self.header.get(place + 1), Some((_, Some(Column::Text(_)))))
+            && self.row.cells().last().is_some_and(|it| !it.trim_ascii().is_empty())
+            && [DecimalMark::Point, DecimalMark::Comma].into_iter().any(is_number)
     }
 
     /// Reads a number that every row has. If a cell before it has fallen in two, this finds the
@@ -443,6 +458,25 @@ mod tests {
         }
         assert!(read("count,note,name\n\n12,34,a").unwrap_err().starts_with(", line 3: 12,34"));
         assert_eq!(read("name;count;note\na;12;34"), Ok(vec![(2, "a".into(), 12)]));
+    }
+
+    #[test]
+    fn no_text_is_the_rest_of_the_number_before_it() {
+        let count_in = |row| {
+            let saved = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&saved, format!("name,count,note,desk\na,{row}\n")).unwrap();
+            let columns = [NAME, COUNT, Column::Text(&["note"])];
+            let mut file = CsvFile::open(saved.path(), &columns, Shape::with_rows(None)).unwrap();
+            assert!(file.advance().unwrap());
+            file.required_number::<String>(COUNT).ok()
+        };
+        for row in ["9950,75", "1,500.25", "1.500,25", "9950, 75", "9950,75,West"] {
+            assert_eq!(count_in(row), None, "{row}");
+        }
+        for row in ["9950,\"75\"", "\"9950\",75", "9950,75,", "9950,75 days", "9950,2027-01-08"] {
+            assert_eq!(count_in(row).unwrap(), "9950", "{row}");
+        }
+        assert_eq!(count_in("9950.00,123456").unwrap(), "9950.00");
     }
 
     #[test]

@@ -71,7 +71,9 @@ S-3,deliver,bank-a,XS0001,10";
     assert!(why.contains("line 3: its encoding"), "{why}");
 
     let wide = "reference,direction,counterparty,instrument,quantity,note\nS-1,deliver,bank-a,XS0001,1,500,\n";
-    assert_eq!(book(&test, wide, options).0, ["2 INVALID_REQUEST"]);
+    for split in [wide, &wide.replace("500,", "500")] {
+        assert_eq!(book(&test, split, options).0, ["2 INVALID_REQUEST"]);
+    }
     let (rows, _) = book(&test, text, options);
     assert_eq!(rows, ["2 INVALID_REQUEST", "3 unmatched", "4 INVALID_REQUEST"]);
     assert_eq!(success(&mut command(&test, "offers show Zürich --as bank-b"))["hold"], false);

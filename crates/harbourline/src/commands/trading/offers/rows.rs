@@ -29,9 +29,9 @@ const SETTLE_BY: Column = Column::Optional(&["settle_by", "settle by"]);
 const HOLD: Column = Column::Optional(&["hold"]);
 const PRIORITY: Column = Column::Optional(&["priority"]);
 const NETTING: Column = Column::Optional(&["netting"]);
-const COMMON_ID: Column = Column::Optional(&["common_id", "common id"]);
+const COMMON_ID: Column = Column::Text(&["common_id", "common id"]);
 const TRADE_DATE: Column = Column::Optional(&["trade_date", "trade date"]);
-const NOTE: Column = Column::Optional(&["note"]);
+const NOTE: Column = Column::Text(&["note"]);
 #[rustfmt::skip]
 const COLUMNS: [Column; 19] = [
     REFERENCE, DIRECTION, COUNTERPARTY, QUANTITY, INSTRUMENT, ISIN, ACCOUNT, CURRENCY, CASH, TOLERANCE, MIN_PARTIAL,
