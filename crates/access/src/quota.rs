@@ -134,6 +134,7 @@ struct Usage {
     max_unfinished_bytes: AtomicU64,
     unsent_bytes: AtomicU64,
     reads: Arc<Semaphore>,
+    whole_listing: Mutex<()>,
     connections: Seats,
     /// See [`Account::for_retractions`].
     retractions: OnceLock<Account>,
@@ -159,6 +160,7 @@ impl Account {
             max_unfinished_bytes: quota.unfinished_bytes.get().into(),
             unsent_bytes,
             reads,
+            whole_listing: Mutex::new(()),
             connections: Seats::new(quota.connections.get() as usize),
             retractions: OnceLock::new(),
         })))
@@ -266,6 +268,17 @@ impl Account {
         self.0.as_ref()?.reads.clone().acquire_owned().await.ok()
     }
 
+    /// For an answer that has no bound, and is counted only once it is whole. A caller builds one at a time, and none
+    /// while its unread answers fill its budget. It blocks the thread.
+    pub fn list_whole<T, E: From<Problem>>(
+        &self,
+        build: impl FnOnce() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let _turn = self.0.as_ref().map(|it| it.whole_listing.lock());
+        self.check_unsent(1)?;
+        build()
+    }
+
     /// Fails if the caller's unread answers fill so many times its budget.
     pub(crate) fn check_unsent(&self, budgets: u64) -> Result<(), Problem> {
         match &self.0 {
@@ -339,6 +352,25 @@ mod tests {
         assert_eq!(account.count_read((60 + 1000) * (16 << 20)), None);
         let wait = account.wait_to_read().unwrap();
         assert!(wait.as_secs() <= 1000 && (wait + began.elapsed()).as_secs_f64() > 999.99);
+    }
+
+    #[test]
+    fn a_caller_builds_one_whole_listing_at_a_time_and_none_beyond_its_budget() {
+        let claims = Claims::new(Parties::All, Parties::All, Duration::from_secs(60));
+        let account = Accounts::new(TokenQuota::default(), None).of(&claims);
+        let list = || {
+            let unsent = Unsent::new(account.clone());
+            let build = || {
+                std::thread::yield_now();
+                unsent.admit(1 << 30).expect("none has been built before");
+                Ok::<_, Problem>(())
+            };
+            (account.list_whole(build).is_ok(), unsent)
+        };
+        let lists = std::thread::scope(|scope| {
+            [(); 8].map(|()| scope.spawn(list)).map(|it| it.join().unwrap())
+        });
+        assert_eq!(lists.iter().filter(|it| it.0).count(), 1);
     }
 
     #[test]

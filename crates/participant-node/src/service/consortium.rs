@@ -36,6 +36,7 @@ pub async fn get_registry(
     let is_quick = query.as_ref().is_some_and(|it| {
         it.bics.is_empty() && it.parties.len() + it.instruments.len() + it.isins.len() <= FEW_NAMES
     });
+    let account = caller.account.clone();
     let read = move |snapshot: &LedgerSnapshot| {
         let upgraded_at = snapshot.upgraded_at()?.0;
         let answer = |directory: &_| v1::GetRegistryResponse {
@@ -47,12 +48,18 @@ pub async fn get_registry(
         }
         let (page, mut next) = snapshot.registry_page(first, PAGE.choose(body.limit))?;
         let mut whole = answer(&page.directory);
-        while let Some(first) = next.take_if(|_| body.limit == 0) {
-            let page;
-            (page, next) = snapshot.registry_page(Some(first), PAGE.choose(0))?;
-            let v1::GetRegistryResponse { parties, instruments, .. } = answer(&page.directory);
-            whole.parties.extend(parties);
-            whole.instruments.extend(instruments);
+        if body.limit == 0 && next.is_some() {
+            account.list_whole(|| {
+                while let Some(first) = next.take() {
+                    let page;
+                    (page, next) = snapshot.registry_page(Some(first), PAGE.choose(0))?;
+                    let v1::GetRegistryResponse { parties, instruments, .. } =
+                        answer(&page.directory);
+                    whole.parties.extend(parties);
+                    whole.instruments.extend(instruments);
+                }
+                Ok::<_, participant::CallError>(())
+            })?;
         }
         Ok(v1::GetRegistryResponse {
             next_page_token: listing.token(next, snapshot.offset()),
@@ -98,9 +105,10 @@ pub async fn get_public_keys(
     body: v1::GetPublicKeysRequest,
 ) -> Result<v1::PublicKeys, Problem> {
     reach_present(shared, &caller, 0).await?;
+    let account = caller.account.clone();
     let read = move |snapshot: &LedgerSnapshot, _| match body.without_names {
         true => Ok(snapshot.keys_without_names()?.into()),
-        false => Ok(snapshot.public_keys()?.into()),
+        false => account.list_whole(|| Ok(snapshot.public_keys()?.into())),
     };
     Ok(shared.read(&caller.account, ReadAt::Latest, read).await?.1)
 }

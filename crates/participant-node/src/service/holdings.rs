@@ -20,12 +20,18 @@ pub async fn get_balances(
     let (party, instrument) = (caller.reading(&body.party)?, optional(&body.instrument)?);
     let account = chosen_account(&party, &body.account, body.all_accounts, body.as_issuer)?;
     let holdings = Holdings { party, instrument, as_issuer: body.as_issuer, account };
-    let page_size =
-        if body.page_size == 0 { usize::MAX } else { PAGE_SIZES.choose(body.page_size) };
+    let is_whole = body.page_size == 0;
+    let page_size = PAGE_SIZES.choose(if is_whole { u32::MAX } else { body.page_size });
     let listing = listing_of("balances", &holdings);
     let (earlier, first) = listing.start(&body.page_token)?.0.unzip();
+    let quota = caller.account.clone();
     let read = move |snapshot: &LedgerSnapshot, at| {
-        snapshot.balance_page(&holdings, at, first.as_ref(), page_size, body.with_emptied)
+        let list =
+            |size| snapshot.balance_page(&holdings, at, first.as_ref(), size, body.with_emptied);
+        match list(page_size)? {
+            (_, Some(_)) if is_whole => quota.list_whole(|| list(usize::MAX)),
+            page => Ok(page),
+        }
     };
     let at = checked(shared, earlier.map_or(body.at.into(), ReadAt::Exactly))?;
     let (offset, (balances, next)) =
