@@ -117,7 +117,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [9303: claims were refused just after the record time](9303-claims-were-refused-just-after-the-record-time.md)
 - [10401: consent to an import gave none, and said that it was done](10401-consent-to-an-import-gave-none-and-said-done.md) **(open)**
 - [10701: a file in Windows-1252 was booked twice](10701-a-file-in-windows-1252-was-booked-twice.md)
-- [10703: a comma in the cash was booked as a note](10703-a-comma-in-the-cash-was-booked-as-a-note.md) **(open)**
+- [10703: a comma in the cash was booked as a note](10703-a-comma-in-the-cash-was-booked-as-a-note.md)
 - [10709: a column that was to be ignored was read](10709-a-column-that-was-to-be-ignored-was-read.md)
 - [10711: a calendar that opened at 9:00 was refused](10711-a-calendar-that-opened-at-9-00-was-refused.md)
 - [10807: a small CSV file took half a minute to refuse](10807-a-small-csv-file-took-half-a-minute-to-refuse.md)
@@ -212,7 +212,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12105: a token's quota kept holds out of the gateway's HTTPS](12105-a-tokens-quota-kept-holds-out-of-https.md)
 - [12106: holds were rejected at a token's renewal](12106-holds-were-rejected-at-a-tokens-renewal.md)
 - [12107: behind one address, the gateway and the feed lost events](12107-behind-one-address-the-connectors-lost-events.md)
-- [12109: a release that waited in the gateway lifted a later hold](12109-a-release-that-waited-lifted-a-later-hold.md) **(open)**
+- [12109: a release that waited in the gateway lifted a later hold](12109-a-release-that-waited-lifted-a-later-hold.md)
 - [12111: requests for statements kept holds in the inbox](12111-requests-for-statements-kept-holds-in-the-inbox.md)
 - [12390: a statement's order or a bad file held up the whole inbox](12390-a-statement-or-a-bad-file-held-up-the-inbox.md)
 - [12600: a release was denied for a hold from before the upgrade](12600-a-release-was-denied-for-a-hold-from-before-the-upgrade.md)
@@ -223,7 +223,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12605: a kill during a claim let a release lift a later hold](12605-a-kill-during-a-claim-let-a-release-lift-a-later-hold.md)
 - [12606: after a kill, releases behind cancellations were denied](12606-after-a-kill-releases-behind-cancellations-were-denied.md)
 - [12607: a sound message in an envelope is rejected](12607-a-sound-message-in-an-envelope-is-rejected.md) **(open)**
-- [12901: after a kill, a gateway's release lifts the desk's later hold](12901-after-a-kill-a-release-lifts-the-desks-later-hold.md) **(open)**
+- [12901: after a kill, a gateway's release lifts the desk's later hold](12901-after-a-kill-a-release-lifts-the-desks-later-hold.md)
 
 ## Old formats under new code (33)
 
@@ -879,7 +879,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10005: a stale amendment undid a later instruction's deadline or priority](10005-a-stale-amendment-undid-a-second-role.md)
 - [10007: a stale hold with a priority undid a later priority](10007-a-stale-hold-undid-a-later-priority.md)
 - [12100: Python's `exchange` filed a withdrawn cancellation again](12100-pythons-exchange-filed-a-withdrawn-cancellation-again.md)
-- [12110: a grant or a release that waited for its line undid a later revocation or hold](12110-a-grant-that-waited-for-its-line-undid-a-revocation.md) **(open)**
+- [12110: a grant or a release that waited for its line undid a later revocation or hold](12110-a-grant-that-waited-for-its-line-undid-a-revocation.md)
 - [12750: a grant for a span undid a later revocation](12750-a-grant-for-a-span-undid-a-later-revocation.md)
 - [12751: an exchange in camel case filed a withdrawn cancellation again](12751-an-exchange-in-camel-case-filed-a-cancellation-again.md)
 
@@ -1173,8 +1173,8 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [8200: an opened account was unknown at a busy twin](8200-an-opened-account-was-unknown-at-a-busy-twin.md)
 - [8900: a coordination that had gone out was told `NOT_READY`](8900-a-coordination-that-had-gone-out-was-told-not-ready.md)
 - [9900: a hedged stream read again what its twin had brought](9900-a-hedged-stream-read-again-what-its-twin-had-brought.md)
-- [10412: a statement never ends under a token's quota](10412-a-statement-never-ends-under-a-tokens-quota.md) **(open)**
-- [10607: whole listings use up a node's memory](10607-whole-listings-use-up-a-nodes-memory.md) **(open)**
+- [10412: a statement never ends under a token's quota](10412-a-statement-never-ends-under-a-tokens-quota.md)
+- [10607: whole listings use up a node's memory](10607-whole-listings-use-up-a-nodes-memory.md)
 - [10800: a token that may only act read the register through a coupon](10800-a-token-that-may-only-act-read-the-register.md)
 - [12101: Python took a proxy's JSON error for the node's refusal](12101-python-took-a-proxys-error-for-the-nodes.md)
 - [12108: a gRPC deadline was answered `CANCELLED`, and the trade committed](12108-a-grpc-deadline-was-answered-cancelled.md)
