@@ -488,7 +488,7 @@ fn an_attempt_that_was_released_in_time_is_voted_down_at_the_cut_off_and_a_new_c
 
 /// Nobody coordinates, as if every other side were still far back in its own waitlist.
 #[test]
-fn a_node_whose_releases_come_back_promptly_gets_through_what_has_fallen_due_within_two_seconds() {
+fn a_node_whose_releases_come_back_promptly_gets_through_what_has_fallen_due_at_once() {
     let mut stage = Stage::default();
     stage.fund("a", "3000 EUR");
     let (date, end) = (stage.now().plus(HOUR / 2), stage.now().plus(HOUR));
@@ -502,9 +502,12 @@ fn a_node_whose_releases_come_back_promptly_gets_through_what_has_fallen_due_wit
     let releases = |stage: &Stage| {
         stage.log[length..].iter().filter(|it| it.submission.parts.len() > 1).count()
     };
+    stage.delay("a");
     stage.pass_to(date);
+    stage.pause("a");
+    stage.let_through("a");
     assert_eq!(releases(&stage), 16, "it begins gently");
-    pass(&mut stage, 2 * SECOND);
+    stage.wake("a");
     assert_eq!(releases(&stage), 300);
 }
 

@@ -65,9 +65,12 @@ pub struct Wait {
 impl Wait {
     /// For a follow-up that is `due` until its trade's last chance. An attempt ends work that is under way,
     /// so it does not wait for the node's own window.
+    ///
+    /// One that `is_before_its_date` cannot settle in this burst, so its allegement is needed in any case. If that waited
+    /// for the burst's end, it would be sent while all of that date settle.
     pub fn of(
         follow_up: FollowUp,
-        due: Range<Offset>,
+        (due, is_before_its_date): (Range<Offset>, bool),
         needed: &[MemberId],
         congestion: &Congestion,
     ) -> Option<Self> {
@@ -80,7 +83,10 @@ impl Wait {
             | FollowUp::TellConsent => {
                 let halfway = due.start.plus(due.end.since(due.start) / 2);
                 until = until.max(halfway).min(due.start.plus(LONGEST_SILENCE));
-                &[Awaited::Calm, Awaited::Window]
+                match is_before_its_date {
+                    true => &[Awaited::Window],
+                    false => &[Awaited::Calm, Awaited::Window],
+                }
             }
             _ => &[Awaited::Window],
         };

@@ -314,7 +314,7 @@ impl Look {
                     && match_state.life.term.retries()
                     && let Some(wait) = Wait::of(
                         waits_like(follow_up, match_state),
-                        due..last_chance,
+                        (due..last_chance, Some(now) < match_state.latest_date()),
                         &found.needed_members,
                         congestion,
                     )

@@ -6,7 +6,8 @@
 //! wakes few of them, and a large one wakes them no faster than the ledger decides trades promptly.
 //!
 //! The window is only for those that have had time to pile up. One that was filed with no time to spare has just
-//! passed admission control, and would expire if it were paced again.
+//! passed admission control, and would expire if it were paced again. A dated turn leaves the window once the log has
+//! its release, and keeps its funds. Its other sides stand in waitlists of their own, so its outcome may be far off.
 //!
 //! **Invariant:** this decides only *when* something is sent, as the rest of the scheduler does.
 
@@ -42,10 +43,10 @@ const FORGET_AFTER: Duration = Duration::from_secs(3);
 /// Turns that may be out at once: the fewest, at first, the most if none ends, and the most.
 const WINDOW: (f64, f64, f64, f64) = (4.0, 16.0, 256.0, 2048.0);
 /// What a turn adds to the window if the ledger is prompt, and what it takes if not. It depends on whether
-/// the turn had an outcome, ran out of patience, or did so while it [awaited other turns](Turn::awaits_other_turns).
+/// the turn had an outcome, ran out of patience, or was dated and has been released.
 const STEP_IF_DECIDED: Step = Step { wider: 0.125, narrower: 0.5, widest: WINDOW.3 };
 const STEP_IF_OVERDUE: Step = Step { wider: 0.125, narrower: 0.25, widest: WINDOW.2 };
-const STEP_IF_AHEAD: Step = Step { wider: 0.5, narrower: 0.25, widest: WINDOW.3 };
+const STEP_IF_RELEASED: Step = Step { wider: 0.125, narrower: 0.125, widest: WINDOW.3 };
 /// The search for one turn bypasses no more than this many, and goes on after the next batch.
 const MAX_BYPASSES: Bound = Bound::window(256, 1);
 
@@ -203,10 +204,7 @@ struct Turn {
     /// `None` once it has run out of patience with no attempt.
     promise: Option<Shortfall>,
     has_attempt: bool,
-    /// It has run out of patience or is short of time, and takes no room in the window.
-    is_overdue: bool,
-    /// It has been released for a date and no attempt has begun, so the other sides are probably in their own waitlists.
-    awaits_other_turns: bool,
+    is_in_window: bool,
     /// Its trade needs a silent member or is barred, so it leaves the window as soon as it has left its place.
     expects_no_attempt: bool,
     /// Its attempt began without one, so it only keeps the funds.
@@ -226,7 +224,7 @@ pub struct Waitlists {
     /// They take turns in rotation.
     stirred: VecDeque<Resource>,
     turns: HashMap<InstructionKey, Turn>,
-    /// How many of those are not overdue.
+    /// How many of those are in the window.
     turns_out: u32,
     window: f64,
     /// About how many attempts that needed no turn have ended in the last [`PATIENCE`], since the last dated turn.
@@ -313,7 +311,7 @@ impl Waitlists {
         let party = &resource.account().expect("nothing waits for a label").owner;
         if let Some(turn) = self.turns.get_mut(&(party.clone(), place.key))
             && turn.expects_no_attempt
-            && !std::mem::replace(&mut turn.is_overdue, true)
+            && std::mem::take(&mut turn.is_in_window)
         {
             let gives_way = turn.gives_way;
             self.turns_out -= 1;
@@ -369,12 +367,19 @@ impl Waitlists {
         now: Offset,
     ) {
         if let Some(turn) = self.turns.get_mut(case) {
-            turn.awaits_other_turns = turn.is_dated;
             self.delay.on_release(turn.began_at, now);
+            if turn.is_dated && std::mem::take(&mut turn.is_in_window) {
+                self.turns_out -= 1;
+                self.resize(STEP_IF_RELEASED, true, now);
+            }
         } else if let Some(rank) = rank
             && f64::from(self.turns_out) < WINDOW.3
         {
-            self.begin_turn(case, waited_for.clone(), rank.window.hours != Hours::Always, now);
+            let is_dated = rank.window.hours != Hours::Always;
+            self.begin_turn(case, waited_for.clone(), is_dated, now);
+            if is_dated {
+                self.free_from_window(case);
+            }
         }
     }
 
@@ -397,14 +402,13 @@ impl Waitlists {
             promise: Some((resource, need)),
             is_dated,
             gives_way: is_dated,
-            awaits_other_turns: false,
             expects_no_attempt: false,
             is_implied: false,
             has_attempt: false,
-            is_overdue: false,
+            is_in_window: true,
         };
         if let Some(earlier) = self.turns.insert(case.clone(), turn) {
-            self.turns_out -= u32::from(!earlier.is_overdue);
+            self.turns_out -= u32::from(earlier.is_in_window);
             self.take_back(earlier.promise, |same| same);
         }
     }
@@ -416,7 +420,7 @@ impl Waitlists {
     /// The turn keeps its funds, and holds up no other.
     pub(super) fn free_from_window(&mut self, case: &InstructionKey) {
         let Some(turn) = self.turns.get_mut(case) else { return };
-        self.turns_out -= u32::from(!std::mem::replace(&mut turn.is_overdue, true));
+        self.turns_out -= u32::from(std::mem::take(&mut turn.is_in_window));
     }
 
     /// Nothing will be released in this turn, so it gives up its funds and its place in the window.
@@ -441,7 +445,7 @@ impl Waitlists {
 
     pub fn on_attempt(&mut self, case: &InstructionKey) {
         if let Some(turn) = self.turns.get_mut(case) {
-            (turn.has_attempt, turn.awaits_other_turns) = (true, false);
+            turn.has_attempt = true;
         }
     }
 
@@ -458,7 +462,7 @@ impl Waitlists {
         self.least_window +=
             f64::from(is_new && self.turns.get(case).is_none_or(|it| it.is_implied));
         if let Some(turn) = self.turns.remove(case).filter(|it| it.promise.is_some()) {
-            if !turn.is_overdue {
+            if turn.is_in_window {
                 self.turns_out -= 1;
                 self.resize(STEP_IF_DECIDED, turn.gives_way, now);
             }
@@ -617,18 +621,17 @@ impl Waitlists {
         let (mut overdue, mut lapsed) = (Vec::new(), Vec::new());
         self.turns.retain(|case, turn| {
             let age = now.since(turn.began_at);
-            if age >= PATIENCE && !std::mem::replace(&mut turn.is_overdue, true) {
-                overdue.push((case.clone(), Turn { promise: None, ..*turn }));
+            if age >= PATIENCE && std::mem::take(&mut turn.is_in_window) {
+                overdue.push((case.clone(), turn.gives_way));
             }
             let kept_for = if turn.has_attempt { FORGET_AFTER } else { PATIENCE };
             lapsed.extend(turn.promise.take_if(|_| age >= kept_for).map(|it| (case.clone(), it)));
             age < FORGET_AFTER
         });
-        overdue.sort_by(|one, other| one.0.cmp(&other.0));
+        overdue.sort();
         lapsed.sort();
-        for (_, turn) in overdue {
-            let step = if turn.awaits_other_turns { STEP_IF_AHEAD } else { STEP_IF_OVERDUE };
-            self.resize(step, turn.gives_way, now);
+        for (_, gives_way) in overdue {
+            self.resize(STEP_IF_OVERDUE, gives_way, now);
             self.turns_out -= 1;
         }
         lapsed.into_iter().for_each(|(_, it)| self.take_back(Some(it), |it| it.saturating_mul(2)));

@@ -17,6 +17,7 @@ pub struct Doors {
     paces: BTreeMap<MemberId, Vec<RateLimit>>,
     outboxes: BTreeMap<MemberId, Outbox>,
     liveness: Option<Liveness>,
+    busy: Vec<MemberId>,
     roles: BTreeMap<MemberId, Role>,
     usages: BTreeMap<MemberId, QuotaUsage>,
 }
@@ -34,6 +35,7 @@ impl Doors {
             time,
             role: self.roles.get(&member).copied().unwrap_or_default(),
             paces: self.paces.get(&member).cloned().unwrap_or_default(),
+            paused: self.busy.clone(),
             usage: self.usages.get(&member).copied(),
             ..Status::default()
         };
@@ -65,6 +67,11 @@ impl Stage {
     /// From now on each node may send this one so many envelopes a second, as if it were overloaded.
     pub fn pace(&mut self, name: &str, per_s: Option<u32>) {
         NODES.into_iter().for_each(|sender| self.pace_one(sender, name, per_s));
+    }
+
+    /// The leader pauses the work that can wait for these nodes.
+    pub fn keep_busy(&mut self, names: &[&str]) {
+        self.doors.busy = names.iter().copied().map(member).collect();
     }
 
     /// The leader gives the node this role, as if it had a twin.
