@@ -25,7 +25,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         file_bytes += view.runs().iter().map(|run| run.bytes()).sum::<u64>();
         files += view.runs().iter().map(|run| run.tables.len()).sum::<usize>();
         let mut last_key = Vec::new();
-        for row in view.scan(Vec::new()..vec![u8::MAX]) {
+        for row in view.scan(Vec::new()..vec![u8::MAX; 2]) {
             let (key, value) = row?;
             let shared = last_key.iter().zip(&key).take_while(|(a, b)| a == b).count();
             let weight = weights.entry(key[0]).or_default();
@@ -39,7 +39,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("table     rows     keys   values");
     for (tag, it) in &weights {
         let (rows, keys, values) = (each(it.rows), each(it.key_bytes), each(it.value_bytes));
-        println!("{:5} {rows:8.2} {keys:8.1} {values:8.1}", char::from(*tag));
+        let tag = [*tag].escape_ascii().to_string();
+        println!("{tag:5} {rows:8.2} {keys:8.1} {values:8.1}");
     }
     let live_bytes = weights.values().map(|it| it.key_bytes + it.value_bytes).sum();
     println!(
