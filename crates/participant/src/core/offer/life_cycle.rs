@@ -374,7 +374,10 @@ impl Step<'_> {
             _ => return Ok(()),
         };
         if !record.is_bound() {
-            self.update_link(case, now, |link| link.is_bound = true)?;
+            // Only the assessment of one that waits depends on it.
+            if self.change_link(case, |link| link.is_bound = true)? && life.is_waiting(now) {
+                self.reconsider(case, now)?;
+            }
             self.count_match(&record.offer.terms.counterparty)?;
             // The receiver's node has taken the offer out of its book.
             record.told.unmatched.take_if(|_| record.offer.terms.delivers());
@@ -498,14 +501,22 @@ impl Step<'_> {
         now: Offset,
         change: impl FnOnce(&mut OfferLink),
     ) -> Result<(), StoreError> {
-        let Some(before) = OFFER_LINKS.get(&self.db, case)? else { return Ok(()) };
+        if self.change_link(case, change)? { self.reconsider(case, now) } else { Ok(()) }
+    }
+
+    /// Returns whether it is now different.
+    fn change_link(
+        &mut self,
+        case: &InstructionKey,
+        change: impl FnOnce(&mut OfferLink),
+    ) -> Result<bool, StoreError> {
+        let Some(before) = OFFER_LINKS.get(&self.db, case)? else { return Ok(false) };
         let mut link = before.clone();
         change(&mut link);
-        if link == before {
-            return Ok(());
+        if link != before {
+            OFFER_LINKS.put(&mut self.db, case, &link);
         }
-        OFFER_LINKS.put(&mut self.db, case, &link);
-        self.reconsider(case, now)
+        Ok(link != before)
     }
 
     /// Every change that a party can see is written here, with the book, the timer and the outbox that follow from it.
