@@ -6,6 +6,7 @@
 //! **Invariant:** the rows and the registry that [`State::view`] gives agree. It holds because a
 //! batch that changes the registry is never left [unfinished], and changes both under one lock.
 
+pub(crate) mod alleged_books;
 pub(crate) mod announcements;
 pub(crate) mod bars;
 pub(crate) mod book;

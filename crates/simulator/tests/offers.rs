@@ -14,9 +14,10 @@ use ledger::{
     Amendment, Amount, Code, Instruction, InstructionState, NearMiss, Obstacle, Offer,
     OfferDirection, OfferFilter, Offset, Priority, Term,
 };
-use participant::state::schema::{OFFER_ALLOWANCES, OfferAllowance, OfferId, Stance};
+use participant::state::schema::{BOOK_PAGES, OFFER_ALLOWANCES, OfferAllowance, OfferId, Stance};
 use participant::{Notice, OfferNotice};
 use seal::Change;
+use store::Store;
 use stream::DedupKey;
 
 const SALE: &str = "a delivers b 10 BOND for 95 EUR";
@@ -144,13 +145,28 @@ fn a_near_miss_names_its_one_field_at_both_sides() {
         (offer("s", "a delivers b 10 BOND for 96 JUNK"), None),
         (offer("s", "a delivers b 11 BOND for 96 EUR"), None),
     ] {
-        let (mut stage, is_from_a) =
-            (market("20 BOND", "100 EUR"), theirs.terms.party == party("a"));
-        make(&mut stage, [theirs, offer("p", PURCHASE)]);
-        pass(&mut stage, 600);
-        let ours = stage.offer("b", "p");
-        assert_eq!((ours.state, &ours.near_misses[..]), (Unmatched, expected.as_slice()));
-        assert!(!is_from_a || stage.offer("a", "s").near_misses.len() == ours.near_misses.len());
+        // These have its instrument and quantity. With enough of them it finds no room in their group.
+        for crowd in [0, 3, 6] {
+            let (mut stage, is_from_a) =
+                (market("20 BOND", "100 EUR"), theirs.terms.party == party("a"));
+            let others = (0..crowd).map(|it| format!("other-{it}"));
+            let far = "c delivers b 10 BOND for 500 JUNK";
+            make(&mut stage, others.clone().map(|it| offer(&it, far)));
+            make(&mut stage, [theirs.clone(), offer("p", PURCHASE)]);
+            pass(&mut stage, 600);
+            let ours = stage.offer("b", "p");
+            assert_eq!((ours.state, &ours.near_misses[..]), (Unmatched, expected.as_slice()));
+            assert!(
+                !is_from_a || stage.offer("a", "s").near_misses.len() == ours.near_misses.len()
+            );
+
+            others.for_each(|it| _ = stage.cancel_offer("c", &it).unwrap());
+            assert_eq!(stage.offer("b", "p").near_misses, expected.as_slice());
+            stage.cancel_offer(theirs.terms.party.as_str(), "s").unwrap();
+            assert_eq!(stage.offer("b", "p").near_misses, []);
+            stage.cancel_offer("b", "p").unwrap();
+            assert_eq!(BOOK_PAGES.with_prefix(&*stage.disk("b").snapshot(), &()).count(), 0);
+        }
     }
 }
 

@@ -9,7 +9,7 @@
 
 use std::cmp::Ordering;
 
-use commit::codec::{append, encode};
+use commit::codec::{append, encode, with_encoded};
 use ledger::{OfferTerms, Particulars, SettleFrom};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError, Transaction};
@@ -22,7 +22,7 @@ const MAX_SLOTS: usize = 32;
 const ROOT: u64 = 0;
 
 /// A hash of what its entries have in common.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Book(u128);
 
 /// A field on which two offers must agree.
@@ -144,13 +144,19 @@ impl Book {
     }
 
     /// The offers alleged against the party that would match these terms of its own, but for the amount
-    /// of cash and that field. An alleged offer is in one book for each field, so a near miss costs no search.
+    /// of cash and that field. Some may be [in a group](super::alleged_books) instead.
     pub fn of_alleged_offers(
         terms: &OfferTerms,
         settle_from: SettleFrom,
         but_for: MatchingField,
     ) -> Self {
         Self::of(terms, settle_from, Some(but_for))
+    }
+
+    /// Some of the offers alleged against the party that have this instrument and quantity.
+    pub fn of_group(terms: &OfferTerms) -> Self {
+        // Any other book has a `bool` after the party.
+        with_encoded(&(&terms.party, 2u8, &terms.instrument, terms.quantity), Self::named)
     }
 
     fn of(terms: &OfferTerms, settle_from: SettleFrom, but_for: Option<MatchingField>) -> Self {
@@ -169,7 +175,11 @@ impl Book {
             None if terms.particulars.is_empty() => {}
             None => append(&mut common, &terms.particulars),
         }
-        let hash = blake3::hash(&common);
+        Self::named(&common)
+    }
+
+    fn named(common: &[u8]) -> Self {
+        let hash = blake3::hash(common);
         Self(u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
     }
 
@@ -189,6 +199,12 @@ impl Book {
         self.edit(db, entry, |leaf| leaf.slots.retain(|slot| slot.first != entry))
     }
 
+    /// All the entries of a book that has never outgrown one page.
+    pub fn few(self, db: &dyn Read) -> Result<Vec<BookEntry>, StoreError> {
+        let root = BOOK_PAGES.get(db, &(self.0, ROOT))?.unwrap_or_default();
+        Ok(root.slots.into_iter().map(|slot| slot.first).collect())
+    }
+
     /// The settlement dates of the offers that match one with this.
     pub fn dates_matching(
         db: &dyn Read,
@@ -205,12 +221,24 @@ impl Book {
     pub fn closest_for_date(
         db: &dyn Read,
         context: &Context,
-        (settle_from, cash): (SettleFrom, u64),
+        wanted: (SettleFrom, u64),
         book: impl Fn(SettleFrom) -> Self,
     ) -> Result<Option<BookEntry>, StoreError> {
+        Self::closest_among(db, context, wanted, book, &[])
+    }
+
+    /// The same, as if the books also had `more` entries, which accept any amount.
+    pub fn closest_among(
+        db: &dyn Read,
+        context: &Context,
+        (settle_from, cash): (SettleFrom, u64),
+        book: impl Fn(SettleFrom) -> Self,
+        more: &[(Self, BookEntry)],
+    ) -> Result<Option<BookEntry>, StoreError> {
         let mut found = Vec::new();
-        for from in Self::dates_matching(db, context, settle_from)? {
-            found.extend(book(from).closest(db, cash)?);
+        for book in Self::dates_matching(db, context, settle_from)?.into_iter().map(book) {
+            found.extend(book.closest(db, cash)?);
+            found.extend(more.iter().filter(|(it, _)| *it == book).map(|(_, entry)| *entry));
         }
         Ok(found.into_iter().min_by_key(|it| it.distance(cash)))
     }

@@ -16,6 +16,7 @@ use store::StoreError;
 use crate::core::Step;
 use crate::core::offer::life_cycle::timer;
 use crate::core::offer::tallies::Usage;
+use crate::state::alleged_books::Places;
 use crate::state::book::{Book, BookEntry, MatchingField};
 use crate::state::schema::{
     ALLEGED_OFFER_SERIALS, ALLEGED_OFFERS, Advice, AllegedOffer, Disclosure, INSTRUCTION_RECORDS,
@@ -273,10 +274,8 @@ impl Step<'_> {
         let terms = advice.terms.mirrored();
         let key = self.next_offer_key(&terms.party)?;
         let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
-        for field in MatchingField::given_in(&terms) {
-            let book = Book::of_alleged_offers(&terms, advice.settle_from, field);
-            book.insert(&mut self.db, entry, u64::MAX)?;
-        }
+        let places = Places { terms: &terms, settle_from: advice.settle_from };
+        places.insert(&mut self.db, self.context, entry)?;
         let alleged = AllegedOffer { advice: advice.clone(), alleged_at: now };
         ALLEGED_OFFERS.insert(&mut self.db, &key, &alleged);
         OPEN_OFFERS.insert(&mut self.db, &key, &());
@@ -314,10 +313,7 @@ impl Step<'_> {
         let advice = self.alleged_offer(key)?.advice;
         let terms = advice.terms.mirrored();
         let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
-        for field in MatchingField::given_in(&terms) {
-            Book::of_alleged_offers(&terms, advice.settle_from, field)
-                .remove(&mut self.db, entry)?;
-        }
+        Places { terms: &terms, settle_from: advice.settle_from }.remove(&mut self.db, entry)?;
         ALLEGED_OFFERS.delete(&mut self.db, key);
         OPEN_OFFERS.delete(&mut self.db, key);
         ALLEGED_OFFER_SERIALS.delete(&mut self.db, &(terms.party, terms.counterparty, advice.id));

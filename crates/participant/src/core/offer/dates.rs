@@ -6,7 +6,8 @@ use store::StoreError;
 
 use crate::core::Step;
 use crate::core::offer::life_cycle::case_of;
-use crate::state::book::{Book, BookEntry, MatchingField};
+use crate::state::alleged_books::Places;
+use crate::state::book::BookEntry;
 use crate::state::dates::Times;
 use crate::state::schema::{
     ALLEGED_OFFERS, AllegedOffer, InstructionKey, InstructionRecord, MATCH_TIMES, OFFERS, OfferKey,
@@ -62,11 +63,13 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let (terms, before) = (alleged.advice.terms.mirrored(), alleged.advice.settle_from);
         let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
-        for field in
-            MatchingField::given_in(&terms).filter(|_| before.as_given() != from.as_given())
-        {
-            Book::of_alleged_offers(&terms, before, field).remove(&mut self.db, entry)?;
-            Book::of_alleged_offers(&terms, from, field).insert(&mut self.db, entry, u64::MAX)?;
+        if before.as_given() != from.as_given() {
+            Places { terms: &terms, settle_from: before }.remove(&mut self.db, entry)?;
+            Places { terms: &terms, settle_from: from }.insert(
+                &mut self.db,
+                self.context,
+                entry,
+            )?;
         }
         alleged.advice.settle_from = from;
         ALLEGED_OFFERS.put(&mut self.db, key, &alleged);

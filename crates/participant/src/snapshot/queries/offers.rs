@@ -11,7 +11,8 @@ use store::ScanLimits;
 use crate::matching::{MatchState, window};
 use crate::snapshot::queries::instructions::IsSilent;
 use crate::snapshot::{Answer, LedgerSnapshot};
-use crate::state::book::{Book, MatchingField};
+use crate::state::alleged_books;
+use crate::state::book::{Book, BookEntry, MatchingField};
 use crate::state::dates::Times;
 use crate::state::schema::{
     ALLEGED_OFFERS, Advice, OFFER_COUNTS, OFFER_NOTES, OFFERS, OPEN_OFFERS, OfferKey, OfferRecord,
@@ -20,6 +21,9 @@ use crate::state::schema::{
 
 /// A page ends after so many rows, however few of them it shows.
 const PAGE_LIMITS: ScanLimits = ScanLimits { rows: 4096, tombstones: 262_144 };
+
+/// An offer, and the alleged ones [in its group](alleged_books::grouped).
+type Unmatched<'a> = (&'a Offer, &'a [(Book, BookEntry)]);
 
 /// One page of a party's offers, newest first.
 pub struct OfferQuery {
@@ -105,8 +109,9 @@ impl LedgerSnapshot<'_> {
         status.counterparty_settle_by = theirs;
         status.is_failing = !status.state.is_final() && self.is_failing(&record.offer);
         if record.seeks_match() {
+            let grouped = alleged_books::grouped(self.db, &record.offer.terms)?;
             for field in MatchingField::ALL {
-                status.near_misses.extend(self.near_miss(&record.offer, field)?);
+                status.near_misses.extend(self.near_miss((&record.offer, &grouped), field)?);
             }
         }
         self.with_note(status)
@@ -125,8 +130,8 @@ impl LedgerSnapshot<'_> {
         self.context.calendar().is_failing(window, self.offset)
     }
 
-    fn near_miss(&self, offer: &Offer, field: MatchingField) -> Answer<Option<NearMiss>> {
-        let (own, cash) = (&offer.terms, offer.terms.cash_amount());
+    fn near_miss(&self, offer: Unmatched, field: MatchingField) -> Answer<Option<NearMiss>> {
+        let (own, cash) = (&offer.0.terms, offer.0.terms.cash_amount());
         let book = |from| Book::of_alleged_offers(own, from, field);
         let found = self.closest_miss(offer, field, book, cash)?;
         match field.removed_from(&own.particulars).filter(|rest| *rest != own.particulars) {
@@ -145,14 +150,14 @@ impl LedgerSnapshot<'_> {
 
     fn closest_miss(
         &self,
-        offer: &Offer,
+        (offer, grouped): Unmatched,
         field: MatchingField,
         book: impl Fn(SettleFrom) -> Book,
         cash: u64,
     ) -> Answer<Option<NearMiss>> {
         let Offer { terms: own, tolerance, controls, .. } = offer;
         let wanted = (controls.start(), cash);
-        let Some(found) = Book::closest_for_date(self.db, self.context, wanted, book)? else {
+        let Some(found) = Book::closest_among(self.db, self.context, wanted, book, grouped)? else {
             return Ok(None);
         };
         let Some(alleged) = ALLEGED_OFFERS.get(self.db, &(own.party.clone(), found.serial))? else {
