@@ -70,6 +70,7 @@ pub const GROWING_TABLES: &[u8] = &[
     OFFERS.tag(),
     schema::OFFER_NOTES.tag(),
     CHANGES.tag(),
+    schema::EARLIER_OFFER_CHANGES.tag(),
     OFFER_CHANGES.tag(),
     UNDO.tag(),
     UPDATES.tag(),

@@ -18,16 +18,18 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledger::{Account, EventKind, InstructionChange, InstructionState, OfferStatus, Offset, Party};
+use ledger::{Account, EventKind, InstructionChange, InstructionState, Offset, Party};
 use store::progress::Periods;
 use store::{Read, StoreError, Transaction};
 
-use crate::state::changes::Change;
+use crate::state::changes::{Change, ChangeKey};
 use crate::state::pool;
 use crate::state::schema::{
-    CONTRACTS, EVENTS, EventRecord, HOLDINGS, HORIZON, Holding, INSTRUCTIONS, LATEST_UPDATES,
-    OWN_EVENTS, PERIODS, POSITION, PRUNED_THROUGH, UNDO, UPDATES, hosted_parties,
+    CHANGES, CONTRACTS, EARLIER_OFFER_CHANGES, EVENTS, EventRecord, HOLDINGS, HORIZON, Holding,
+    INSTRUCTIONS, LATEST_UPDATES, OFFER_CHANGES, OWN_EVENTS, PERIODS, POSITION, PRUNED_THROUGH,
+    StoredOfferChange, UNDO, UPDATES, hosted_parties,
 };
+use crate::state::table::{Row, Table};
 
 /// One pass over a store.
 pub struct Sweep {
@@ -53,11 +55,11 @@ pub struct Pruning {
     updates: Option<(Party, Offset)>,
     /// Of one party, oldest first.
     changes: OldChanges<InstructionChange>,
-    offer_changes: OldChanges<OfferStatus>,
+    offer_changes: OldChanges<StoredOfferChange>,
     periods: Option<Periods>,
 }
 
-type OldChanges<C> = Vec<((Party, u64), C)>;
+type OldChanges<C> = Vec<(ChangeKey, C)>;
 
 impl Sweep {
     /// Keeps the last `history` before what the store has read, or before `now` if that is earlier.
@@ -126,10 +128,11 @@ impl Sweep {
         found: &mut OldChanges<C>,
     ) -> Result<Option<u64>, StoreError> {
         let from = from.max(C::PRUNED.get(db, party)?.map_or(0, |(count, _)| count));
-        if C::ROWS.get(db, &(party.clone(), from))?.is_none() {
+        let first = (party.clone(), from);
+        if C::get(db, &first)?.is_none() {
             return Ok(None);
         }
-        for row in C::ROWS.between(db, &(party.clone(), from), party).take(rows) {
+        for row in C::scan(db, &first).take(rows) {
             let (key, change) = row?;
             if self.horizon < change.offset() {
                 break;
@@ -156,11 +159,12 @@ fn spare_registers(db: &dyn Read, horizon: Offset) -> Result<Offset, StoreError>
     Ok(spared)
 }
 
-fn pruned_changes<C: Change>(
+fn pruned_changes<C: Change, R: Row>(
     db: &dyn Read,
+    rows: Table<ChangeKey, R>,
 ) -> impl Iterator<Item = Result<Range<Vec<u8>>, StoreError>> {
-    C::PRUNED.with_prefix(db, &()).map(|row| {
-        row.map(|(party, (count, _))| C::ROWS.keys_before(&party, &(party.clone(), count)))
+    C::PRUNED.with_prefix(db, &()).map(move |row| {
+        row.map(|(party, (count, _))| rows.keys_before(&party, &(party.clone(), count)))
     })
 }
 
@@ -188,15 +192,16 @@ pub fn pruned_keys(db: &dyn Read) -> impl Iterator<Item = Result<Range<Vec<u8>>,
         let keys = |((account, now), horizon)| consumed_keys(db, account, now, horizon);
         row.and_then(keys).transpose()
     });
-    let changes = pruned_changes::<InstructionChange>(db);
+    let changes = pruned_changes::<InstructionChange, _>(db, CHANGES);
     let updates = PRUNED_THROUGH
         .with_prefix(db, &())
         .map(|row| row.map(|(party, through)| UPDATES.keys(&party, &(party.clone(), through))));
     let pages = HORIZON
         .with_prefix(db, &())
         .map(|row| row.map(|it| crate::state::rewind::keys_before(it.1)));
-    let history = pruned_changes::<OfferStatus>(db).chain(undo).chain(contracts).chain(changes);
-    history.chain(updates).chain(pages)
+    let earlier = pruned_changes::<StoredOfferChange, _>(db, EARLIER_OFFER_CHANGES);
+    let of_offers = pruned_changes::<StoredOfferChange, _>(db, OFFER_CHANGES);
+    earlier.chain(undo).chain(contracts).chain(changes).chain(updates).chain(of_offers).chain(pages)
 }
 
 /// Of the contracts that the account had consumed by `horizon`, if it had any.
@@ -284,7 +289,7 @@ mod tests {
     use stream::{MemberId, Position};
 
     use super::*;
-    use crate::state::schema::{CHANGES, CHANGES_PRUNED, TRADES, TradeRecord};
+    use crate::state::schema::{CHANGES_PRUNED, TRADES, TradeRecord};
 
     /// All the steps of a sweep to that horizon, none of which has been carried out.
     fn find(db: &mut Transaction, horizon: Offset, rows: usize) -> Vec<Pruning> {

@@ -12,7 +12,7 @@ use ledger::InstructionState::{
 };
 use ledger::{
     Amendment, Amount, Code, Instruction, InstructionState, NearMiss, Obstacle, Offer,
-    OfferDirection, OfferFilter, Offset, Priority, Term,
+    OfferDirection, OfferFilter, OfferStatus, Offset, Priority, Term,
 };
 use participant::state::schema::{BOOK_PAGES, OFFER_ALLOWANCES, OfferAllowance, OfferId, Stance};
 use participant::{Notice, OfferNotice};
@@ -379,6 +379,45 @@ fn a_short_deliverer_settles_in_parts_that_add_up_exactly_across_wiped_disks() {
     let ids = Vec::from_iter(stage.offer("a", "s").settlements.iter().map(|it| it.id.to_string()));
     assert_eq!(ids[1..], [format!("{}.2", ids[0]), format!("{}.3", ids[0])]);
     assert_eq!((states(&stage), stage.balance("a", "EUR", "mint")), ([Settled; 2], 95));
+}
+
+#[test]
+fn a_stream_shows_an_offer_as_it_stood_at_each_change_however_late_it_is_read() {
+    let steps: [fn(&mut Stage); 6] = [
+        |it| {
+            make(
+                it,
+                [Offer {
+                    tolerance: 2,
+                    ..in_parts(2, offer("p", "b receives a 10 BOND for 94 EUR"))
+                }],
+            )
+        },
+        |it| make(it, [in_parts(2, offer("s", SALE))]),
+        |it| _ = it.cancel_offer("b", "p").unwrap(),
+        |it| {
+            let settle_by = Some(it.now().plus(Duration::from_secs(100)));
+            it.amend_offer("b", "p", Amendment { settle_by, ..hold(false) }).unwrap();
+        },
+        |it| it.fund("a", "4 BOND"),
+        |it| it.fund("a", "3 BOND"),
+    ];
+    let (mut stage, mut shown) = (market("3 BOND", "95 EUR"), Vec::new());
+    for step in steps {
+        step(&mut stage);
+        pass(&mut stage, 2500);
+        let changes = stage.offer_changes("b", Offset::ZERO).unwrap();
+        assert!(changes.len() > shown.len() && changes.starts_with(&shown));
+        let (last, now) = (changes.last().unwrap(), stage.offer("b", "p"));
+        let terms = |it: &OfferStatus| (it.terms.clone(), it.settle_by, it.controls, it.state);
+        assert_eq!((terms(last), &last.settlements), (terms(&now), &now.settlements));
+        shown = changes;
+    }
+    let mut settled = Vec::from_iter(
+        shown.iter().map(|it| (it.settled_quantity, it.settled_cash, it.settlements.len())),
+    );
+    settled.dedup();
+    assert_eq!(settled, [(0, 0, 0), (3, 28, 1), (7, 66, 2), (10, 95, 3)]);
 }
 
 #[test]

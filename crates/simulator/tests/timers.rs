@@ -35,7 +35,8 @@ fn all_offers_of_a_close_expire_oldest_first_wherever_a_node_restarts() {
         let disk = stage.disk(node);
         let db = disk.snapshot();
         assert_eq!(EXPIRIES.with_prefix(&*db, &()).count(), 0, "timers are left at {node}");
-        let changes = OFFER_CHANGES.with_prefix(&*db, &()).map(|row| row.unwrap().1);
+        let changes = OFFER_CHANGES.with_prefix(&*db, &()).map(Result::unwrap);
+        let changes = changes.map(|((party, _), it)| it.into_status(&*db, &party).unwrap());
         let ends = changes.filter(|it| it.is_withdrawn || it.state == InstructionState::Expired);
         assert!(ends.map(|it| it.number).eq(1..=OFFERS), "{node} ends them in another order");
     }

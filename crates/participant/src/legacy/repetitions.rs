@@ -13,8 +13,8 @@ use stream::Delivery;
 use crate::core::Step;
 use crate::core::offer::life_cycle::offer_key;
 use crate::state::schema::{
-    CHANGE_COUNTS, CHANGES, DEFERRALS, Deferral, ERAS, INSTRUCTION_RECORDS, InstructionKey,
-    LOST_HISTORIES, OFFER_CHANGES, OFFER_COUNTS, OFFERS, UPGRADED_AT,
+    CHANGE_COUNTS, CHANGES, DEFERRALS, Deferral, EARLIER_OFFER_CHANGES, ERAS, INSTRUCTION_RECORDS,
+    InstructionKey, LOST_HISTORIES, OFFER_COUNTS, OFFERS, UPGRADED_AT,
 };
 use crate::state::table::{Row, Table};
 use crate::{Context, Notice};
@@ -178,7 +178,7 @@ impl Step<'_> {
             record.state = state;
             OFFERS.put(&mut self.db, &offer, &record);
             if let Some((place, end)) = later_change_of_offer(&self.db, party, reference, at)? {
-                OFFER_CHANGES.put(&mut self.db, &place, &OfferStatus { state, ..end });
+                EARLIER_OFFER_CHANGES.put(&mut self.db, &place, &OfferStatus { state, ..end });
             }
             record
                 .trade_key()
@@ -210,7 +210,7 @@ fn later_change_of_offer(
     after: Offset,
 ) -> Found<OfferStatus> {
     let count = OFFER_COUNTS.get(db, party)?.unwrap_or_default().changes;
-    last_after(db, (&OFFER_CHANGES, party, count), after, |it| {
+    last_after(db, (&EARLIER_OFFER_CHANGES, party, count), after, |it| {
         (it.offset, it.reference.as_ref() == Some(reference))
     })
 }

@@ -15,14 +15,20 @@ use store::{Changes, Read, Sorted, Store, StoreError};
 use stream::Position;
 
 use crate::state::schema::{
-    CHANGE_COUNTS, CHANGES, CHANGES_PRUNED, CONTRACTS, HOLDINGS, HORIZON, INSTRUCTION_RECORDS,
-    INSTRUCTIONS, LATEST_UPDATES, OFFER_CHANGES, OFFER_CHANGES_PRUNED, OFFER_COUNTS, POSITION,
-    PRUNED_THROUGH, UNDO, UPDATES,
+    CHANGE_COUNTS, CHANGES, CHANGES_PRUNED, CONTRACTS, EARLIER_OFFER_CHANGES, HOLDINGS, HORIZON,
+    INSTRUCTION_RECORDS, INSTRUCTIONS, LATEST_UPDATES, OFFER_CHANGES, OFFER_CHANGES_PRUNED,
+    OFFER_COUNTS, POSITION, PRUNED_THROUGH, UNDO, UPDATES,
 };
 
 /// Other rows say where each of these ends.
-const APPENDED: [u8; 5] =
-    [UPDATES.tag(), CHANGES.tag(), OFFER_CHANGES.tag(), CONTRACTS.tag(), UNDO.tag()];
+const APPENDED: [u8; 6] = [
+    UPDATES.tag(),
+    CHANGES.tag(),
+    EARLIER_OFFER_CHANGES.tag(),
+    OFFER_CHANGES.tag(),
+    CONTRACTS.tag(),
+    UNDO.tag(),
+];
 const MARKS: [u8; 4] =
     [HORIZON.tag(), PRUNED_THROUGH.tag(), CHANGES_PRUNED.tag(), OFFER_CHANGES_PRUNED.tag()];
 /// Then come the offset of the flush, and the number of the page.
@@ -170,6 +176,7 @@ fn appended_since(now: &dyn Read, earlier: &dyn Read) -> Result<Vec<Range<Vec<u8
     for row in OFFER_COUNTS.with_prefix(now, &()) {
         let party = row?.0;
         let count = OFFER_COUNTS.get(earlier, &party)?.unwrap_or_default().changes;
+        keys.push(EARLIER_OFFER_CHANGES.keys(&(party.clone(), count), &party));
         keys.push(OFFER_CHANGES.keys(&(party.clone(), count), &party));
     }
     for row in HOLDINGS.with_prefix(now, &()) {

@@ -13,6 +13,7 @@ mod events;
 mod instructions;
 mod mandates;
 mod names;
+mod offer_changes;
 mod offers;
 mod overloads;
 mod recovery;
@@ -58,6 +59,7 @@ pub use self::instructions::{
 };
 pub use self::mandates::{Budget, Direction, MandateCopy, MandateKey};
 pub use self::names::{Dictionary, Names, Number};
+pub use self::offer_changes::{OfferProgress, StoredOfferChange};
 pub use self::offers::{
     Advice, AllegedOffer, Bond, Disclosure, OfferAllowance, OfferChange, OfferCounts, OfferId,
     OfferKey, OfferLink, OfferRecord, Pairing, Serial, Stance,
@@ -418,7 +420,9 @@ pub const UNTOLD_OFFERS: Table<OfferKey, ()> = Table::new(b'7');
 /// The pages of each book of unmatched offers, by their numbers.
 pub const BOOK_PAGES: Table<(u128, u64), BookPage> = Table::new(b'8');
 /// The changes of each party's offers, numbered from 0.
-pub const OFFER_CHANGES: Table<(Party, u64), OfferStatus> = Table::new(b'9');
+pub const OFFER_CHANGES: Table<(Party, u64), StoredOfferChange> = Table::new(0xc7);
+/// Those from before format 8, which have the lower numbers.
+pub const EARLIER_OFFER_CHANGES: Table<(Party, u64), OfferStatus> = Table::new(b'9');
 pub const OFFER_COUNTS: Table<Party, OfferCounts> = Table::new(b':');
 /// How many of those changes have been pruned, and the offset of the last one that was.
 pub const OFFER_CHANGES_PRUNED: Table<Party, (u64, Offset)> = Table::new(b'`');

@@ -19,6 +19,7 @@ use ledger::{
     Amendment, Amount, BusinessDay, Code, Controls, Coordination, Instruction, MandateTerms,
     Obstacle, Offset, Outcome, Rights, Term,
 };
+use participant::state::schema::{EARLIER_OFFER_CHANGES, OFFER_CHANGES};
 use participant::{Notice, PendingCommand, Poll, ReadBarrier};
 use seal::Change;
 use sequencer::Sequenced;
@@ -307,6 +308,32 @@ fn a_release_from_before_the_upgrade_is_made_again_for_what_is_left() {
         pass(&mut stage, 8 * SECOND);
         assert_eq!(stage.offer("a", "r").settled_quantity, 400);
     }
+}
+
+#[test]
+fn the_changes_of_an_offer_are_followed_and_pruned_as_one_stream_across_the_upgrade() {
+    let mut stage = recorded("part", 6);
+    let (before, upgraded_at) = (stage.offer_changes("a", Offset::ZERO).unwrap(), stage.now());
+    stage.upgrade();
+    stage.submit(&trade("b/away", "b pays c 600 BOND")).unwrap();
+    pass(&mut stage, 8 * SECOND);
+    let all = stage.offer_changes("a", Offset::ZERO).unwrap();
+    assert!(!before.is_empty() && all.starts_with(&before));
+    assert_eq!(stage.offer_changes("a", upgraded_at).unwrap(), all[before.len()..]);
+    assert_eq!(all.last().unwrap().settled_quantity, 400);
+
+    let disk = stage.altered_disk("a", |db| {
+        let mut sweep = participant::Sweep::begin(db, Offset::MAX, Duration::ZERO).unwrap();
+        while let Some(found) = sweep.step(db, std::num::NonZero::<usize>::MAX).unwrap() {
+            found.carry_out(db).unwrap();
+        }
+    });
+    let db = store::Store::snapshot(&disk);
+    let needless = Vec::from_iter(participant::pruned_keys(&*db).map(Result::unwrap));
+    assert!(needless.is_sorted_by(|one, next| one.end <= next.start));
+    let tags = [EARLIER_OFFER_CHANGES.tag(), OFFER_CHANGES.tag()];
+    let rows = needless.into_iter().flat_map(|keys| db.scan(keys)).map(Result::unwrap);
+    assert_eq!(rows.filter(|(key, _)| tags.contains(&key[0])).count(), all.len());
 }
 
 /// `b` has spent all 100 EUR of its mandate from `a`. In `ended-count`, a grant without a total has followed.

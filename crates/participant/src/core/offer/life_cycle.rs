@@ -30,8 +30,8 @@ use crate::state::dates::Times;
 use crate::state::schema::{
     Advice, Bond, CLOSED_REFERENCES, EARLY_DEADLINES, Expiry, INSTRUCTION_RECORDS, InstructionKey,
     InstructionRecord, LATE_DEADLINES, MATCH_TIMES, OFFER_LINKS, OFFER_NOTES, OFFERS, OPEN_OFFERS,
-    OfferId, OfferKey, OfferLink, OfferName, OfferRecord, PUT_OFF_CHANGES, Pairing, REFERENCES,
-    Stance, Timer, UNTOLD_OFFERS,
+    OfferId, OfferKey, OfferLink, OfferName, OfferProgress, OfferRecord, PUT_OFF_CHANGES, Pairing,
+    REFERENCES, Stance, Timer, UNTOLD_OFFERS,
 };
 use crate::{Rider, Topic};
 
@@ -560,10 +560,10 @@ impl Step<'_> {
         } else if before.is_some_and(OfferRecord::owes_advice) {
             UNTOLD_OFFERS.delete(&mut self.db, key);
         }
-        let status = record.status(key.1, now);
-        if before.is_none_or(|it| it.status(key.1, now) != status) {
+        let progress = OfferProgress::of(&record, key.1, now);
+        if before.is_none_or(|it| OfferProgress::of(it, key.1, now) != progress) {
             self.effects.touched.push(Topic::Offer(key.0.clone(), reference.clone()));
-            self.publish_offer(status)?;
+            self.publish_progress(progress, &record)?;
         }
         OFFERS.put(&mut self.db, key, &record);
         Ok(())

@@ -17,7 +17,8 @@ use stream::MemberId;
 use crate::Topic;
 use crate::core::Step;
 use crate::state::schema::{
-    OFFER_ALLOWANCES, OFFER_CHANGES, OFFER_COUNTS, OfferAllowance, OfferCounts, OfferKey, Serial,
+    EARLIER_OFFER_CHANGES, OFFER_ALLOWANCES, OFFER_CHANGES, OFFER_COUNTS, OfferAllowance,
+    OfferCounts, OfferKey, OfferProgress, OfferRecord, Serial, StoredOfferChange,
 };
 use crate::state::table::{Key, Row, Table};
 
@@ -85,7 +86,7 @@ pub struct Tallies {
     pub foreseen: Vec<OfferKey>,
     numbers: Vec<OfferKey>,
     usages: Vec<(MemberId, Usage)>,
-    /// Each has an encoded [`OfferStatus`].
+    /// Each is encoded as its table has it.
     changes: Vec<(Party, Vec<u8>)>,
 }
 
@@ -147,7 +148,27 @@ impl Step<'_> {
 
     /// Adds a change to its party's stream.
     pub(super) fn publish_offer(&mut self, status: OfferStatus) -> Result<(), StoreError> {
-        let change = (status.terms.party.clone(), encode(&status));
+        let party = status.terms.party.clone();
+        match self.context.is_revised() {
+            true => self.add_offer_change((party, encode(&StoredOfferChange::Whole(status)))),
+            false => self.add_offer_change((party, encode(&status))),
+        }
+    }
+
+    /// The same for an offer that has a record.
+    pub(super) fn publish_progress(
+        &mut self,
+        progress: OfferProgress,
+        record: &OfferRecord,
+    ) -> Result<(), StoreError> {
+        if !self.context.is_revised() {
+            return self.publish_offer(progress.into_status(record));
+        }
+        let party = record.offer.terms.party.clone();
+        self.add_offer_change((party, encode(&StoredOfferChange::Own(progress))))
+    }
+
+    fn add_offer_change(&mut self, change: (Party, Vec<u8>)) -> Result<(), StoreError> {
         self.effects.touched.push(Topic::Instructions(change.0.clone()));
         if let Some(tallies) = self.tallies() {
             tallies.changes.push(change);
@@ -187,9 +208,13 @@ impl Step<'_> {
         mut rows: Counted,
         changes: &[(Party, Vec<u8>)],
     ) -> Result<(), StoreError> {
-        for (party, status) in changes {
+        for (party, change) in changes {
             let counts = row_in(&mut rows.counts, &self.db, OFFER_COUNTS, party)?;
-            OFFER_CHANGES.put_encoded(&mut self.db, &(party.clone(), counts.changes), status);
+            let key = (party.clone(), counts.changes);
+            match self.context.is_revised() {
+                true => OFFER_CHANGES.put_encoded(&mut self.db, &key, change),
+                false => EARLIER_OFFER_CHANGES.put_encoded(&mut self.db, &key, change),
+            }
             counts.changes += 1;
         }
         rows.counts.iter().for_each(|(party, it)| OFFER_COUNTS.put(&mut self.db, party, it));

@@ -11,7 +11,7 @@ use crate::snapshot::queries::instructions::{BATCH_BYTES, rough_bytes};
 use crate::snapshot::{Answer, CallError, LedgerSnapshot};
 use crate::state::changes::Change;
 use crate::state::pool::first_where;
-use crate::state::schema::{ALLEGED_AT, ALLEGEMENTS, LAST_ALLEGED_AT};
+use crate::state::schema::{ALLEGED_AT, ALLEGEMENTS, LAST_ALLEGED_AT, StoredOfferChange};
 
 /// A batch ends with the offset at which it has this many changes.
 const BATCH_CHANGES: usize = 2048;
@@ -105,7 +105,7 @@ impl LedgerSnapshot<'_> {
                 earliest = earliest.max(self.changes_pruned_through::<InstructionChange>(party)?);
             }
             if wanted.offers {
-                earliest = earliest.max(self.changes_pruned_through::<OfferStatus>(party)?);
+                earliest = earliest.max(self.changes_pruned_through::<StoredOfferChange>(party)?);
             }
         }
         Ok(self.context.history_pruned(earliest).into())
@@ -132,7 +132,8 @@ impl LedgerSnapshot<'_> {
         let mut offers = Vec::new();
         if wanted.offers {
             let (found, reached) = self.changes(party, after, until.min(through))?;
-            offers = found.into_iter().map(|it| self.with_note(it)).collect::<Answer<_>>()?;
+            let status = |it: StoredOfferChange| self.with_note(it.into_status(self.db, party)?);
+            offers = found.into_iter().map(status).collect::<Answer<_>>()?;
             through = through.min(reached);
         }
         let mut account_changes = Vec::new();
@@ -166,7 +167,7 @@ impl LedgerSnapshot<'_> {
             return Err(self.context.history_pruned(earliest.max(self.own_horizon)).into());
         }
         let read = |number| {
-            let change = C::ROWS.get(self.db, &(party.clone(), number))?;
+            let change = C::get(self.db, &(party.clone(), number))?;
             change.ok_or_else(|| StoreError::Damaged("a change is gone".into()))
         };
         let end = C::count(self.db, party)?;

@@ -10,6 +10,7 @@ use ledger::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::state::schema::OfferProgress;
 use crate::state::table::Key;
 
 /// A trade settles in at most so many parts. The last of them is all that is left.
@@ -378,40 +379,7 @@ impl OfferRecord {
     }
 
     pub fn status(&self, serial: Serial, offset: Offset) -> OfferStatus {
-        let Offer { reference, terms, tolerance, min_partial, settle_by, controls, note } =
-            self.offer.clone();
-        let (mut waiting_for, mut settlements) = (self.waiting_for.clone(), Vec::new());
-        if let Some(pairing) = &self.pairing {
-            let they_ask = pairing.their_stance.1 == Stance::AsksToCancel;
-            let asks = [(self.is_cancel_requested, &terms.party), (they_ask, &terms.counterparty)];
-            let askers = asks.into_iter().filter_map(|(asks, party)| asks.then_some(party));
-            waiting_for.extend(askers.cloned().map(Obstacle::CancelRequested));
-            settlements.extend((1..=pairing.parts).map(|it| pairing.id.trade_key(&terms, it)));
-        }
-        if self.state.is_final() {
-            waiting_for.clear();
-        }
-        OfferStatus {
-            offset,
-            number: serial.0,
-            reference: Some(reference),
-            note,
-            terms,
-            tolerance,
-            min_partial,
-            settle_by,
-            controls,
-            state: self.state,
-            waiting_for,
-            is_failing: false,
-            is_cancel_requested: self.is_cancel_requested,
-            is_withdrawn: false,
-            settled_quantity: self.delivered(),
-            settled_cash: self.agreed_terms().cash_for(self.delivered()),
-            settlements,
-            near_misses: Vec::new(),
-            counterparty_settle_by: None,
-        }
+        OfferProgress::of(self, serial, offset).into_status(self)
     }
 }
 
