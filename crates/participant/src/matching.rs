@@ -15,8 +15,7 @@ use std::time::Duration;
 use base::FlatSet;
 use base::version::Feature;
 use ledger::{
-    Code, Controls, Instruction, InstructionState, Leg, Obstacle, Offset, Outcome, Party, Term,
-    TradeKey,
+    Code, Instruction, InstructionState, Leg, Obstacle, Offset, Outcome, Party, Term, TradeKey,
 };
 use seal::{Contribution, Directory};
 use store::{Read, StoreError};
@@ -569,12 +568,14 @@ impl MatchState {
         Ok(unheard.first().map(|_| self.life.filed_at.plus(ASK_SIDES_AFTER)))
     }
 
-    /// Its first attempt will bind both offers, and usually comes before an allegement would be of any use.
-    fn is_pair_that_may_settle_now(&self) -> bool {
-        let Controls { is_held, settle_from, .. } = self.life.controls();
-        self.offer.as_ref().is_some_and(|it| !it.is_bound)
-            && !is_held
-            && settle_from <= Some(self.life.filed_at)
+    /// When a busy node tells of a pair that only lacks the deliverer's release, or `None` if this is no such pair.
+    /// Most of those are bound by their first attempt a moment later, which then spares both nodes two messages.
+    pub fn allege_pair_at(&self, found: &Assessment) -> Option<Offset> {
+        let InstructionRecord { term, filed_at, alleged_at, .. } = self.life;
+        let is_new = alleged_at.is_none() && self.offer.as_ref().is_some_and(|it| !it.is_bound);
+        let awaits_release = matches!(found.waiting_for[..], [Obstacle::NotInstructed(_)]);
+        (is_new && awaits_release)
+            .then(|| filed_at.plus(ALLEGE_AFTER.0.min(term.end().since(filed_at) / 4)))
     }
 
     /// Once, and again whenever its record has changed.
@@ -584,11 +585,9 @@ impl MatchState {
         if self.offer.as_ref().is_some_and(|it| !it.is_bound) && !self.pays_directly() {
             return None;
         }
-        let is_revised = self.life.control.as_ref().is_some_and(|it| it.owes_allegement);
-        if is_owed && !is_revised && self.is_pair_that_may_settle_now() {
-            return Some(filed_at.plus(ALLEGE_AFTER.0.min(term.end().since(filed_at) / 4)));
-        }
-        if is_revised || (self.offer.is_some() || self.pays_directly()) && is_owed {
+        if self.life.control.as_ref().is_some_and(|it| it.owes_allegement)
+            || (self.offer.is_some() || self.pays_directly()) && is_owed
+        {
             // A payment that pauses is told to nobody meanwhile, or its holder could end it again at once.
             let pause = self.life.controls().settle_from.filter(|_| self.is_payment);
             return self.side.as_ref().map(|_| filed_at.max(pause.unwrap_or_default()));

@@ -32,6 +32,7 @@ mod netting_order;
 mod news;
 mod parking;
 mod precedence;
+mod traffic;
 mod waitlist;
 mod waitlists;
 
@@ -57,6 +58,7 @@ use self::mailbox::Moment;
 pub use self::mailbox::{FollowUps, Mailbox, Present, SOON};
 pub use self::news::News;
 use self::parking::Parking;
+use self::traffic::Traffic;
 use self::waitlists::Waitlists;
 use crate::matching::MatchState;
 use crate::netting::{Netting, Surroundings};
@@ -102,6 +104,7 @@ struct Scheduler {
     awaited: BTreeSet<MemberId>,
     turns_from: Offset,
     line: Line,
+    traffic: Traffic,
     /// The looks that have just been concluded found these barred. Each has its repeat at that offset.
     barred: Vec<(InstructionKey, Offset)>,
     /// The attempts that overload has turned away, by when it first did.
@@ -168,6 +171,7 @@ impl Default for Scheduler {
             awaited: BTreeSet::new(),
             turns_from: Offset::ZERO,
             line: Line::default(),
+            traffic: Traffic::default(),
             barred: Vec::new(),
             held_back: BTreeSet::new(),
             rescan_from: None,
@@ -433,6 +437,7 @@ impl Scheduler {
             case,
             cause,
             has_had_turn,
+            is_busy: now < self.traffic.busy_until(),
             held_back_since,
             overdue_at,
             generation: self.generation,
@@ -451,6 +456,7 @@ impl Scheduler {
         let since = held_back_since.unwrap_or(snapshot.offset());
         if has_sent_attempt {
             self.waitlists.on_attempt(&case);
+            self.traffic.on_attempt(snapshot.offset());
         }
         if may_net {
             self.netting.book.recover(db, snapshot.context(), &case, snapshot.offset())?;

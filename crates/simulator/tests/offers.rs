@@ -97,6 +97,32 @@ fn two_offers_settle_in_either_order_with_fewer_messages_and_bytes_than_two_inst
 }
 
 #[test]
+fn a_busy_node_tells_of_a_pair_only_once_it_has_waited_or_is_sure_to() {
+    let mut stage = market("400 BOND", "10000 EUR");
+    let trade = |stage: &mut Stage, reference: &str| {
+        let before = stage.log.len();
+        make(stage, [offer(reference, SALE), offer(reference, PURCHASE)]);
+        (stage.offer("a", reference).state, stage.log.len() - before)
+    };
+    (0..40).for_each(|it| assert_eq!(trade(&mut stage, &it.to_string()).0, Settled));
+
+    assert_eq!(trade(&mut stage, "brief"), (Unmatched, 2));
+    stage.fund("a", "10 BOND");
+    assert_eq!(stage.offer("b", "brief").state, Settled);
+
+    make(&mut stage, [offer("held", SALE), held(offer("held", PURCHASE))]);
+    assert_eq!(stage.offer("a", "held").state, Pending);
+
+    make(&mut stage, [offer("s", SALE), offer("p", PURCHASE)]);
+    assert_eq!(states(&stage), [Unmatched; 2]);
+    pass(&mut stage, 600);
+    assert_eq!(states(&stage), [Pending; 2]);
+
+    pass(&mut stage, 600);
+    assert_eq!(trade(&mut stage, "quiet"), (Pending, 4));
+}
+
+#[test]
 fn twins_pair_one_to_one_by_the_closest_amount_and_then_by_age_and_the_deliverers_is_paid() {
     let mut stage = market("50 BOND", "1000 EUR");
     for (reference, cash) in [("far", 92), ("old", 96), ("young", 94), ("exact", 95)] {

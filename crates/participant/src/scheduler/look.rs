@@ -33,6 +33,8 @@ pub struct Look {
     pub cause: Cause,
     /// It has had a turn since its last attempt.
     pub has_had_turn: bool,
+    /// The node has lately sent many attempts.
+    pub is_busy: bool,
     /// This is the scheduler's, as it was when the look began.
     pub generation: u64,
     pub held_back_since: Option<Offset>,
@@ -280,6 +282,12 @@ impl Look {
         }
         if let Some(waits) = self.wait_for_turn(match_state, &found, db, snapshot)? {
             return Ok(waits);
+        }
+        if self.is_busy
+            && matches!(found.next, Some((_, FollowUp::Allege)))
+            && let Some(later) = match_state.allege_pair_at(&found)
+        {
+            found.next = Some((later, FollowUp::Allege));
         }
         let end = match_state.life.term.end();
         let mut ticket = matches!(found.next, Some((_, FollowUp::Assemble))).then(|| Ticket {
