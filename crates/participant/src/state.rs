@@ -253,8 +253,10 @@ impl State {
                 return progress::record_idle(added, position.offset.0);
             }
             // Without pages, no rewind passes this flush. Whoever needs a row that cannot be read deals with that.
-            if self.context().is_live()
-                && let Ok(pages) = rewind::pages(&*self.flushed(), changes, position)
+            let context = self.context();
+            if context.is_live()
+                && let Ok(pages) =
+                    rewind::pages(&*self.flushed(), changes, position, !context.is_revised())
             {
                 added.extend(pages);
             }

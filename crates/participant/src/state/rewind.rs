@@ -5,19 +5,22 @@
 //! **Invariant: a rewound store has just the rows that the store had after that flush,** but for what has been pruned since.
 //! So it reads on as its twin does. That holds for a new table without any change here. Two kinds are spared the copies:
 //! those that are only ever [appended](APPENDED) to, and the [marks](MARKS) of pruning, which is not undone.
+//! Nor is a new row listed if it [says itself](is_made_after) that it is new.
 
 use std::ops::Range;
 
+use hashbrown::HashSet;
 use ledger::Offset;
 use serde::{Deserialize, Serialize};
 use store::progress::{self, OWN_ROWS};
-use store::{Changes, Read, Sorted, Store, StoreError};
+use store::{Changes, Read, Row, Sorted, Store, StoreError};
 use stream::Position;
 
 use crate::state::schema::{
     CHANGE_COUNTS, CHANGES, CHANGES_PRUNED, CONTRACTS, EARLIER_OFFER_CHANGES, HOLDINGS, HORIZON,
-    INSTRUCTION_RECORDS, INSTRUCTIONS, LATEST_UPDATES, OFFER_CHANGES, OFFER_CHANGES_PRUNED,
-    OFFER_COUNTS, POSITION, PRUNED_THROUGH, UNDO, UPDATES,
+    INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionRecord, LATEST_UPDATES, MATCH_TIMES,
+    OFFER_CHANGES, OFFER_CHANGES_PRUNED, OFFER_COUNTS, OFFER_LINKS, POSITION, PRUNED_THROUGH,
+    TRADES, TradeRecord, UNDO, UPDATES,
 };
 
 /// Other rows say where each of these ends.
@@ -31,6 +34,8 @@ const APPENDED: [u8; 6] = [
 ];
 const MARKS: [u8; 4] =
     [HORIZON.tag(), PRUNED_THROUGH.tag(), CHANGES_PRUNED.tag(), OFFER_CHANGES_PRUNED.tag()];
+/// A row of these is made with or after the instruction's record, which has the same key.
+const BESIDE_RECORDS: [u8; 2] = [OFFER_LINKS.tag(), MATCH_TIMES.tag()];
 /// Then come the offset of the flush, and the number of the page.
 const PREFIX: [u8; 2] = [OWN_ROWS, b'u'];
 const ROWS_PER_PAGE: usize = 256;
@@ -50,6 +55,9 @@ struct Page<'a> {
 /// How much of its key is that of the row before, the rest of its key, and the value that it had.
 type EarlierRow<'a> = (usize, &'a [u8], Option<&'a [u8]>);
 
+/// A key, and its value unless it is deleted.
+type Write = (Vec<u8>, Option<Vec<u8>>);
+
 fn key(flush: Offset, page: u32) -> Vec<u8> {
     [&PREFIX[..], &flush.0.to_be_bytes(), &page.to_be_bytes()].concat()
 }
@@ -64,11 +72,21 @@ fn decode(bytes: &[u8]) -> Result<Page<'_>, StoreError> {
         .map_err(|_| StoreError::Damaged("a page of earlier rows cannot be decoded".into()))
 }
 
-/// The pages for a flush that takes the store from `before` to `position`.
+/// Whether a store that had read only through `offset` cannot have had this row. Those that can tell stay for ever,
+/// and their keys would be much of the pages.
+fn is_made_after(offset: Offset, key: &[u8], value: &[u8]) -> bool {
+    use commit::codec::decode;
+    key[0] == TRADES.tag() && decode::<TradeRecord>(value).is_ok_and(|it| offset < it.requested_at)
+        || key[0] == INSTRUCTION_RECORDS.tag()
+            && decode::<InstructionRecord>(value).is_ok_and(|it| offset < it.filed_at)
+}
+
+/// The pages for a flush that takes the store from `before` to `position`. Format 7 must find every new row listed.
 pub(crate) fn pages(
     before: &dyn Read,
     changes: &Sorted,
     position: Position,
+    lists_all: bool,
 ) -> Result<Changes, StoreError> {
     let is_changed = |key: &[u8]| changes.binary_search_by_key(&key, |it| it.0).is_ok();
     // Pruning alone removes an instruction's legs and leaves its record as it is. A copy would outlast the history.
@@ -76,14 +94,23 @@ pub(crate) fn pages(
         (key[0], value) == (INSTRUCTIONS.tag(), None)
             && !is_changed(&[&[INSTRUCTION_RECORDS.tag()], &key[1..]].concat())
     };
-    let mut earlier = Vec::new();
+    let follows = Offset(progress::last_change(before)?);
+    let (mut earlier, mut unlisted_records) = (Vec::new(), HashSet::new());
     for (index, &(key, value)) in changes.iter().enumerate() {
-        if !APPENDED.contains(&key[0]) && !MARKS.contains(&key[0]) && !is_pruning(key, value) {
-            let was = if changes.is_new(index) { None } else { before.get(key)? };
-            earlier.extend((was.as_deref() != value).then_some((key, was)));
+        if APPENDED.contains(&key[0]) || MARKS.contains(&key[0]) || is_pruning(key, value) {
+            continue;
+        }
+        let was = if changes.is_new(index) { None } else { before.get(key)? };
+        if was.is_none() && !lists_all && value.is_some_and(|it| is_made_after(follows, key, it)) {
+            unlisted_records.extend((key[0] == INSTRUCTION_RECORDS.tag()).then(|| &key[1..]));
+        } else if was.as_deref() != value {
+            earlier.push((key, was));
         }
     }
-    let (follows, mut pages) = (Offset(progress::last_change(before)?), Changes::new());
+    earlier.retain(|(key, _)| {
+        !(BESIDE_RECORDS.contains(&key[0]) && unlisted_records.contains(&key[1..]))
+    });
+    let mut pages = Changes::new();
     for (number, chunk) in (0..).zip(earlier.chunks(ROWS_PER_PAGE)) {
         let mut last: &[u8] = &[];
         let rows = chunk.iter().map(|(key, was)| {
@@ -149,6 +176,9 @@ impl<'a> Rewind<'a> {
         for keys in appended_since(db, &*rewound)? {
             write_all(store, db.scan(keys).map(|row| row.map(|(key, _)| (key, None))))?;
         }
+        for keys in [TRADES.keys(&(), &()), INSTRUCTION_RECORDS.keys(&(), &())] {
+            write_all(store, rewound.scan(keys).flat_map(|row| unlisted_deletions(row, through)))?;
+        }
         // Flushes that only moved the position may have followed.
         let (member, _) = POSITION
             .get(db, &())?
@@ -157,6 +187,22 @@ impl<'a> Rewind<'a> {
         let mut last = Changes::from([(POSITION.encode(&()), Some(position))]);
         progress::record(&mut last, through.0);
         store.write(&last)
+    }
+}
+
+/// What goes with a row that no page has listed, if it is from after that offset.
+fn unlisted_deletions(
+    row: Result<Row, StoreError>,
+    through: Offset,
+) -> Vec<Result<Write, StoreError>> {
+    match row {
+        Ok((key, value)) if is_made_after(through, &key, &value) => {
+            let beside = BESIDE_RECORDS.iter().filter(|_| key[0] == INSTRUCTION_RECORDS.tag());
+            let tags = beside.chain([&key[0]]);
+            tags.map(|tag| Ok(([&[*tag], &key[1..]].concat(), None))).collect()
+        }
+        Ok(_) => Vec::new(),
+        Err(error) => vec![Err(error)],
     }
 }
 
@@ -192,7 +238,7 @@ fn appended_since(now: &dyn Read, earlier: &dyn Read) -> Result<Vec<Range<Vec<u8
 
 fn write_all(
     store: &dyn Store,
-    mut changes: impl Iterator<Item = Result<(Vec<u8>, Option<Vec<u8>>), StoreError>>,
+    mut changes: impl Iterator<Item = Result<Write, StoreError>>,
 ) -> Result<(), StoreError> {
     loop {
         let some: Changes = changes.by_ref().take(ROWS_PER_WRITE).collect::<Result<_, _>>()?;
