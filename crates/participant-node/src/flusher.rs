@@ -20,8 +20,10 @@ use crate::shared::Shared;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// While the disk has every change. The position still moves, and the merger may have files to remove.
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
-/// A busy node flushes sooner. Most trades must begin and end between two flushes, since the rows that
-/// they have only while they are open are then never written.
+/// Most trades must begin and end between two flushes, since the rows that they have only while they are open are
+/// then never written. So a node that has staged this much waits as long as an idle one.
+const BUSY_BYTES: usize = 256 << 10;
+/// It flushes sooner once it has this much.
 const DUE_BYTES: usize = 24 << 20;
 /// Beyond this the core does the flushing itself, and so goes no faster than its disk.
 const MAX_BYTES: usize = 64 << 20;
@@ -85,8 +87,9 @@ impl Flusher {
         if is_idle {
             self.note_stored(position, shared);
         }
+        let can_wait = is_idle || state.unflushed_bytes() >= BUSY_BYTES;
         let mut asked = self.asked.lock();
-        if now >= asked.0 + if is_idle { IDLE_INTERVAL } else { INTERVAL } {
+        if now >= asked.0 + if can_wait { IDLE_INTERVAL } else { INTERVAL } {
             *asked = (now, true);
             self.due.notify_one();
         }
