@@ -109,8 +109,12 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         ALLEGEMENTS.insert(&mut self.db, key, alleged);
         let mut allegers = ALLEGERS.get(&self.db, case)?.unwrap_or_default();
+        let is_first = allegers.is_empty();
         allegers.insert(from.clone());
-        ALLEGERS.put(&mut self.db, case, &allegers);
+        match is_first {
+            true => ALLEGERS.insert(&mut self.db, case, &allegers),
+            false => ALLEGERS.put(&mut self.db, case, &allegers),
+        }
         self.set_expiry((alleged.term.end(), case.clone(), Timer::AllegementFrom(from.clone())));
         self.count(key, alleged, 1)?;
         if alleged.is_shown {

@@ -88,14 +88,15 @@ impl Step<'_> {
             }
             for row @ (resource, place) in &after.places {
                 let allows_netting = &life.controls().netting;
-                CONTENDERS.put(&mut self.db, row, allows_netting);
+                CONTENDERS.insert(&mut self.db, row, allows_netting);
                 self.in_order(Consequence::Contends(row.clone().into(), Some(*allows_netting)));
-                CHANCES.put(&mut self.db, &after.chance(resource, place), allows_netting);
+                CHANCES.insert(&mut self.db, &after.chance(resource, place), allows_netting);
                 self.add_demand(resource, place.need.cast_signed())?;
             }
         }
         match after.places.is_empty() {
             true if !before.places.is_empty() => CONTENTIONS.delete(&mut self.db, case),
+            false if before.places.is_empty() => CONTENTIONS.insert(&mut self.db, case, &after),
             false if before != after => CONTENTIONS.put(&mut self.db, case, &after),
             _ => {}
         }

@@ -180,6 +180,7 @@ impl Step<'_> {
             }
         }
         match after {
+            Some(claim) if before.is_none() => NORMAL_CLAIMS.insert(&mut self.db, case, &claim),
             Some(claim) => NORMAL_CLAIMS.put(&mut self.db, case, &claim),
             None => NORMAL_CLAIMS.delete(&mut self.db, case),
         }

@@ -115,7 +115,7 @@ impl Step<'_> {
                 (new.charge, recorded.shown_legs) = (charge, ShownLegs::Kept);
                 let mut legs = legs.to_vec();
                 legs.sort();
-                ALLEGED_LEGS.put(&mut self.db, row, &legs);
+                ALLEGED_LEGS.insert(&mut self.db, row, &legs);
             }
         }
         // A party that has neither legs with the sender nor its coordination is told only as an issuer.

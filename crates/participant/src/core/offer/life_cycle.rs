@@ -467,7 +467,7 @@ impl Step<'_> {
             return Ok(());
         }
         let link = OfferLink { serial: key.1, is_bound: record.is_bound(), part: None };
-        OFFER_LINKS.put(&mut self.db, &case, &link);
+        OFFER_LINKS.insert(&mut self.db, &case, &link);
         let term = Term::SettleBy(now.max(*settle_by));
         let sides = || [terms.party.clone(), terms.counterparty.clone()].into();
         if !terms.delivers()
