@@ -29,6 +29,8 @@ pub struct MakeOffer {
     waits: bool,
     /// Until the node has read past this, what was last sent may yet be sequenced.
     sent_until: Option<Offset>,
+    /// When the offer in the log was made, once that has been found to be this one. A thaw may give it another hold.
+    filed_at: Option<Offset>,
     barrier: ReadBarrier,
 }
 
@@ -39,8 +41,30 @@ impl MakeOffer {
             note: offer.note,
             waits,
             sent_until: None,
+            filed_at: None,
             barrier: ReadBarrier::default(),
         }
+    }
+
+    fn check_is_same(
+        snapshot: &LedgerSnapshot,
+        offer: &Offer,
+        record: &OfferRecord,
+        is_frozen: bool,
+    ) -> Result<(), CallError> {
+        let present = snapshot.retimed(record)?;
+        let repeats_with = |is_held| {
+            let controls = Controls { is_held, ..offer.controls };
+            Self::check_repeats(&Offer { controls, ..offer.clone() }, record, &present)
+        };
+        if repeats_with(offer.controls.is_held).is_err() {
+            let subject = Changeable::offer(&offer.terms.party, &offer.reference);
+            let holds = [offer.controls, record.made_with.1, present.controls];
+            let [one, other] =
+                snapshot.holds_of_repeat(subject, is_frozen, holds.map(|it| it.is_held))?;
+            repeats_with(other).or_else(|_| repeats_with(one))?;
+        }
+        Ok(())
     }
 
     /// A repeat gives the offer as it was made, or as it stands now.
@@ -112,18 +136,10 @@ impl Command for MakeOffer {
             if let Some((key, record)) =
                 snapshot.find_offer(&offer.terms.party, &offer.reference)?
             {
-                let present = snapshot.retimed(&record)?;
                 let is_frozen = snapshot.awaits_thaw(&record)?;
-                let repeats_with = |is_held| {
-                    let controls = Controls { is_held, ..offer.controls };
-                    Self::check_repeats(&Offer { controls, ..offer.clone() }, &record, &present)
-                };
-                if repeats_with(offer.controls.is_held).is_err() {
-                    let subject = Changeable::offer(&offer.terms.party, &offer.reference);
-                    let holds = [offer.controls, record.made_with.1, present.controls];
-                    let [one, other] =
-                        snapshot.holds_of_repeat(subject, is_frozen, holds.map(|it| it.is_held))?;
-                    repeats_with(other).or_else(|_| repeats_with(one))?;
+                if is_frozen || self.filed_at != Some(record.made_at) {
+                    Self::check_is_same(snapshot, offer, &record, is_frozen)?;
+                    self.filed_at = (!is_frozen).then_some(record.made_at);
                 }
                 if is_frozen {
                     return Ok((
