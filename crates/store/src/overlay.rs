@@ -44,6 +44,10 @@ impl Tags {
         self.0[usize::from(tag(key) / 64)] |= 1 << (tag(key) % 64);
     }
 
+    pub(crate) fn include(&mut self, others: Self) {
+        self.0.iter_mut().zip(others.0).for_each(|(own, other)| *own |= other);
+    }
+
     #[inline]
     pub fn may_have(&self, key: &[u8]) -> bool {
         self.0[usize::from(tag(key) / 64)] & 1 << (tag(key) % 64) != 0
@@ -211,6 +215,10 @@ impl Overlay {
     /// How many keys it changes.
     pub fn count(&self) -> usize {
         self.by_hash.len()
+    }
+
+    pub(crate) fn tags(&self) -> Tags {
+        self.tags
     }
 
     pub(crate) fn hashes(&self) -> impl Iterator<Item = u64> + Clone {

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::filter::{Filter, hash};
-use crate::{Changes, Overlay, Read, Rows, ScanLimits, Sorted, Store, StoreError};
+use crate::{Changes, Overlay, Read, Rows, ScanLimits, Sorted, Store, StoreError, Tags};
 
 /// A transaction of this many changes is not absorbed, as its maker has no time for that.
 const LARGE_CHANGES: usize = 256;
@@ -53,9 +53,16 @@ struct Generation {
     overlays: Vec<Arc<Overlay>>,
     /// It has all of their keys, and those of any that have joined them since.
     filter: Option<Arc<Filter>>,
+    /// Those of all its overlays. The filter's line is seldom in a reader's cache, and this is.
+    tags: Tags,
 }
 
 impl Generation {
+    fn push(&mut self, overlay: Arc<Overlay>) {
+        self.tags.include(overlay.tags());
+        self.overlays.push(overlay);
+    }
+
     fn layers_due(&self) -> usize {
         let (mut newer_changes, mut alike) = (0, 0);
         for (number, layer) in (1..).zip(self.overlays.iter().rev()) {
@@ -69,7 +76,7 @@ impl Generation {
     }
 
     fn find(&self, key: &[u8], hash: u64) -> Option<Option<&[u8]>> {
-        if self.filter.as_ref().is_some_and(|it| !it.may_have(hash)) {
+        if !self.tags.may_have(key) || self.filter.as_ref().is_some_and(|it| !it.may_have(hash)) {
             return None;
         }
         self.overlays.iter().rev().find_map(|it| it.find(key, hash))
@@ -130,7 +137,7 @@ impl StagedStore {
             older.absorb(&newest);
             newest = older;
         }
-        later.overlays.push(Arc::new(newest));
+        later.push(Arc::new(newest));
         later.filter = filter;
     }
 
@@ -140,14 +147,14 @@ impl StagedStore {
         let filter = self.filter_with(&parts.each_ref().map(Arc::as_ref), &mut filtered);
         let mut current = lock(&self.current);
         let later = &mut Arc::make_mut(&mut current.layers).later;
-        later.overlays.extend(parts);
+        parts.into_iter().for_each(|it| later.push(it));
         later.filter = filter;
     }
 
     /// The filter for the later layers once these have joined them. Readers wait for none of this work.
     fn filter_with(&self, new: &[&Overlay], filtered: &mut usize) -> Option<Arc<Filter>> {
         let layers = lock(&self.current).layers.clone();
-        let Generation { overlays, filter } = &layers.later;
+        let Generation { overlays, filter, .. } = &layers.later;
         let filter = match filter {
             None if overlays.len() + new.len() < FILTERED_FROM => return None,
             Some(filter) if *filtered < filter.room() => filter.clone(),
@@ -218,9 +225,9 @@ impl StagedStore {
         let _unchanging = (lock(&self.merging), lock(&self.filtered));
         let mut current = lock(&self.current);
         let Layers { in_flush, later } = Arc::make_mut(&mut current.layers);
-        let Generation { overlays, filter } = std::mem::take(later);
+        let Generation { overlays, filter, .. } = std::mem::take(later);
         in_flush.filter = filter.filter(|_| in_flush.overlays.is_empty());
-        in_flush.overlays.extend(overlays);
+        overlays.into_iter().for_each(|it| in_flush.push(it));
         in_flush.overlays.clone()
     }
 }
