@@ -6,7 +6,8 @@
 //!
 //! A coordinator's instruction takes its coordination to the log if the two arrive together. Each is checked and
 //! admitted as if it had come alone. The coordination then *rides* until the instruction has been answered, and goes
-//! on as a repeat would. So it sends its own notice if it finds that the log lacks it.
+//! on as a repeat would. So it sends its own notice if it finds that the log lacks it. If the instruction has found it
+//! filed, and it waits for the outcome, it is first polled when that comes.
 
 use std::collections::BTreeSet;
 use std::pin::Pin;
@@ -22,7 +23,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use hashbrown::HashMap;
 use ledger::{Code, Offset, Problem, TradeKey};
-use participant::{Node, Rider};
+use participant::{Node, PendingCommand, Rider, SubmitCommand};
 use prost::Message;
 use tokio::task::{self, JoinSet};
 use tokio::time::{Sleep, sleep_until};
@@ -338,8 +339,9 @@ impl Table {
         for (first, coordination) in admitted {
             let coordination = coordination.and_then(|it| self.begin(*it, None, at, now));
             let rider = coordination.and_then(|it| self.offer_ride(it, at));
-            let carrier = first.and_then(|it| self.begin(*it, rider.clone(), at, now));
-            match carrier.filter(|_| rider.is_some()).and_then(|it| self.begun(it.0)) {
+            let rides = rider.is_some();
+            let carrier = first.and_then(|it| self.begin(*it, rider, at, now));
+            match carrier.filter(|_| rides).and_then(|it| self.begun(it.0)) {
                 Some(carrier) => carrier.rider = coordination,
                 None => coordination.into_iter().for_each(|it| self.wake(it.0, now)),
             }
@@ -430,16 +432,23 @@ impl Table {
         self.watcher.unwatch(begun.topic, number);
         begun.poll_by.map(|it| self.patience.remove(&(it, number)));
         if let Some((rider, _)) = begun.rider.filter(|it| self.has(*it)) {
-            self.release(rider, begun.command.as_trade().is_some_and(|it| it.has_sent_rider()));
+            self.release(rider, begun.command.as_trade()?);
         }
         Some(begun.terms)
     }
 
     /// If a rider has not gone out, its token must have outlasted the wait.
-    fn release(&mut self, rider: Number, may_have_gone: bool) -> Option<()> {
-        let Begun { command, terms, .. } = self.begun(rider)?;
-        if may_have_gone {
-            command.as_trade()?.was_carried();
+    fn release(&mut self, rider: Number, carrier: &PendingCommand<SubmitCommand>) -> Option<()> {
+        let (now, look) = (self.uptime(), self.looks);
+        let Begun { command, terms, poll_by, polled_in, .. } = self.begun(rider)?;
+        if carrier.has_sent_rider() {
+            let patience = command.as_trade()?.was_carried(carrier);
+            if !patience.is_zero() {
+                // Its carrier has read all that this look has to show.
+                (*poll_by, *polled_in) = (Some(now + patience), look);
+                self.patience.insert((now + patience, rider));
+                return Some(());
+            }
         } else if let Err(problem) = terms.caller.claims.check_live() {
             return self.give_up(rider).map(|terms| self.fail(rider, terms, problem));
         }

@@ -200,9 +200,13 @@ impl PendingCommand<SubmitCommand> {
         self.command.trade_command.as_rider()
     }
 
-    /// For a coordination that an instruction [may have sent](Self::has_sent_rider).
-    pub fn was_carried(&mut self) {
+    /// For a coordination whose `carrier` has ended, having [sent it](Self::has_sent_rider). Returns how long its first
+    /// poll can wait, unless its topic is touched. One that is filed and waits for the outcome would find nothing to do.
+    /// If a rival with other terms came first, the call learns that so much later.
+    pub fn was_carried(&mut self, carrier: &Self) -> Duration {
         (self.command.was_carried, self.may_begin) = (true, true);
+        let can_wait = self.command.waits && carrier.command.trade_command.has_filed_rider();
+        if can_wait { LOOK_AGAIN } else { Duration::ZERO }
     }
 
     /// Whether the coordination that it was to [carry](TradeCommand::carry) is in the log, or may yet get there.

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use api::token::{Claims, Parties, Revocations, id_of};
 use api::v1::{CoordinateRequest, InstructRequest, Leg};
 use ledger::{Controls, Coordination, Instruction, Term};
-use participant::{PendingCommand, SubmitCommand};
 use simulator::stage::{Stage, key, legs, member, party};
 
 use super::*;
@@ -90,27 +89,34 @@ async fn neither_call_goes_on_if_its_token_is_revoked_while_it_waits_for_the_oth
     assert_eq!(codes(&mut table, 2).await, ["UNAUTHENTICATED"; 2]);
 }
 
-/// Has both calls begin as they would have while the node served. The coordination rides, and has not been polled.
-fn begin_both(table: &mut Table, has_gone_out: bool) {
-    let (mut stage, term) = (Stage::default(), Term::SettleBy(Offset(3_600_000_000)));
-    let sides = Coordination { key: key("a/t"), sides: ["a", "b"].map(party).into() };
-    let side = Instruction {
-        party: party("a"),
-        key: key("a/t"),
-        legs: legs("a pays b 1 EUR"),
-        sides: None,
-    };
-    let rider = stage.ask(&party("a"), |it| it.coordinate_with(sides, term, false)).unwrap();
-    let mut carrier =
-        stage.ask(&party("a"), |it| it.instruct_with(side, term, Controls::default())).unwrap();
-    carrier.carry(rider.as_rider().unwrap());
-    let [rider, mut carrier] = [rider, carrier]
-        .map(|it| PendingCommand::new(SubmitCommand::new(it, false), Duration::ZERO));
-    if has_gone_out {
-        stage.poll_at(member("a"), &mut carrier, Duration::ZERO).unwrap();
-    }
-    assert_eq!(carrier.has_sent_rider(), has_gone_out);
+type Pending = PendingCommand<SubmitCommand>;
 
+const TERM: Term = Term::SettleBy(Offset(3_600_000_000));
+
+fn side() -> Instruction {
+    Instruction { party: party("a"), key: key("a/t"), legs: legs("a pays b 1 EUR"), sides: None }
+}
+
+/// An instruction that has yet to be polled, and the coordination that it carries. The other side has not instructed.
+fn both_roles(waits: bool) -> (Stage, [Pending; 2]) {
+    let mut stage = Stage::default();
+    let sides = Coordination { key: key("a/t"), sides: ["a", "b"].map(party).into() };
+    let rider = stage.ask(&party("a"), |it| it.coordinate_with(sides, TERM, false)).unwrap();
+    let mut carrier =
+        stage.ask(&party("a"), |it| it.instruct_with(side(), TERM, Controls::default())).unwrap();
+    carrier.carry(rider.as_rider().unwrap());
+    let begin = |(it, waits)| PendingCommand::new(SubmitCommand::new(it, waits), Duration::ZERO);
+    (stage, [(carrier, false), (rider, waits)].map(begin))
+}
+
+/// Returns whether it has its answer.
+fn poll(stage: &mut Stage, command: &mut Pending) -> bool {
+    let polled = stage.poll_at(member("a"), command, Duration::ZERO).unwrap();
+    matches!(polled, participant::Poll::Ready(_))
+}
+
+/// Has both calls begin as they would have while the node served. The coordination rides, and has not been polled.
+fn begin_both(table: &mut Table, [carrier, rider]: [Pending; 2]) {
     take_both(table, ("t", SETTLE_BY, true));
     let Some((Some(first), Some(second))) = table.admitted.pop() else { panic!("no pair") };
     for (entrant, command, rider) in [(first, carrier, Some(second.id)), (second, rider, None)] {
@@ -141,7 +147,12 @@ async fn a_coordination_is_in_doubt_if_its_instruction_is_given_up_after_taking_
     ] {
         let revocations = Revocations::default();
         let mut table = table(&revocations);
-        begin_both(&mut table, has_gone_out);
+        let (mut stage, [mut carrier, rider]) = both_roles(false);
+        if has_gone_out {
+            poll(&mut stage, &mut carrier);
+        }
+        assert_eq!(carrier.has_sent_rider(), has_gone_out);
+        begin_both(&mut table, [carrier, rider]);
         if is_revoked {
             revoke(&revocations);
         }
@@ -150,5 +161,33 @@ async fn a_coordination_is_in_doubt_if_its_instruction_is_given_up_after_taking_
             .take(vec![ExchangeRequest { number: 2, call: cancel, ..Default::default() }])
             .unwrap();
         assert_eq!(codes(&mut table, 1).await, [code], "{has_gone_out} {is_revoked}");
+    }
+}
+
+#[tokio::test]
+async fn a_coordination_spares_its_first_poll_only_if_it_is_filed_and_waits_for_the_outcome() {
+    for (waits, has_rival, is_spared) in
+        [(true, false, true), (false, false, false), (true, true, false)]
+    {
+        let (mut stage, [mut carrier, rider]) = both_roles(waits);
+        if has_rival {
+            // The same instruction, without the coordination, is sequenced just ahead of it.
+            stage.pause("a");
+            let alone = stage.ask(&party("a"), |it| it.instruct(side(), TERM)).unwrap();
+            poll(
+                &mut stage,
+                &mut PendingCommand::new(SubmitCommand::new(alone, false), Duration::ZERO),
+            );
+        }
+        assert!(!poll(&mut stage, &mut carrier) && carrier.has_sent_rider());
+        stage.wake("a");
+        stage.pass_to(stage.now().plus(Duration::from_millis(1)));
+        assert!(poll(&mut stage, &mut carrier));
+
+        let mut table = table(&Revocations::default());
+        begin_both(&mut table, [carrier, rider]);
+        table.give_up(2);
+        assert_eq!(table.due.is_empty(), is_spared, "{waits} {has_rival}");
+        assert_eq!(codes(&mut table, 1).await, ["UNAVAILABLE"], "it is polled in the end");
     }
 }

@@ -42,6 +42,8 @@ pub struct TradeCommand {
     rider: Option<Box<Rider>>,
     /// What it last made for the log had the rider.
     has_carried: bool,
+    /// The last snapshot had it open in the log, and a coordination with it.
+    is_coordinated: bool,
     /// What it last made for the log was a coordination's only attempt.
     has_attempted: bool,
     /// The caller wants a refusal to hold for any later time too.
@@ -99,6 +101,11 @@ impl TradeCommand {
 
     pub(crate) fn has_sent_rider(&self) -> bool {
         self.has_carried && self.was_sent()
+    }
+
+    /// Whether it has sent its rider, and has since found a coordination open in the log. That may be a rival's.
+    pub(crate) fn has_filed_rider(&self) -> bool {
+        self.has_sent_rider() && self.is_coordinated
     }
 
     pub(crate) fn key(&self) -> &TradeKey {
@@ -170,6 +177,7 @@ impl TradeCommand {
             sent_until: None,
             rider: None,
             has_carried: false,
+            is_coordinated: false,
             has_attempted: false,
             closes_if_refused: false,
             is_brief: false,
@@ -326,6 +334,7 @@ impl LedgerSnapshot<'_> {
             (*term, *controls) = self.resolved(*term, *controls);
             trade_command.expires_at = term.end();
         }
+        trade_command.is_coordinated = false;
         let this = Self { is_brief: trade_command.is_brief, ..*self };
         let is_on_its_way = trade_command.is_on_its_way(self.offset);
         // A request decides its id even if a rival coordination is sequenced first, so only its outcome can answer the call.
@@ -383,6 +392,8 @@ impl LedgerSnapshot<'_> {
                     );
                     return progress(state, send.map(|it| (it, work)), false);
                 }
+                trade_command.is_coordinated =
+                    !state.is_final() && life.is_some_and(|it| it.coordinates.is_some());
                 return progress(state, None, true);
             }
             // An error would say that the send did not go out.
