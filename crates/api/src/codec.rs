@@ -15,6 +15,7 @@ use tonic::Status;
 use tonic::codec::{BufferSettings, Codec, DecodeBuf, Decoder};
 use tonic_prost::ProstEncoder;
 
+use crate::known_fields::Shape;
 use crate::v1::exchange_request::Call;
 use crate::v1::{
     CoordinateRequest, ExchangeRequest, InstructRequest, SetMandatesRequest, SubmitRequest,
@@ -26,7 +27,7 @@ pub const MAX_REQUEST_VALUES: usize = 20 * MAX_MANDATE_CHANGES;
 /// Encodes a `T`, and decodes a `U`.
 pub struct BoundedCodec<T, U>(PhantomData<(T, U)>);
 
-pub struct BoundedDecoder<U>(PhantomData<U>);
+pub struct BoundedDecoder<U>(Option<&'static Shape>, PhantomData<U>);
 
 impl<T, U> Default for BoundedCodec<T, U> {
     fn default() -> Self {
@@ -45,7 +46,7 @@ impl<T: Message + 'static, U: Name + Default + 'static> Codec for BoundedCodec<T
     }
 
     fn decoder(&mut self) -> Self::Decoder {
-        BoundedDecoder(PhantomData)
+        BoundedDecoder(Shape::of_request(U::NAME), PhantomData)
     }
 }
 
@@ -54,18 +55,18 @@ impl<U: Name + Default + 'static> Decoder for BoundedDecoder<U> {
     type Error = Status;
 
     fn decode(&mut self, encoded: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
-        decode(encoded.copy_to_bytes(encoded.remaining())).map(Some)
+        decode(self.0, encoded.copy_to_bytes(encoded.remaining())).map(Some)
     }
 }
 
-fn decode<U: Name + Default + 'static>(encoded: Bytes) -> Result<U, Status> {
+fn decode<U: Name + Default + 'static>(shape: Option<&Shape>, encoded: Bytes) -> Result<U, Status> {
     let (mut message, garbled) = (U::default(), |it: DecodeError| Status::internal(it.to_string()));
     let any: &mut dyn Any = &mut message;
     if any.is::<SetMandatesRequest>() && has_too_many_mandates(encoded.clone()).map_err(garbled)? {
         let what = "One call changes at most 10,000 mandates";
         return Err(crate::to_status(Problem::new(Code::TooLarge, what)));
     }
-    let refusal = crate::known_fields::refusal(U::NAME, &encoded).map_err(garbled)?;
+    let refusal = shape.map_or(Ok(None), |it| it.refusal(&encoded)).map_err(garbled)?;
     match (any.downcast_mut(), refusal) {
         (Some(request), refusal) => {
             merge_exchange(request, encoded).map_err(garbled)?;
@@ -158,7 +159,7 @@ mod tests {
     use crate::v1::{Leg, Mandate, Revocation};
 
     fn again<M: Name + Default + 'static>(message: &M) -> Result<M, Status> {
-        decode(message.encode_to_vec().into())
+        decode(Shape::of_request(M::NAME), message.encode_to_vec().into())
     }
 
     fn exchange(call: Call) -> ExchangeRequest {
@@ -181,7 +182,7 @@ mod tests {
         }
         for (piece, cut) in calls(10, 10).into_iter().zip(calls(MAX_LEGS + 1, MAX_SIDES + 1)) {
             let pieces = exchange(piece).encode_to_vec().repeat(1000);
-            assert_eq!(decode::<ExchangeRequest>(pieces.into()).unwrap(), exchange(cut));
+            assert_eq!(decode::<ExchangeRequest>(None, pieces.into()).unwrap(), exchange(cut));
         }
     }
 

@@ -6,6 +6,7 @@ use prost::encoding::{WireType, decode_key, decode_varint, encode_varint, encode
 pub struct Writer(pub Vec<u8>);
 
 impl Writer {
+    #[inline]
     pub fn number(&mut self, tag: u32, value: u64) {
         if value != 0 {
             self.key(tag, WireType::Varint);
@@ -13,11 +14,13 @@ impl Writer {
         }
     }
 
-    pub fn text(&mut self, tag: u32, text: &str) {
+    /// It takes a name as its bytes, which spares checking them again.
+    #[inline]
+    pub fn text(&mut self, tag: u32, text: &[u8]) {
         if !text.is_empty() {
             self.key(tag, WireType::LengthDelimited);
             self.varint(text.len() as u64);
-            self.0.extend_from_slice(text.as_bytes());
+            self.0.extend_from_slice(text);
         }
     }
 
@@ -29,19 +32,28 @@ impl Writer {
         write(self);
         let (end, length) = (self.0.len(), (self.0.len() - at - 1) as u64);
         let width = encoded_len_varint(length);
-        if width > 1 {
-            self.0.resize(end + width - 1, 0);
-            self.0.copy_within(at + 1..end, at + width);
+        if width == 1 {
+            self.0[at] = length as u8;
+            return;
         }
+        self.0.resize(end + width - 1, 0);
+        self.0.copy_within(at + 1..end, at + width);
         encode_varint(length, &mut &mut self.0[at..]);
     }
 
+    #[inline]
     pub fn key(&mut self, tag: u32, kind: WireType) {
         self.varint(u64::from(tag) << 3 | kind as u64);
     }
 
-    pub fn varint(&mut self, value: u64) {
-        encode_varint(value, &mut self.0);
+    /// The library's own would make a call of `memcpy` for each byte.
+    #[inline]
+    pub fn varint(&mut self, mut value: u64) {
+        while value >= 0x80 {
+            self.0.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        self.0.push(value as u8);
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use ledger::{Code, Problem};
 use prost::DecodeError;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
-use prost_reflect::{DescriptorPool, MessageDescriptor};
+use prost_reflect::{DescriptorPool, FieldDescriptor, MessageDescriptor};
 
 use crate::v1::FILE_DESCRIPTOR_SET;
 
@@ -20,22 +20,38 @@ static REQUESTS: LazyLock<BTreeMap<String, Shape>> = LazyLock::new(|| {
     ledger.methods().map(|it| (it.input().name().into(), Shape::of(&it.input()))).collect()
 });
 
-struct Shape {
+/// The fields of one message.
+pub struct Shape {
     name: String,
-    /// By number. One that is a message has a shape.
-    fields: BTreeMap<u32, Option<Self>>,
+    /// At their numbers, which are small. One that is a message has a shape.
+    fields: Vec<Option<Option<Box<Self>>>>,
 }
 
 impl Shape {
     fn of(message: &MessageDescriptor) -> Self {
-        let fields = message.fields().map(|it| (it.number(), it.kind().as_message().map(Self::of)));
+        let last = message.fields().map(|it| it.number()).max().unwrap_or_default();
+        let shape = |field: FieldDescriptor| field.kind().as_message().map(Self::of).map(Box::new);
+        let fields = (0..=last).map(|number| message.get_field(number).map(shape));
         Self { name: message.name().into(), fields: fields.collect() }
+    }
+
+    /// `None` unless the message of this name is a request.
+    pub fn of_request(name: &str) -> Option<&'static Self> {
+        REQUESTS.get(name)
+    }
+
+    /// The refusal of a message that has a field which this lacks.
+    pub fn refusal(&self, encoded: &[u8]) -> Result<Option<Problem>, DecodeError> {
+        Ok(self.unknown_field(encoded)?.map(|(message, number)| {
+            let what = format!("This node's release does not know field {number} of `{message}`");
+            Problem::new(Code::InvalidRequest, what)
+        }))
     }
 
     fn unknown_field(&self, mut encoded: &[u8]) -> Result<Option<(&str, u32)>, DecodeError> {
         while !encoded.is_empty() {
             let (number, kind) = decode_key(&mut encoded)?;
-            let Some(field) = self.fields.get(&number) else {
+            let Some(Some(field)) = self.fields.get(number as usize) else {
                 return Ok(Some((&self.name, number)));
             };
             let rest = encoded;
@@ -50,13 +66,4 @@ impl Shape {
         }
         Ok(None)
     }
-}
-
-/// The refusal of a message of this name, if it is a request and has such a field.
-pub fn refusal(name: &str, encoded: &[u8]) -> Result<Option<Problem>, DecodeError> {
-    let Some(shape) = REQUESTS.get(name) else { return Ok(None) };
-    Ok(shape.unknown_field(encoded)?.map(|(message, number)| {
-        let what = format!("This node's release does not know field {number} of `{message}`");
-        Problem::new(Code::InvalidRequest, what)
-    }))
 }

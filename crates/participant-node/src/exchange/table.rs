@@ -183,6 +183,7 @@ impl Table {
         let directory_size = self.service.shared.directory_size();
         let mut groups = Vec::from_iter(self.lone.take().map(|(_, group)| group));
         let held = groups.len();
+        groups.reserve(requests.len());
         for request in requests {
             let number = request.number;
             if let Some(Call::Cancel(_)) = request.call {
@@ -317,6 +318,7 @@ impl Table {
         while let Poll::Ready(Some(event)) = self.waits.poll_next_unpin(context) {
             match event {
                 Event::Admitted(group) => self.admitted.push(group),
+                Event::Told(answers) if self.answers.is_empty() => self.answers = answers,
                 Event::Told(answers) => self.answers.extend(answers),
             }
         }
@@ -347,7 +349,7 @@ impl Table {
             }
             carrier.into_iter().for_each(|it| self.wake(it.0, now));
         }
-        let (mut done, mut next) = (Vec::new(), 0);
+        let (mut done, mut next) = (Vec::with_capacity(self.due.len()), 0);
         // A call that ends may add its rider.
         while let Some(&number) = self.due.get(next) {
             done.extend(self.poll(number, at, now));

@@ -82,8 +82,8 @@ impl From<ledger::Update> for Update {
         let mut out = Writer(Vec::with_capacity(USUAL_BYTES));
         out.number(1, update.offset.0);
         out.number(2, update.requested_at.0);
-        out.text(3, update.submitter.as_str());
-        out.text(4, update.trade_id.as_str());
+        out.text(3, update.submitter.as_bytes());
+        out.text(4, update.trade_id.as_bytes());
         out.number(5, status_of(update.outcome) as u64);
         if let Outcome::Aborted(code) = update.outcome {
             out.message(6, |out| v1::Problem::from(Problem::from(code)).encode_raw(&mut out.0));
@@ -93,7 +93,7 @@ impl From<ledger::Update> for Update {
         update.created.iter().for_each(|run| out.message(9, |out| write_run(run, out)));
         out.number(10, update.is_pruned.into());
         if let Some(event) = ledger::PaymentId::event(&update.trade_id, &update.legs) {
-            out.text(11, event.as_str());
+            out.text(11, event.as_str().as_bytes());
         }
         Self(out.0)
     }
@@ -104,27 +104,27 @@ fn write_leg(leg: &Leg, out: &mut Writer) {
     out.number(1, kind as u64);
     write_account(2, &leg.sender, &leg.sub_accounts.sender, out);
     write_account(3, &leg.receiver, &leg.sub_accounts.receiver, out);
-    out.text(4, leg.instrument.as_str());
+    out.text(4, leg.instrument.as_bytes());
     out.number(5, leg.amount.get());
-    out.text(6, &or_empty(leg.lot.as_ref()));
+    out.text(6, or_empty(leg.lot.as_ref()).as_bytes());
     out.number(7, contracts.into());
-    out.text(8, leg.memo.as_str());
+    out.text(8, leg.memo.as_str().as_bytes());
 }
 
 fn write_run(run: &ContractRun, out: &mut Writer) {
     write_account(1, &run.owner.party, &run.owner.sub_account, out);
-    out.text(2, run.instrument.as_str());
+    out.text(2, run.instrument.as_bytes());
     out.message(3, |out| write_id(run.first, out));
     out.number(4, run.count);
     out.number(5, run.amount);
-    out.text(6, &or_empty(run.lot.as_ref()));
+    out.text(6, or_empty(run.lot.as_ref()).as_bytes());
     out.message(7, |out| write_id(run.last, out));
 }
 
 fn write_account(tag: u32, party: &Party, sub_account: &Option<SubAccount>, out: &mut Writer) {
     match sub_account {
-        None => out.text(tag, party.as_str()),
-        Some(_) => out.text(tag, &AccountName::new(party, sub_account).to_string()),
+        None => out.text(tag, party.as_bytes()),
+        Some(_) => out.text(tag, AccountName::new(party, sub_account).to_string().as_bytes()),
     }
 }
 
