@@ -211,7 +211,7 @@ impl Shared {
         if !may_lag {
             return problem;
         }
-        match self.catch_up(caller).await {
+        match Box::pin(self.catch_up(caller)).await {
             Ok(()) if has_changed() => not_ready("a change to the registry"),
             Ok(()) => problem,
             Err(problem) => problem,

@@ -54,7 +54,7 @@ pub struct Table {
     /// Only a client that sends partners together has one waited for.
     has_paired: bool,
     /// It goes on alone at that uptime.
-    lone: Option<(Duration, Group<Applicant>)>,
+    lone: Option<(Duration, Group)>,
     /// What has been admitted and has yet to begin.
     admitted: Vec<Group>,
     /// The calls to poll in this turn.
@@ -74,9 +74,9 @@ type Number = u64;
 /// A client may use a number again as soon as it has given that call up, so each call has a serial too.
 type Id = (Number, u64);
 /// An order, and a coordination that is to ride on it. Either may have been given up.
-type Group<T = Box<Entrant>> = (Option<T>, Option<T>);
-/// An order that awaits its admission, which it can be taken out of.
-type Applicant = (Box<Entrant>, future::AbortRegistration);
+type Group = (Option<Box<Entrant>>, Option<Box<Entrant>>);
+/// An order that admission control is holding, which it can be taken out of.
+type Held = future::Abortable<BoxFuture<'static, Box<Entrant>>>;
 
 struct Unanswered {
     serial: u64,
@@ -84,7 +84,8 @@ struct Unanswered {
 }
 
 enum State {
-    Admitting(future::AbortHandle),
+    /// It has a handle only while it is [held](Held).
+    Admitting(Option<future::AbortHandle>),
     Begun(Box<Begun>),
     InTask(task::AbortHandle),
 }
@@ -92,7 +93,7 @@ enum State {
 impl State {
     fn end(self) -> Option<Box<Begun>> {
         match self {
-            Self::Admitting(handle) => handle.abort(),
+            Self::Admitting(handle) => handle?.abort(),
             Self::InTask(handle) => handle.abort(),
             Self::Begun(begun) => return Some(begun),
         }
@@ -204,13 +205,9 @@ impl Table {
             };
             let state = match Order::parse(&self.service.shared, &mut terms.caller, request.call) {
                 Ok(Ok(order)) => {
-                    let (handle, registration) = future::AbortHandle::new_pair();
                     let admitted = Ok(Admitted::default());
-                    pair(
-                        &mut groups,
-                        (Entrant { id, order, terms, admitted }.into(), registration),
-                    );
-                    State::Admitting(handle)
+                    pair(&mut groups, Entrant { id, order, terms, admitted }.into());
+                    State::Admitting(None)
                 }
                 Ok(Err(problem)) => {
                     self.fail(number, terms, problem);
@@ -259,20 +256,48 @@ impl Table {
         }))
     }
 
-    fn admit(&mut self, (first, rider): Group<Applicant>) {
-        let shared = self.service.shared.clone();
-        self.waits.push(Box::pin(async move {
-            let admit = |(mut it, registration): Applicant| {
-                let admitting = async {
-                    it.admitted = it.order.admit(&shared, &it.terms.caller).await;
-                    it
-                };
-                future::Abortable::new(admitting, registration).map(Result::ok)
-            };
-            let [first, rider] = [first, rider].map(|it| OptionFuture::from(it.map(admit)));
-            let (first, rider) = future::join(first, rider).await;
-            Event::Admitted((first.flatten(), rider.flatten()))
-        }));
+    fn admit(&mut self, (first, rider): Group) {
+        match [first, rider].map(|it| self.try_to_admit(it)) {
+            [Ok(first), Ok(rider)] => self.admitted.push((first, rider)),
+            both => {
+                let [first, rider] = both.map(async |it| match it {
+                    Ok(decided) => decided,
+                    Err(held) => held.await.ok(),
+                });
+                self.waits.push(future::join(first, rider).map(Event::Admitted).boxed());
+            }
+        }
+    }
+
+    /// Nearly every order is let in or refused at once.
+    fn try_to_admit(&mut self, it: Option<Box<Entrant>>) -> Result<Option<Box<Entrant>>, Held> {
+        let Some(mut it) = it.filter(|it| self.has(it.id)) else { return Ok(None) };
+        let (number, shared) = (it.id.0, self.service.shared.clone());
+        let mut admitting = Box::pin(async move {
+            it.admitted = it.order.admit(&shared, &it.terms.caller).await;
+            it
+        }) as BoxFuture<_>;
+        (&mut admitting).now_or_never().map(Some).ok_or_else(|| {
+            let (held, handle) = future::abortable(admitting);
+            self.calls.entry(number).and_modify(|it| it.state = State::Admitting(Some(handle)));
+            held
+        })
+    }
+
+    /// Leaves only those that have been let in, and have not been given up since.
+    fn take_admitted(&mut self) -> Vec<Group> {
+        let mut admitted = std::mem::take(&mut self.admitted);
+        for place in admitted.iter_mut().flat_map(|(first, rider)| [first, rider]) {
+            place.take_if(|it| !self.has(it.id));
+            if let Some(refused) = place.take_if(|it| it.admitted.is_err())
+                && let Entrant { id, terms, admitted: Err(problem), .. } = *refused
+            {
+                self.calls.remove(&id.0);
+                self.fail(id.0, terms, problem);
+            }
+        }
+        admitted.retain(|it| !matches!(it, (None, None)));
+        admitted
     }
 
     /// Does all that can be done now. Returns whether that has left more to do.
@@ -282,10 +307,8 @@ impl Table {
             self.admit(group);
         }
         self.hear(context);
+        let admitted = self.take_admitted();
         // It listens first and looks second, so that nothing can happen unnoticed in between.
-        let mut admitted = std::mem::take(&mut self.admitted);
-        let entrants = admitted.iter_mut().flat_map(|(first, rider)| [first, rider]);
-        entrants.for_each(|it| _ = it.take_if(|it| !self.has(it.id)));
         let entrants = admitted.iter().flat_map(|(first, rider)| [first, rider]).flatten();
         self.watcher.watch(entrants.map(|it| (it.order.topic(), it.id.0)));
         self.watcher.take_touched(context, &mut self.due);
@@ -294,8 +317,8 @@ impl Table {
             let shared = self.service.shared.clone();
             let done = shared.with_view(|view| self.look(admitted, (&shared, view.ok()), now));
             self.tell(done);
-            self.hear(context);
         }
+        self.hear(context);
         self.watcher.flush();
         self.gate.take().inspect(|it| it.cancel());
         self.set_timer(context) || !self.admitted.is_empty()
@@ -483,7 +506,7 @@ impl Table {
     fn fail(&mut self, number: Number, Terms { caller, directory_size }: Terms, problem: Problem) {
         let shared = self.service.shared.clone();
         self.waits.push(Box::pin(async move {
-            let problem = Box::pin(shared.confirm(problem, directory_size, &caller)).await;
+            let problem = shared.confirm(problem, directory_size, &caller).await;
             let told = shared.tell(Err(problem)).await;
             Event::Told(vec![answer(&shared, number, told, caller.unsent.clone())])
         }));
@@ -516,16 +539,16 @@ type At<'a> = (&'a Shared, Option<&'a View<'a>>);
 type Done = (Number, Answer, Caller);
 
 /// The terms of a group that lacks a partner.
-fn seeker(group: &Group<Applicant>) -> Option<PartnerTerms<'_>> {
+fn seeker(group: &Group) -> Option<PartnerTerms<'_>> {
     match group {
-        (Some((it, _)), None) | (None, Some((it, _))) => it.as_partner(),
+        (Some(it), None) | (None, Some(it)) => it.as_partner(),
         _ => None,
     }
 }
 
 /// Adds an order to the group of its partner, or else to a new one.
-fn pair(groups: &mut Vec<Group<Applicant>>, new: Applicant) {
-    let Some((rides, own)) = new.0.as_partner() else { return groups.push((Some(new), None)) };
+fn pair(groups: &mut Vec<Group>, new: Box<Entrant>) {
+    let Some((rides, own)) = new.as_partner() else { return groups.push((Some(new), None)) };
     let partner = groups.iter_mut().rev().find(|group| seeker(group) == Some((!rides, own)));
     match (partner, rides) {
         (Some(group), true) => group.1 = Some(new),

@@ -99,7 +99,7 @@ fn side() -> Instruction {
 
 /// An instruction that has yet to be polled, and the coordination that it carries. The other side has not instructed.
 fn both_roles(waits: bool) -> (Stage, [Pending; 2]) {
-    let mut stage = Stage::default();
+    let stage = Stage::default();
     let sides = Coordination { key: key("a/t"), sides: ["a", "b"].map(party).into() };
     let rider = stage.ask(&party("a"), |it| it.coordinate_with(sides, TERM, false)).unwrap();
     let mut carrier =
