@@ -188,20 +188,6 @@ impl Sender {
 
     /// See [`Outbox::send_if`].
     pub fn send_if(&self, premise: Option<Premise>, submission: Submission) -> Result<(), Busy> {
-        self.queue_if(premise, submission).inspect(|()| self.send_queued())
-    }
-
-    /// As [`Self::send`], for one of many. They then cost the link's thread one wake-up and one write,
-    /// when the caller [sends them](Self::send_queued).
-    pub fn queue(&self, submission: Submission) -> Result<(), Busy> {
-        self.queue_if(None, submission)
-    }
-
-    pub fn send_queued(&self) {
-        self.link.driver.wake();
-    }
-
-    fn queue_if(&self, premise: Option<Premise>, submission: Submission) -> Result<(), Busy> {
         if let Err(refusal) = submission.check(self.link.member) {
             tracing::error!(%refusal, ?submission, "dropping a submission");
             return Ok(());
@@ -209,7 +195,9 @@ impl Sender {
         if self.link.broken.load(Ordering::Relaxed) {
             return Err(Busy::UNREACHABLE);
         }
-        self.link.outbox().send_if(premise, submission)
+        self.link.outbox().send_if(premise, submission)?;
+        self.link.driver.wake();
+        Ok(())
     }
 
     /// Call it once a batch has been dealt with. The sequencer lets no sender get far ahead of a

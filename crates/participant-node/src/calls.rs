@@ -93,11 +93,9 @@ impl Node for Metered<'_> {
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {
         let bytes = submission.quota_bytes();
-        let sent = match self.view {
-            Some(view) => view.send(submission),
-            None => self.shared.send(submission),
-        };
-        sent.inspect(|()| self.caller.iter().for_each(|it| it.account.count_sent(bytes)))
+        self.shared
+            .send(submission)
+            .inspect(|()| self.caller.iter().for_each(|it| it.account.count_sent(bytes)))
     }
 }
 

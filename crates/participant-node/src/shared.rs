@@ -1,6 +1,5 @@
 //! Where the reader's thread and the API's tasks meet.
 
-use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -92,13 +91,8 @@ impl Serving {
 
     /// For all but votes, which the member's quota does not count.
     pub fn send(&self, submission: Submission) -> Result<(), stream::Busy> {
-        self.queue(submission).inspect(|()| self.link.send_queued())
-    }
-
-    /// See [`link::Sender::queue`].
-    pub fn queue(&self, submission: Submission) -> Result<(), stream::Busy> {
         let bytes = submission.quota_bytes();
-        self.link.queue(submission).inspect(|()| _ = METRICS.quota_bytes.inc_by(bytes))
+        self.link.send(submission).inspect(|()| _ = METRICS.quota_bytes.inc_by(bytes))
     }
 
     /// For work that would otherwise fetch the whole of a backup block by block.
@@ -111,15 +105,6 @@ impl Serving {
     pub fn fail(&self, error: StoreError) {
         self.failure.get_or_init(|| error);
         self.stop.cancel();
-    }
-
-    fn problem_of_send(&self, busy: stream::Busy) -> Problem {
-        // Unlike an overload, this is worth taking to the node's other replica.
-        if self.link.touch() != Touch::Close {
-            return out_of_touch().retry_after(busy.retry_after);
-        }
-        let what = "The sequencer cannot take more now, so this send did not go out";
-        Problem::new(Code::Overloaded, what).retry_after(busy.retry_after)
     }
 
     fn problem_of(&self, error: CallError) -> Problem {
@@ -140,7 +125,6 @@ impl Serving {
 pub struct View<'a> {
     serving: &'a Serving,
     snapshot: LedgerSnapshot<'a>,
-    has_queued: Cell<bool>,
 }
 
 impl View<'_> {
@@ -151,20 +135,6 @@ impl View<'_> {
         let answer = question(&self.snapshot);
         let checked = self.snapshot.context().check_directory().map_err(CallError::from);
         checked.and(answer).map_err(|error| self.serving.problem_of(error))
-    }
-
-    /// All that is sent over one view leaves together, when the view ends.
-    pub fn send(&self, submission: Submission) -> Result<(), Problem> {
-        self.has_queued.set(true);
-        self.serving.queue(submission).map_err(|busy| self.serving.problem_of_send(busy))
-    }
-}
-
-impl Drop for View<'_> {
-    fn drop(&mut self) {
-        if self.has_queued.get() {
-            self.serving.link.send_queued();
-        }
     }
 }
 
@@ -304,7 +274,7 @@ impl Shared {
         match LedgerSnapshot::new(&*rows, &context) {
             Ok(snapshot) => {
                 let snapshot = snapshot.with_horizon(serving.sweeper.own_horizon());
-                work(Ok(&View { serving: &serving, snapshot, has_queued: false.into() }))
+                work(Ok(&View { serving: &serving, snapshot }))
             }
             Err(error) => work(Err(serving.problem_of(error))),
         }
@@ -337,7 +307,14 @@ impl Shared {
 
     pub fn send(&self, submission: Submission) -> Result<(), Problem> {
         let serving = self.serving()?;
-        serving.send(submission).map_err(|busy| serving.problem_of_send(busy))
+        serving.send(submission).map_err(|busy| {
+            // Unlike an overload, this is worth taking to the node's other replica.
+            if serving.link.touch() != Touch::Close {
+                return out_of_touch().retry_after(busy.retry_after);
+            }
+            let what = "The sequencer cannot take more now, so this send did not go out";
+            Problem::new(Code::Overloaded, what).retry_after(busy.retry_after)
+        })
     }
 
     /// A node that is not serving says so when it is asked to [send](Self::send).
