@@ -728,7 +728,8 @@ mod tests {
     fn a_rescan_crosses_what_settled_instructions_have_left_a_little_at_a_time() {
         let disk = LsmStore::open(Arc::new(MemoryDisk::default()), Default::default(), None);
         let store = StagedStore::new(Arc::new(disk.unwrap()));
-        let (settled, mut db) = (3 * RESCAN_LIMITS.tombstones, Transaction::new(store.snapshot()));
+        let settled = 3 * crate::state::scout::STRETCH.tombstones;
+        let mut db = Transaction::new(store.snapshot());
         for case in (0..settled).map(case) {
             INSTRUCTIONS.delete(&mut db, &case);
             EXPIRIES.delete(&mut db, &(Offset::MAX, case, Timer::InstructionRecord));
