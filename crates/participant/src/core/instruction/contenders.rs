@@ -199,8 +199,14 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<Vec<(WaitKey, bool)>, StoreError> {
         let (prefix, lately) = ((bid.resource.clone(), lane), now.minus(PATIENCE));
+        let first = |most| {
+            self.instructions.rivals.lock().ahead_of(&self.db, prefix.clone(), &bid.place, most)
+        };
         let mut rivals = if bid.yields_to_all || !self.context.calendar().is_open(hours, lately) {
-            self.instructions.rivals.lock().ahead_of(&self.db, prefix, &bid.place, MAX_AHEAD + 1)?
+            first(MAX_AHEAD + 1)?
+        } else if first(1)?.is_empty() {
+            // Most lanes have none ahead, and that is known without a scan.
+            Vec::new()
         } else {
             let rows =
                 CHANCES.between(&self.db, &(prefix.clone(), lately), &(prefix, now.plus(PATIENCE)));
