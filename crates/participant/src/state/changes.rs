@@ -60,7 +60,7 @@ impl Change for StoredOfferChange {
 
     fn get(db: &dyn Read, key: &ChangeKey) -> Result<Option<Self>, StoreError> {
         match OFFER_CHANGES.get(db, key)? {
-            None => Ok(EARLIER_OFFER_CHANGES.get(db, key)?.map(Self::Whole)),
+            None => Ok(EARLIER_OFFER_CHANGES.get(db, key)?.map(|it| Self::Whole(it.into()))),
             found => Ok(found),
         }
     }
@@ -70,7 +70,7 @@ impl Change for StoredOfferChange {
         first: &ChangeKey,
     ) -> impl Iterator<Item = Result<(ChangeKey, Self), StoreError>> {
         let earlier = EARLIER_OFFER_CHANGES.between(db, first, &first.0);
-        let earlier = earlier.map(|row| row.map(|(key, status)| (key, Self::Whole(status))));
+        let earlier = earlier.map(|row| row.map(|(key, status)| (key, Self::Whole(status.into()))));
         earlier.chain(OFFER_CHANGES.between(db, first, &first.0))
     }
 

@@ -150,7 +150,9 @@ impl Step<'_> {
     pub(super) fn publish_offer(&mut self, status: OfferStatus) -> Result<(), StoreError> {
         let party = status.terms.party.clone();
         match self.context.is_revised() {
-            true => self.add_offer_change((party, encode(&StoredOfferChange::Whole(status)))),
+            true => {
+                self.add_offer_change((party, encode(&StoredOfferChange::Whole(status.into()))))
+            }
             false => self.add_offer_change((party, encode(&status))),
         }
     }

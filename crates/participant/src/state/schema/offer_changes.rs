@@ -12,7 +12,7 @@ use crate::state::schema::{OFFERS, OfferRecord, REFERENCES, Serial, Stance};
 #[derive(Clone, Serialize, Deserialize)]
 pub enum StoredOfferChange {
     /// Of an alleged offer, which leaves no record, or from before format 8.
-    Whole(OfferStatus),
+    Whole(Box<OfferStatus>),
     Own(OfferProgress),
 }
 
@@ -44,7 +44,7 @@ impl StoredOfferChange {
 
     pub fn into_status(self, db: &dyn Read, party: &Party) -> Result<OfferStatus, StoreError> {
         let progress = match self {
-            Self::Whole(status) => return Ok(status),
+            Self::Whole(status) => return Ok(*status),
             Self::Own(progress) => progress,
         };
         let lost = || StoreError::Damaged("the offer of a change is gone".into());
