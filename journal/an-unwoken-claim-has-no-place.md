@@ -44,5 +44,17 @@ The hope was that a better design would be shorter. It is not: the node's listin
 
 ## How it is tested
 
-`whatever_is_stopped_and_however_it_is_woken_the_funds_go_by_rank_and_age` draws 120 books, with pages of two: the bar, the ranks, the amounts, the order of waking, the coordinators, whether releases are out, a second bar, and a twin that takes over. It compares what settles with a model of ten lines.
-The seeded simulator's witness now demands that no normal payment settles beside an unwoken one of its rank, unless the funds cover all.
+`whatever_is_stopped_and_however_it_is_woken_the_funds_go_by_rank_and_age` draws 120 books, with pages of two: the bar, the ranks, the amounts, the order of waking, the coordinators, whether releases are out, a second bar, and a twin that takes over. It compares what settles with a model of ten lines. The old design passes it too, since 12900 needs a narrow case, which has a test of its own.
+The seeded simulator's witness now demands that no normal payment settles beside an unwoken one of its rank, unless the funds cover all. No seed has been seen to fail that without the fix.
+
+On real processes, with twins, 3,000 payments of one rank were woken in the reverse of their age, with cash for half. Every tenth was looked at. The machine had five to seven times as many runnable threads as cores.
+
+| case | runs in exact order | the others |
+| --- | --- | --- |
+| an opening | 3 of 5 | one or two groups of a hundred were passed. Those runs were the slowest, so a turn's quarter of a second had probably run out. That was not traced |
+| the same, and one twin is killed | 1 of 3 | two or three groups were passed |
+| no bar, and the cash comes later (with and without the kill) | 5 of 5 | |
+| from format 7, and the member misses both the upgrade and a suspension's end | 1 of 1 | |
+| all releases are out, and another node coordinates | 0 of 2 | most of the cash went to the latest. Format 7 passed earlier ones too |
+
+The last case is the usual limit. The coordinator attempts in its own order, over several seconds, so the earliest payments' other sides are not ready within their quarter of a second. Waiting for them for longer would let any counterparty that is away stop the account.

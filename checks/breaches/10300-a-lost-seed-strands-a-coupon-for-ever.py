@@ -10,7 +10,7 @@ Cause: the terms of a payment go to the holder once, with its allegement (`alleg
 That the log has it sets `alleged_at`, and `MatchState::allege_at` (matching.rs) never asks for another. A rotation that gives the
 recipient's keys up as lost (`on_amendment`, core/registry.rs) does not reset it. The payment has no deadline and makes no attempt, so no `ID.2` follows.
 
-With CONTROL=1 there are the same two rotations, and no seed is lost. This case is fixed."""
+With CONTROL=1 there are the same two rotations, and no seed is lost."""
 from depot import *
 from harness import Broken, run
 

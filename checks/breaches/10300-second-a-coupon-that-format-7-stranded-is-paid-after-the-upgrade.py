@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A13, A14, A18, O56. As 10300, but the seed is lost and given up under format 7, which strands a coupon, an offer and a cancellation.
 
-The ledger is then upgraded as docs/operate/upgrade.md says, and nobody repeats anything. This case is fixed."""
+The ledger is then upgraded as docs/operate/upgrade.md says, and nobody repeats anything."""
 import signal
 
 from depot import *

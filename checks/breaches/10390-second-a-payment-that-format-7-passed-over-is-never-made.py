@@ -3,7 +3,7 @@
 
 As 10390, but format 7 files the coupon, and the ledger is then upgraded. With CONTROL=1 the cash fits. It needs FORMAT_7_HARBOURLINE.
 
-Cause: nothing stored says which line format 7 passed over, so it is not filed again."""
+Cause: nothing stored says which line format 7 passed over, so it is not filed again. This case is fixed."""
 import signal
 
 from depot import CONTROL, coupon, event, give, holds, ledger, ok, open_instructions

@@ -16,8 +16,8 @@
 
 **What format 7 had left.** Nothing stored says which line it had passed over, or ended after `ID.255`. So the issuer's node reads the register of each earlier event that is not paid in full, and has the core file each line whose next id is unused. Ids follow from the line and are used once, so that is safe to repeat, and the node does so whenever it starts. Reopening the event's register in the core was turned down: that holds up pruning until the last page, which never comes if the record time is gone.
 
-**What is left.** A coupon whose record time was pruned before the upgrade. The positions of that time are then in no row, so no node can say who is owed. The sum stays in the issuer's `due` and `unpaid`. The case of `ID.255` under format 7 has no test.
+**What is left.** A coupon whose record time was pruned before the upgrade. The positions of that time are then in no row, so the issuer's node cannot say who is owed, as the third script shows. The sum stays in the issuer's `due` and `unpaid`. The case of `ID.255` under format 7 has no test.
 
 **What it cost.** No table. During a pause the holder is not shown that payment as due.
 
-**Which tests show it.** Both scripts 10390, `a_line_that_format_7_passed_over_is_filed_after_the_upgrade_and_only_once`, `cash_that_no_leg_holds_is_shown_as_owed_and_paid_in_instalments`, `a_lot_whose_price_no_account_holds_is_kept_and_shown_as_owed` and `a_payment_goes_on_after_its_last_round_but_only_after_a_pause`.
+**Which tests show it.** The first two scripts 10390, `a_line_that_format_7_passed_over_is_filed_after_the_upgrade_and_only_once`, `cash_that_no_leg_holds_is_shown_as_owed_and_paid_in_instalments`, `a_lot_whose_price_no_account_holds_is_kept_and_shown_as_owed` and `a_payment_goes_on_after_its_last_round_but_only_after_a_pause`.

@@ -8,4 +8,4 @@
 
 **The fix.** While an account has unwoken claims of a rank, each spender of that rank counts as its last. So all go, or all await their turns. [The design](../an-unwoken-claim-has-no-place.md) has the options and the cost.
 
-**Which tests show it.** `small_later_payments_do_not_pass_a_large_one_while_the_rest_of_their_rank_is_woken`, `whatever_is_stopped_and_however_it_is_woken_the_funds_go_by_rank_and_age`, and its script.
+**Which tests show it.** `small_later_payments_do_not_pass_a_large_one_while_the_rest_of_their_rank_is_woken` and its script.

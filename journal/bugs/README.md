@@ -728,7 +728,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10003: a trade settled before its settlement date](10003-a-trade-settled-before-its-date.md)
 - [10004: an extended day ended the trade of a node that went down](10004-an-extended-day-ended-a-trade.md)
 - [10302 to 10304: claims left out trades, differed between the sides, or guessed](10302-claims-left-out-trades-or-guessed.md)
-- [10390: a coupon that no leg holds stayed due, and a payment ended after `ID.255`](10390-a-coupon-that-no-leg-holds-stayed-due.md)
+- [10390: a coupon that no leg holds stayed due, and a payment ended after `ID.255`](10390-a-coupon-that-no-leg-holds-stayed-due.md) **(open)**
 - [10391: returning one unit stranded the rest of a matured holding](10391-returning-one-unit-stranded-the-rest-of-a-holding.md)
 - [12801: a late cancellation denied the claim on a coupon that was paid](12801-a-late-cancellation-denied-the-claim-on-a-paid-coupon.md)
 
