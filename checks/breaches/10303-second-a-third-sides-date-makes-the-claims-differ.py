@@ -3,7 +3,7 @@
 
 As 10303, but the agent has instructed, for a date after the record time. Only the seller hears of that date. With CONTROL=1 the agent gives none.
 
-Cause: `unsettled` (harbourline/src/commands/trading/events/claims.rs) goes by the due date of the caller's own instruction."""
+Cause: `unsettled` (harbourline/src/commands/trading/events/claims.rs) goes by the due date of the caller's own instruction. This case is fixed."""
 from depot import (
     CONTROL,
     SECOND,

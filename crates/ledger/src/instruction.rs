@@ -264,6 +264,11 @@ impl Obstacle {
         )
     }
 
+    /// Whether it keeps an instruction from being matched.
+    pub fn is_disagreement(&self) -> bool {
+        self.is_objection() || matches!(self, Self::NotInstructed(_))
+    }
+
     /// Whether another party has said no, as against having said nothing yet.
     pub fn is_objection(&self) -> bool {
         matches!(self, Self::InstructedOtherwise(_) | Self::CancelledBy(_) | Self::SideCancelled)
@@ -402,10 +407,24 @@ pub struct Obligation {
     pub first_cancelled_at: Option<Offset>,
     /// That of the offer whose instruction it is.
     pub offer_reference: Option<crate::Reference>,
+    /// The [disagreements](Obstacle::is_disagreement) from each offset on. Before the first, only the history has them.
+    pub disagreements: Vec<(Offset, Vec<Obstacle>)>,
+    /// If the node has heard from several sides, each one's own date, by the offset from which it knew that. Zero is none.
+    pub side_dates: Vec<(Offset, Party, Offset)>,
 }
 
 impl Obligation {
     pub const NEVER: Offset = crate::timeline::FOR_EVER;
+
+    pub fn disagreements_at(&self, at: Offset) -> Option<&[Obstacle]> {
+        self.disagreements.iter().rfind(|(since, _)| *since <= at).map(|(_, it)| &it[..])
+    }
+
+    /// Whether that side's own date is known to have come by that offset.
+    pub fn was_due_for(&self, side: &Party, at: Offset) -> bool {
+        let known = self.side_dates.iter().rfind(|(since, it, _)| *since <= at && it == side);
+        known.is_some_and(|(.., date)| *date <= at)
+    }
 }
 
 impl InstructionStatus {

@@ -31,6 +31,7 @@ pub(crate) mod rivals;
 pub mod schema;
 pub(crate) mod scout;
 pub(crate) mod second_role;
+pub(crate) mod side_history;
 pub(crate) mod small_map;
 pub(crate) mod standing;
 pub(crate) mod table;

@@ -125,6 +125,16 @@ impl From<InstructionStatus> for v1::InstructionStatus {
             due_dates: (status.obligation.dates.iter())
                 .map(|(since, from)| v1::DueDate { since: since.0, settle_from: from.0 })
                 .collect(),
+            disagreements: (status.obligation.disagreements.into_iter())
+                .map(|(since, it)| v1::Disagreements { since: since.0, obstacles: convert_all(it) })
+                .collect(),
+            side_dates: (status.obligation.side_dates.iter())
+                .map(|(since, party, from)| v1::SideDate {
+                    since: since.0,
+                    party: party.to_string(),
+                    settle_from: from.0,
+                })
+                .collect(),
             unmatched_until: status.obligation.unmatched_until.unwrap_or_default().0,
             offer_reference: (status.obligation.offer_reference.as_ref())
                 .map(ToString::to_string)
@@ -168,6 +178,12 @@ impl TryFrom<v1::InstructionStatus> for InstructionStatus {
                 dates: (status.due_dates.iter())
                     .map(|it| (Offset(it.since), Offset(it.settle_from)))
                     .collect(),
+                disagreements: (status.disagreements.into_iter())
+                    .map(|it| Ok((Offset(it.since), try_convert_all(it.obstacles)?)))
+                    .collect::<Result<_, Self::Error>>()?,
+                side_dates: (status.side_dates.iter())
+                    .map(|it| Ok((Offset(it.since), it.party.parse()?, Offset(it.settle_from))))
+                    .collect::<Result<_, Self::Error>>()?,
                 unmatched_until: given_offset(status.unmatched_until),
                 first_cancelled_at: given_offset(status.first_cancelled_at),
                 offer_reference: status.offer_reference.parse().ok(),

@@ -236,6 +236,11 @@ async fn a_token_that_may_only_act_learns_nothing_of_the_register_or_the_paying_
 
 /// bank-b sells bank-a 40 in a trade that waits for a third side, and then the coupon `C1` pays 2 for each.
 async fn pay_a_coupon_during_a_sale(test: TestCluster) -> TestCluster {
+    pay_a_coupon_during(test, false).await
+}
+
+/// The third side has yet to instruct, unless it `has_later_date`.
+async fn pay_a_coupon_during(test: TestCluster, has_later_date: bool) -> TestCluster {
     let sale =
         json!({ "sender": "bank-b", "receiver": "bank-a", "instrument": "XS0001", "amount": 40 });
     let fee =
@@ -249,8 +254,17 @@ async fn pay_a_coupon_during_a_sale(test: TestCluster) -> TestCluster {
         Curl::of(&test, side).post("/v1/instruct", &body).await.ok();
     }
     let key = ledger::TradeKey { submitter: party("bank-b"), id: "t1".parse().unwrap() };
-    let mut heard_at = Offset::ZERO;
-    for (side, other) in [("bank-a", "bank-b"), ("bank-b", "bank-a")] {
+    let (mut heard_at, mut pairs) =
+        (Offset::ZERO, vec![("bank-a", "bank-b"), ("bank-b", "bank-a")]);
+    if has_later_date {
+        let body = json!({
+            "party": "registrar", "coordinator": "bank-b", "trade_id": "t1", "legs": [fee], "settle_by": settle_by,
+            "settle_from": settle_by.minus(Duration::from_secs(60)),
+        });
+        Curl::of(&test, "registrar").post("/v1/instruct", &body).await.ok();
+        pairs.push(("bank-b", "registrar"));
+    }
+    for (side, other) in pairs {
         let (client, unheard) =
             (test.client(side).await, ledger::Obstacle::NotInstructed(party(other)));
         let heard = async || {
@@ -278,6 +292,11 @@ fn assert_both_ends_claim(test: &TestCluster) {
 #[tokio::test(flavor = "multi_thread")]
 async fn both_ends_claim_for_an_undated_sale_whose_third_side_has_yet_to_instruct() {
     assert_both_ends_claim(&pay_a_coupon_during_a_sale(TestCluster::start().await).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn both_ends_claim_although_a_third_side_that_only_one_hears_of_has_a_later_date() {
+    assert_both_ends_claim(&pay_a_coupon_during(TestCluster::start().await, true).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]

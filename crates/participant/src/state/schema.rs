@@ -456,6 +456,9 @@ pub const LATE_DEADLINES: Table<InstructionKey, Offset> = Table::new(0xb0);
 pub const REPLAYS: Table<Offset, ()> = Table::new(0xd2);
 /// [The dates](ledger::Obligation::dates) of an instruction that has not always been due from its party's own.
 pub const DUE_DATES: Table<InstructionKey, Vec<(Offset, Offset)>> = Table::new(0x16);
+/// How the sides of an instruction have stood, from format 8 on. Most have no row.
+pub const SIDE_HISTORIES: Table<InstructionKey, super::side_history::SideHistory> =
+    Table::new(0xb9);
 /// [When](ledger::Obligation::first_cancelled_at) a history that was given up cancelled an instruction or an offer.
 pub const FIRST_CANCELLATIONS: Table<stream::DedupKey, Offset> = Table::new(0xdd);
 /// Each party's latest, oldest first.

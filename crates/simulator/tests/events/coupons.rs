@@ -321,3 +321,28 @@ fn a_line_that_format_7_passed_over_is_filed_after_the_upgrade_and_only_once() {
         stage.restart("registrar", stage.disk("registrar"));
     }
 }
+
+/// The claims on a coupon ask this once the stream has been pruned.
+#[test]
+fn a_status_says_whether_an_old_sale_was_matched_at_any_earlier_offset() {
+    let (mut stage, sale) = (Stage::default(), || trade("b/sale", "a pays b 40 BOND"));
+    let later = |stage: &mut Stage| {
+        (0..4).for_each(|_| pass(stage));
+        stage.now()
+    };
+    let (start, hour) = (stage.now(), Some(3600 * SECOND));
+    stage.instruct_within(hour, "a", sale()).unwrap();
+    let unmatched = later(&mut stage);
+    stage.instruct_within(hour, "b", sale()).unwrap();
+    let matched = later(&mut stage);
+    stage.cancel("b", "b/sale").unwrap();
+    let cancelled = later(&mut stage);
+    let [of_a, of_b] = ["a", "b"].map(|it| stage.instruction(it, "b/sale").unwrap().obligation);
+    let [unheard, withdrawn] =
+        [Obstacle::NotInstructed, Obstacle::CancelledBy].map(|it| [it(party("b"))]);
+    assert_eq!(
+        [start, unmatched, matched, cancelled].map(|it| of_a.disagreements_at(it)),
+        [None, Some(&unheard[..]), Some(&[]), Some(&withdrawn)]
+    );
+    assert_eq!(of_b.disagreements_at(matched), Some(&[][..]));
+}

@@ -33,7 +33,7 @@ use crate::state::schema::{
     DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, LocalTrade,
     OfferLink, REFUSALS, Role, Side, TIME_LIMITS, TRADES, Timer,
 };
-use crate::state::{cut_deadlines, second_role};
+use crate::state::{cut_deadlines, second_role, side_history};
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
 
@@ -576,6 +576,9 @@ impl Step<'_> {
             return self.run_out(&match_state.case, match_state.life, now);
         }
         self.note_due_date(&match_state, now)?;
+        if self.context.is_revised() {
+            side_history::note_dates(&mut self.db, &match_state, now)?;
+        }
         let mut found = match_state.assess(&self.db, self.context, has_turn, now)?;
         if self.context.protocol().allows(Feature::SuspensionObstacles) {
             found.name_suspensions();
@@ -669,6 +672,9 @@ impl Step<'_> {
             ..
         } = found;
         if (state, &waiting_for) != (life.state, &life.waiting_for) {
+            if self.context.is_revised() {
+                side_history::note_obstacles(&mut self.db, (case, &life), &waiting_for, now)?;
+            }
             let change = InstructionChange { offset: now, key: key.clone(), state, waiting_for };
             self.add_change(party, &change)?;
             self.effects.touched.push(Topic::Instructions(party.clone()));

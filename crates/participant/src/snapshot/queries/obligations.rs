@@ -31,6 +31,7 @@ impl LedgerSnapshot<'_> {
         let late_deadline = LATE_DEADLINES.get(self.db, case)?;
         let mut obligation =
             Obligation { dates, earliest_deadline, late_deadline, ..Obligation::default() };
+        crate::state::side_history::describe(self.db, (case, life), &mut obligation)?;
         let first_cancelled_at = |subject: Changeable| -> Answer<_> {
             if !life.state.is_final() || life.state == InstructionState::Settled {
                 return Ok(None);

@@ -1,7 +1,8 @@
 //! Market claims: a seller that had not delivered by an event's `record_at` is paid for what it had sold, and owes that on.
 //!
 //! **Invariant:** the list goes only by what the party's node had heard by `record_at`, and fails if that is pruned.
-//! A leg is matched once its two ends agree, since neither hears of all the other's counterparties.
+//! A leg is matched once its two ends agree, and due once both of their dates have come, since neither hears of all the
+//! other's counterparties.
 
 use std::collections::{BTreeMap, HashSet};
 use std::pin::pin;
@@ -59,8 +60,9 @@ pub async fn report(
     // A buyer's node is not told what its seller was paid.
     let is_never_paid = |it: &Leg| cancelled_at.is_some() && it.sender == *party && sums.paid == 0;
     for (status, obstacles) in unsettled(connection, &event).await? {
-        let is_claim =
-            |it: &&Leg| is_sale(it, &event) && is_matched(it, &obstacles) && !is_never_paid(it);
+        let is_claim = |it: &&Leg| {
+            is_due_sale(&status, it, &event) && is_matched(it, &obstacles) && !is_never_paid(it)
+        };
         let mut legs = Vec::from_iter(status.instructed_legs().iter().filter(is_claim));
         legs.sort();
         for leg in legs {
@@ -112,12 +114,16 @@ fn is_matched(leg: &Leg, obstacles: &[Obstacle]) -> bool {
     })
 }
 
-/// Unlike on a statement, one that waits and has no date is due at once.
-fn was_due(status: &InstructionStatus, at: Offset) -> bool {
-    status.was_due(at)
-        || status.term.is_some_and(|it| it.retries())
-            && status.controls.settle_from.is_none()
-            && status.obligation.dates.iter().all(|(since, _)| at < *since)
+/// Unlike on a statement, one that waits and has no date is due at once, and a third side's date does not count.
+fn is_due_sale(status: &InstructionStatus, leg: &Leg, event: &Event) -> bool {
+    let (at, obligation) = (event.payout.record_at, &status.obligation);
+    let is_undated = status.term.is_some_and(|it| it.retries())
+        && status.controls.settle_from.is_none()
+        && obligation.dates.iter().all(|(since, _)| at < *since);
+    is_sale(leg, event)
+        && (status.was_due(at)
+            || is_undated
+            || [&leg.sender, &leg.receiver].iter().all(|it| obligation.was_due_for(it, at)))
 }
 
 async fn find(
@@ -151,7 +157,9 @@ async fn unsettled(
     let (client, party, at) = (&connection.client, connection.party()?, event.payout.record_at);
     let has_sale = |legs: &[Leg]| legs.iter().any(|it| is_sale(it, event));
     let is_late = |it: &InstructionStatus| {
-        has_sale(it.instructed_legs()) && it.was_owed(at) && was_due(it, at) && at < it.deadline()
+        it.instructed_legs().iter().any(|leg| is_due_sale(it, leg, event))
+            && it.was_owed(at)
+            && at < it.deadline()
     };
     let (mut pages, mut listed_at) = (client.instruction_pages(party, Show::OpenOrEnding), at);
     let (mut late, mut changed) = (BTreeMap::new(), HashSet::new());
@@ -173,7 +181,8 @@ async fn unsettled(
     }
     let mut known = last_obstacles(connection, &late, at).await?;
     let with_obstacles = |status: InstructionStatus| {
-        let obstacles = match known.remove(&status.key) {
+        let stored = || status.obligation.disagreements_at(at).map(<[_]>::to_vec);
+        let obstacles = match known.remove(&status.key).or_else(stored) {
             Some(obstacles) => obstacles,
             // An offer's instruction says when it matched.
             None if status.obligation.unmatched_until.is_some() => Vec::new(),
