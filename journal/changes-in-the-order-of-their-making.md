@@ -12,7 +12,7 @@ Point reads were 11% of the counterparty's samples, and merging layers 3%. The s
 - `Transaction::insert` looked each new row up, only to assert that there was none.
 - Of the samples in the search of a generation, 83% were on the load of the filter's line. Many of those look-ups are of tables that no recent batch has written.
 
-The least is one sequential copy of each surviving row, about 1 µs a trade, and one miss for each of a trade's eight families of keys.
+The least is one sequential copy of each surviving row, an estimated 1 µs a trade, and one miss for each of a trade's eight families of keys.
 
 ## What each gained
 

@@ -64,7 +64,7 @@ The histograms `batch_*_seconds` now count only batches of 96 deliveries or more
 
 ## Wrong guesses
 
-- **That a running node's stages cost twice a replay's.** Run one after the other on the same cores, they took 238 µs with the link, and 176 in the replay without it. The same replay took 122 at a quieter moment. Most of the factor was the machine.
+- **That a running node's stages cost twice a replay's.** Run one after the other on the same cores, they took 238 µs with the link in a cluster that filled those, and 176 in the replay without it. Seconds later the same replay took from 131 to 192. So much of the factor is probably the machine.
 - **That sizing the pool would save 8 µs.** It saved nothing here. Threads that sleep cost nothing, and what matters is how many are woken for how little.
 - **That the claim of [10001](bugs/10001-a-low-purchase-took-a-normal-ones-cash-after-a-part.md) was the [2 to 6%](what-the-fixes-of-format-8-cost.md) that format 8's fixes added.** Claims, bars and terms together have 0.5 of 164 µs in a replay's profile. That figure was of all nodes, and its cause is still unknown.
 
