@@ -185,6 +185,7 @@ impl Participant {
         let has_account_states = crate::accounts::has_states(&*db)?;
         let first_maturity =
             crate::state::schema::FIRST_MATURITY.get(&*db, &())?.unwrap_or(Offset::MAX);
+        let live_dates_since = calendar::live_dates_since(&*db)?;
         let waking = bars::waking(&*db, position.offset)?;
         let unlisted = crate::state::schema::UNLISTED.get(&*db, &())?;
         let last_theft = LAST_THEFT.get(&*db, &())?;
@@ -207,6 +208,7 @@ impl Participant {
                 may_have_high_needs,
                 has_account_states,
                 first_maturity,
+                live_dates_since,
                 waking,
                 unlisted,
                 accounts_opened: 0,

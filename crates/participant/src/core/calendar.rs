@@ -30,6 +30,10 @@ const REPLAYED_WITHIN: Duration = Duration::from_secs(2);
 /// So many rows are looked at in each such span. That takes about a fifth of the core if all of them move.
 const PACE: (Bound, Duration) = (Bound::allowance(64, 1), Duration::from_millis(10));
 
+pub(super) fn live_dates_since(db: &dyn store::Read) -> Result<Offset, StoreError> {
+    Ok(LIVE_DATES_SINCE.get(db, &())?.map_or(Offset::MAX, |(since, _)| since))
+}
+
 impl Step<'_> {
     /// Puts the calendar that results in the place of each that governance has listed, at those offsets.
     /// Before format 7, it returns the moves that all rows must follow at once.
@@ -48,7 +52,8 @@ impl Step<'_> {
                 self.begin_retiming((old.next_change(now).unwrap_or(Offset::MAX), false), now)?;
             }
         }
-        let since = LIVE_DATES_SINCE.get(&self.db, &())?.map_or(Offset::MAX, |(since, _)| since);
+        let since = live_dates_since(&self.db)?;
+        self.context.live_dates_since = since;
         let (earlier, later) = deltas.split_at_mut(deltas.partition_point(|(at, _)| *at < since));
         let moves = self.replay_calendars(&mut old, earlier, protocol, now)?;
         for (at, delta) in later {

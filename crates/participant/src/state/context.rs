@@ -36,6 +36,8 @@ pub struct Context {
     pub(crate) has_account_states: bool,
     /// No instrument matures earlier, so until then a leg need not look for a maturity.
     pub(crate) first_maturity: Offset,
+    /// A row that was filed from then on has its own dates, and a call need not look for what its offsets once meant.
+    pub(crate) live_dates_since: Offset,
     /// While lifted [bars](crate::core::bars) have lists to wake: when the first and the last of their next pages are due.
     pub(crate) waking: Option<(Offset, Offset)>,
     pub(crate) unlisted: Option<Unlisted>,

@@ -38,7 +38,10 @@ impl LedgerSnapshot<'_> {
 
     /// The offer with its present times, which its row may have yet to get.
     pub(crate) fn retimed(&self, record: &OfferRecord) -> Answer<Offer> {
-        let mut times = Times::of_offer(self.db, record)?;
+        let mut times = match record.made_at < self.context.live_dates_since {
+            true => Times::of_offer(self.db, record)?,
+            false => Times::of(record.offer.controls, record.offer.settle_by),
+        };
         if !record.state.is_final() {
             times = times.resolved(self.context, self.offset);
         }
