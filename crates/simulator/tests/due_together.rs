@@ -8,6 +8,7 @@ use std::time::Duration;
 use harbourline_simulator::stage::{Stage, key, legs, member, party};
 use ledger::InstructionState::{self, Pending, Settled, Unmatched};
 use ledger::{Controls, Instruction, Offset, Term};
+use stream::{MemberId, Submission};
 
 const HOUR: Duration = Duration::from_secs(3600);
 const PERIOD: Duration = Duration::from_millis(50);
@@ -82,4 +83,27 @@ fn in_a_burst_one_is_matched_before_its_date_and_one_that_is_due_waits_to_be_all
     }
     pass(&mut stage, 20);
     assert_eq!(["c/dated", "c/due"].map(|it| state(&stage, it)), [Pending, Unmatched]);
+}
+
+/// `b` has no date, and so has released before.
+#[test]
+fn a_coordinator_that_is_the_last_side_makes_its_attempts_with_no_release_and_only_those_it_can_pay()
+ {
+    let mut stage = Stage::default();
+    stage.fund("a", "20 EUR");
+    let (date, names) = (stage.now().plus(HOUR / 2), ["a/first", "a/second", "a/third"]);
+    for name in names {
+        instruct(&mut stage, "a", name, Some(date));
+        instruct(&mut stage, "b", name, None);
+        stage.coordinate_within(Some(HOUR), name, &["a", "b"]).unwrap();
+    }
+    pass(&mut stage, 20);
+    stage.pass_to(date.minus(PERIOD));
+    let before = stage.log.len();
+    pass(&mut stage, 20);
+    let sent = stage.log[before..].iter().filter(|it| it.sender == member("a"));
+    let is_for_mediator = |it: &Submission| it.parts.iter().any(|it| it.0 == MemberId::MEDIATOR);
+    assert!(sent.map(|it| &it.submission).all(is_for_mediator));
+    assert_eq!(names.map(|it| state(&stage, it)), [Settled, Settled, Pending]);
+    assert_eq!(stage.instruction("a", "a/third").unwrap().attempts.len(), 0);
 }

@@ -333,12 +333,13 @@ impl Look {
             Some((due, follow_up)) if due <= now => {
                 // A coordinator whose turn has come need not release to itself, which saves a round of the log.
                 // If anything stands in the way it does, and the attempt then waits like any other.
-                // One with controls always does, since that is how a twin learns that the funds are promised.
+                // So does one whose release may also serve a part or a batch.
                 let needed = &found.needed_members;
                 if follow_up == FollowUp::Release
                     && self.has_turn()
                     && found.is_last_side
-                    && match_state.life.control.is_none()
+                    && (match_state.life.control.is_none()
+                        || match_state.offer.is_none() && !match_state.life.allows_netting())
                     && silent_among(needed, congestion).is_none()
                     && !refusals.must_wait(needed)
                     && let Ok(Some(attempt)) =
