@@ -18,7 +18,8 @@
 A node's clock is a lower bound on the log's time. Less the call's age when the answer is in hand, it is a lower bound on the call's start, however long the answer took. Both allowances are gone.
 
 The price is on the safe side: a slow answer makes a change from just before the call look later than it. Every reckoning is a lower bound, so the latest of several is one too.
-After a conflict a library reads the clock four times more, and sends again if that has moved `as_of`. A Java exchange, which has one `as_of` for all of its calls, reads four times at first.
+After a conflict a library reads the clock four times more, and sends again if that has moved `as_of`. A Java exchange, which has one `as_of` for all of its calls, reads four times at first, unless a hold is among them.
+On a busy machine, one Python client held and another released at once, 900 times. Two releases needed the second send, and none failed.
 The node now takes `now` after its answer has waited for the disk, since that wait would count as the way back.
 
 ## The sender's own changes

@@ -135,7 +135,8 @@ final class Exchange {
     }
     try {
       boolean countsWithHolds = changes.stream().anyMatch(Ties::countsWithHolds);
-      return new Start(calls, countsWithHolds).reckon(Start.CLOSER_READS);
+      // No call is sent again after a conflict, but a hold must not wait for further reads.
+      return new Start(calls, countsWithHolds).reckon(countsWithHolds ? 1 : Start.CLOSER_READS);
     } catch (ProblemException failure) {
       unread = failure;
       return 0;
