@@ -13,10 +13,18 @@ export function enterTicket(ticket) {
   location.reload();
 }
 
+/** @type {[RegExp, string][]} For the node's advice that speaks to a program. */
+const FOR_PEOPLE = [
+  [/^The account has been frozen or closed.*`as_of`.*/, "The account has been frozen or closed since you saw it, so it was not opened. Go back, and look again."],
+  [/after this call's `as_of`/, "after you saw it"],
+  [/since this call's `as_of`/, "since you saw it"],
+  [/`SetAccount` has opened it/, "it has been opened on the Accounts page"],
+];
+
 /** Why a call failed: a stable code, a sentence on what to do, and whether a retry can help. */
 export class Problem extends Error {
   constructor({ code, message, retryable }) {
-    super(message);
+    super(FOR_PEOPLE.reduce((text, [advice, words]) => text?.replace(advice, words), message));
     Object.assign(this, { code, retryable });
   }
 }

@@ -3,7 +3,7 @@
 
 import * as format from "./format.js";
 
-/** @typedef {{name: string, kind: string, is_equity: boolean, issuer: string, decimals?: number}} Listing */
+/** @typedef {{name: string, kind: string, is_equity: boolean, issuer: string, decimals?: number, maturity?: {at: string}}} Listing */
 /** @typedef {(path: string, body: object, signal?: AbortSignal) => Promise<any>} Call */
 
 /** A larger directory does not fit a drop-down list, so its names are typed. */

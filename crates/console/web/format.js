@@ -30,8 +30,9 @@ export function duration(ms) {
   return `${(ms / 3_600_000).toFixed(0)} h`;
 }
 
-/** `INSUFFICIENT_FUNDS` becomes "Insufficient funds", and `KIND_CASH` "Cash". */
+/** `NO_MANDATE` becomes "No mandate", and `KIND_CASH` "Cash". */
 export function words(constant) {
+  if (constant === "INSUFFICIENT_FUNDS") return "Insufficient funds, or a freeze";
   const text = constant.replace(/^(KIND|RIGHT|STATUS|STATE)_/, "").replaceAll("_", " ");
   return text[0].toUpperCase() + text.slice(1).toLowerCase();
 }

@@ -13,13 +13,15 @@ import { useEffect, useMemo, useRef, useState } from "../vendor/hooks.js";
 /** @typedef {{account: string, state: string, frozen_instruments: string[], frozen_by_resumption: boolean}} Status */
 /** @typedef {{offset: string, accounts: Status[], next_page_token: string, instruments_frozen_by_resumption: string[]}} Listing */
 /** @typedef {{account: string, state: string, instrument?: string, as_of?: string}} Setting */
-/** @typedef {{api: Api, party: string, mayAct: boolean, nextChange: () => Promise<void>, propose: (setting: Setting) => void}} Shared */
+/** @typedef {{api: Api, party: string, mayAct: boolean, nextChange: () => Promise<void>, propose: (setting: Setting) => void, pages: Map<string, string>}} Shared */
 
 const PAGE_SIZE = 200;
 const EVERY_MS = 2000;
+const [HOLDERS_PER_PAGE, MOST_PAGES_OF_HOLDERS] = [10_000, 10];
+const NEW_EFFECT = "Trades can then name it. An account can be closed, and is never removed.";
 /** @type {Record<string, {verb: string, tone: string, effect: string}>} */
 const STATES = {
-  STATE_OPEN: { verb: "Open", tone: "good", effect: "What waits for it can settle at once." },
+  STATE_OPEN: { verb: "Open", tone: "good", effect: "Your freeze or closure ends. One by anybody else stands until they lift it." },
   STATE_FROZEN: {
     verb: "Freeze",
     tone: "warning",
@@ -55,10 +57,43 @@ const Reopen = ({ as_of, ...shared }) => html`
   </div>
 `;
 
+/** @type {(api: Api, party: string, account: string, signal: AbortSignal) => Promise<Status | null>} */
+const ownAccount = (api, party, account, signal) =>
+  api.call("accounts", { party, account }, signal).then(
+    (/** @type {Listing} */ it) => it.accounts[0],
+    (/** @type {{code: string}} */ problem) => (problem.code === "UNKNOWN_ACCOUNT" ? null : Promise.reject(problem)),
+  );
+
+/** @type {(setting: Setting) => boolean} */
+const isNew = ({ state, as_of }) => state === "STATE_OPEN" && !as_of;
+
+/**
+ * Why the setting may not be of the account that its user means. An issuer cannot know which accounts exist, but it
+ * knows which have held its instrument.
+ *
+ * @type {(api: Api, party: string, setting: Setting, signal: AbortSignal) => Promise<string>}
+ */
+async function doubtAbout(api, party, setting, signal) {
+  const { account, instrument, state } = setting;
+  if (isNew(setting)) {
+    const known = await ownAccount(api, party, account, signal);
+    return known ? `${account} exists already, and is ${format.words(known.state).toLowerCase()}.` : "";
+  }
+  if (!instrument || state !== "STATE_FROZEN") return "";
+  const holders = { party, instrument, as_issuer: true, with_emptied: true, page_size: HOLDERS_PER_PAGE };
+  for (let pages = 0, page_token = ""; pages < MOST_PAGES_OF_HOLDERS; pages++) {
+    const page = await api.call("balances", { ...holders, page_token }, signal);
+    if (page.balances.some((/** @type {{owner: string}} */ it) => it.owner === account)) return "";
+    page_token = page.next_page_token;
+    if (!page_token) return `${account} has never held ${instrument}. If the name is misspelt, this freezes nothing, and the real account goes on delivering.`;
+  }
+  return `${instrument} has too many holders to look for ${account}. Check the name, since a misspelt one freezes nothing.`;
+}
+
 /**
  * An opening names the offset of what its user saw, so that it cannot lift a colleague's later freeze.
  *
- * @param {{api: Api, party: string, setting: Setting, onDone: () => void}} props
+ * @param {{api: Api, party: string, setting: Setting, onDone: (isSent?: boolean) => void}} props
  */
 function Review({ api, party, setting, onDone }) {
   const sending = useSend(api, "set-account", ["ID_CONFLICT"]);
@@ -66,20 +101,23 @@ function Review({ api, party, setting, onDone }) {
   useEffect(() => top.current.focus(), []);
   const send = async () => {
     const freeze = setting.state === "STATE_FROZEN" ? { party, what: `The freeze of ${subjectOf(setting)}` } : undefined;
-    if (await sending.send(() => ({ party, change_id: newChangeId(), ...setting }), freeze)) onDone();
+    if (await sending.send(() => ({ party, change_id: newChangeId(), ...setting }), freeze)) onDone(true);
   };
-  const isNew = setting.state === "STATE_OPEN" && !setting.as_of;
+  const check = usePolled(async (/** @type {AbortSignal} */ signal, /** @type {string} */ known) => known ?? doubtAbout(api, party, setting, signal), [setting]);
+  const doubt = check.data ?? (check.problem && `The account's name could not be checked. ${check.problem.message}`);
+  const isBarred = doubt === undefined || (isNew(setting) && !!check.data);
   return html`
     <div class="review" ref=${top} tabindex="-1">
       <${Card} title="Review">
         <div class="tree">
           <h3>${titleOf(setting)}</h3>
-          <p>${isNew ? "Trades can then name it. An account can be closed, and is never removed." : STATES[setting.state].effect}</p>
+          ${!isBarred && html`<p>${isNew(setting) ? NEW_EFFECT : STATES[setting.state].effect}</p>`}
+          ${doubt && html`<p class="caution" role="status">${doubt}</p>`}
         </div>
         <${SendProblem} sending=${sending} refused="Not changed" />
         <footer class="actions">
-          <button disabled=${sending.isSending} onClick=${onDone}>Back</button>
-          <${GuardedButton} class="primary" question="${titleOf(setting)}?" disabled=${sending.isSending} onPress=${send}>
+          <button disabled=${sending.isSending} onClick=${() => onDone()}>Back</button>
+          <${GuardedButton} class="primary" question="${titleOf(setting)}?" disabled=${sending.isSending || isBarred} onPress=${send}>
             ${sending.isSending ? "Sending…" : "Confirm and send"}
           <//>
         </footer>
@@ -93,8 +131,10 @@ function Review({ api, party, setting, onDone }) {
  * @param {object} request
  * @returns {{result: {data?: Listing}, paging: unknown}}
  */
-function useListing({ api, party, nextChange }, request) {
-  const [page_token, turnTo] = useState("");
+function useListing({ api, party, nextChange, pages }, request) {
+  // A review takes the listing's place, and leads back to the same page.
+  const [page_token, turnTo] = useState(pages.get(JSON.stringify(request)) ?? "");
+  pages.set(JSON.stringify(request), page_token);
   const asked = { party, page_token, page_size: PAGE_SIZE, ...request };
   const result = usePolled((/** @type {AbortSignal} */ signal) => api.call("accounts", asked, signal), [asked], EVERY_MS, nextChange);
   const next = result.data?.next_page_token;
@@ -190,10 +230,11 @@ function NewAccount({ party, propose }) {
   const type = (/** @type {{target: HTMLInputElement}} */ { target }) => setName(target.value);
   /** @param {Event} event */
   const open = (event) => (event.preventDefault(), propose({ account: fullName(party, name), state: "STATE_OPEN" }));
+  const fault = name && fullName(party, name) === party ? "Give a name other than the party's own." : faultOfAccount(party, name);
   return html`
     <${Card} title="New sub-account" aside="Its name is shown to the parties and issuers of its trades">
       <form class="fields" onSubmit=${open}>
-        <label>Name <${CheckedInput} name="name" required onInput=${type} fault=${faultOfAccount(party, name)} /></label>
+        <label>Name <${CheckedInput} name="name" required onInput=${type} fault=${fault} /></label>
         <div class="actions"><button>Review</button></div>
       </form>
     <//>
@@ -203,9 +244,11 @@ function NewAccount({ party, propose }) {
 /**
  * A search field for one of the party's accounts. `onChoose` gets its full name, or nothing for all.
  *
- * @param {{party: string, chosen: string, onChoose: (account: string) => void}} props
+ * @param {{api: Api, party: string, chosen: string, onChoose: (account: string) => void}} props
  */
-export function AccountFilter({ party, chosen, onChoose }) {
+export function AccountFilter({ api, party, chosen, onChoose }) {
+  const load = async (/** @type {AbortSignal} */ signal) => chosen && ownAccount(api, party, chosen, signal);
+  const isUnknown = usePolled(load, [party, chosen], EVERY_MS).data === null;
   const [typed, setTyped] = useState(chosen);
   const type = (/** @type {{target: HTMLInputElement}} */ { target }) => setTyped(target.value);
   /** @param {Event} event */
@@ -214,6 +257,7 @@ export function AccountFilter({ party, chosen, onChoose }) {
     <form class="actions" role="search" onSubmit=${choose}>
       <${CheckedInput} name="account" aria-label="Account" placeholder="All accounts" value=${typed} onInput=${type} fault=${faultOfAccount(party, typed)} />
       <button>Show</button>
+      ${isUnknown && html`<span role="alert"><${Badge} tone="bad">${chosen} has never been opened<//></span>`}
     </form>
   `;
 }
@@ -224,16 +268,18 @@ export function Accounts({ api, party, mayAct }) {
   const [[setting, propose], [account, choose]] = [useState(undefined), useState("")];
   const own = { parties: [party], without_members: true };
   const registry = usePolled((/** @type {AbortSignal} */ signal) => api.call("registry", own, signal), [party], 30_000);
-  const shared = { api, party, mayAct, nextChange, propose };
+  const [pages, [done, setDone]] = [useMemo(() => new Map(), []), useState("")];
+  const shared = { api, party, mayAct, nextChange, propose, pages };
   const listings = html`
+    ${done && html`<p role="status">Done: ${done}.</p>`}
     <${Own} key=${account} ...${shared} account=${account} />
     ${mayAct && html`<${NewAccount} ...${shared} />`}
     ${registry.data?.parties[0]?.is_issuer && html`<${Supervised} ...${shared} />`}
   `;
-  const onDone = () => (announce(), propose(undefined));
+  const onDone = (isSent = false) => (announce(), setDone(isSent ? titleOf(setting) : ""), propose(undefined));
   return html`
     <${Heading} title="Accounts" note="Each holds its own securities. Offers are paid from the main account.">
-      ${!setting && html`<${AccountFilter} party=${party} chosen=${account} onChoose=${choose} />`}
+      ${!setting && html`<${AccountFilter} api=${api} party=${party} chosen=${account} onChoose=${choose} />`}
     <//>
     ${setting ? html`<${Review} ...${{ api, party, setting, onDone }} />` : listings}
   `;

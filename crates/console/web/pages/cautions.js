@@ -96,7 +96,44 @@ function omissions(party, { coordinator, sides, legs, namesSides, isCoordinated,
 
 /**
  * A side with a mandate from the party can submit the deal too. Nothing pairs two such trades, and neither node
- * hears of the other's in time.
+ * hears of the other's in time. So of the sides that could, only the one whose name sorts first may.
+ *
+ * @param {Api} api
+ * @param {string} party
+ * @param {Draft} draft
+ * @param {boolean} isRepeat
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Caution[]>}
+ */
+async function rivalSubmitters(api, party, { sides, legs }, isRepeat, signal) {
+  const needs = legs.flatMap(({ sender, receiver, instrument }) =>
+    [[sender, "RIGHT_SEND"], [receiver, "RIGHT_RECEIVE"]]
+      .filter(([account]) => partyOf(account) === party)
+      .map(([, right]) => ({ instrument, right })),
+  );
+  /** @param {string} grantee */
+  const ifTrusted = async (grantee) => {
+    /** @type {{mandates: {instruments: string[], rights: string[]}[]}} */
+    const { mandates } = await api.call("mandates", { grantor: party, grantee }, signal);
+    const mayAll = needs.every(({ instrument, right }) =>
+      mandates.some((it) => it.instruments.includes(instrument) && it.rights.includes(right)),
+    );
+    return mandates.length && mayAll ? [grantee] : [];
+  };
+  const rivals = (await Promise.all(sides.filter((it) => it !== party).map(ifTrusted))).flat();
+  if (!rivals.length) return [];
+  const names = format.list(rivals);
+  const risk = `${names} may submit this deal too, under ${party}'s mandate. Both would then settle, with no warning.`;
+  const advice = "An offer pairs with one of the counterparty's, and so settles once.";
+  const better = { text: "Enter it as an offer", address: link("offer") };
+  const [first] = [...rivals].sort();
+  return first < party && !isRepeat
+    ? [{ text: `${risk} So only ${first} can submit it here, as its name comes first. ${advice}`, better }]
+    : [{ text: `${risk} ${advice}`, better, waiver: `${names} will not submit it` }];
+}
+
+/**
+ * The outcome of such a trade would blame a lack of funds, since others must not learn of a freeze.
  *
  * @param {Api} api
  * @param {string} party
@@ -104,18 +141,13 @@ function omissions(party, { coordinator, sides, legs, namesSides, isCoordinated,
  * @param {AbortSignal} [signal]
  * @returns {Promise<Caution[]>}
  */
-async function rivalSubmitters(api, party, { sides }, signal) {
-  /** @param {string} grantee */
-  const ifTrusted = async (grantee) =>
-    (await api.call("mandates", { grantor: party, grantee }, signal)).mandates.length ? [grantee] : [];
-  const rivals = (await Promise.all(sides.filter((it) => it !== party).map(ifTrusted))).flat();
-  if (!rivals.length) return [];
-  const names = format.list(rivals);
-  const text =
-    `${names} may submit this deal too, under ${party}'s mandate. Both would then settle, with no warning. ` +
-    "An offer pairs with one of the counterparty's, and so settles once.";
-  const better = { text: "Enter it as an offer", address: link("offer") };
-  return [{ text, better, waiver: `${names} will not submit it` }];
+async function ownFreezes(api, party, { legs }, signal) {
+  const [own] = (await api.call("accounts", { party, account: party }, signal)).accounts;
+  const debited = legs.filter((it) => it.sender === party).map((it) => it.instrument);
+  const frozen = debited.filter((it) => own.state === "STATE_FROZEN" || own.frozen_instruments.includes(it));
+  if (!frozen.length) return [];
+  const what = own.state === "STATE_FROZEN" ? `The account ${party}` : `${format.list([...new Set(frozen)])} in ${party}`;
+  return [{ text: `${what} is frozen, so this trade would abort.`, waiver: "Send it all the same" }];
 }
 
 /** @type {(party: string, draft: Draft) => Draft & {submitter: string}} */
@@ -135,8 +167,10 @@ export const dealOf = (party, draft) => ({
  */
 export async function examine(api, party, draft, isRepeat, rivals, signal) {
   const { cautions, gap } = await duplicates(api, party, { ...dealOf(party, draft), rivals }, isRepeat, signal);
-  if (draft.way === "mandates")
-    return { cautions: [...cautions, ...(await rivalSubmitters(api, party, draft, signal))], gap };
+  if (draft.way === "mandates") {
+    cautions.push(...(await rivalSubmitters(api, party, draft, isRepeat, signal)));
+    return { cautions: isRepeat ? cautions : [...cautions, ...(await ownFreezes(api, party, draft, signal))], gap };
+  }
   if (draft.isMatch) cautions.push(...omissions(party, draft));
 
   const onFile = await instructionOrNothing(api, party, draft.coordinator, draft.id, signal);
@@ -190,6 +224,7 @@ export function offerDuplicates(api, offer, alleged, isRepeat, rivals, signal) {
   const resembles = (it) =>
     !!alleged &&
     it.counterparty === counterparty &&
+    it.direction === offer.direction &&
     (it.instrument === offer.instrument ||
       it.quantity === offer.quantity ||
       (!!it.currency && it.cash_amount === offer.cash_amount));

@@ -1,5 +1,6 @@
 // The search for other entries of a deal, whether they were made as offers, instructions or trades.
 
+import { partiesOf } from "../accounts.js";
 import * as format from "../format.js";
 import { legsOf } from "./instructions.js";
 import { tradesById } from "./lookup.js";
@@ -27,6 +28,9 @@ const MAY_SETTLE = /_(COMMITTED|SETTLED|IN_FLIGHT|PENDING|ANNOUNCED|ALLEGED|UNMA
 /** @type {(leg: Leg) => string} */
 export const movement = (leg) => JSON.stringify([leg.sender, leg.receiver, leg.instrument, leg.amount]);
 
+/** @type {(leg: Leg) => string} Two people may enter one deal from different accounts. */
+const gist = (leg) => JSON.stringify([...partiesOf(leg), leg.instrument, leg.amount]);
+
 /**
  * Whether `whole` has every item of `part`, each as often.
  *
@@ -43,7 +47,7 @@ export function contains(whole, part) {
 /**
  * Two people seldom write one memo, and a party may have been told of only some of its legs.
  *
- * @param {unknown[]} ours What stands for each leg's `movement`.
+ * @param {unknown[]} ours What stands for each leg's `gist`.
  * @param {unknown[]} theirs
  * @returns {boolean}
  */
@@ -52,7 +56,7 @@ function overlap(ours, theirs) {
 }
 
 /** @type {(legs: Leg[], others: Leg[]) => boolean} */
-const mayBeOneDeal = (legs, others) => overlap(legs.map(movement), others.map(movement));
+const mayBeOneDeal = (legs, others) => overlap(legs.map(gist), others.map(gist));
 
 /**
  * FNV-1a, since a page that is not served over TLS has no `crypto.subtle`.
@@ -60,7 +64,7 @@ const mayBeOneDeal = (legs, others) => overlap(legs.map(movement), others.map(mo
  * @type {(leg: Leg) => number}
  */
 const hashOf = (leg) =>
-  [...movement(leg)].reduce((hash, it) => Math.imul(hash ^ it.charCodeAt(0), 0x01000193) >>> 0, 0x811c9dc5);
+  [...gist(leg)].reduce((hash, it) => Math.imul(hash ^ it.charCodeAt(0), 0x01000193) >>> 0, 0x811c9dc5);
 
 /**
  * Puts in the log that the deal is about to be sent. It gives the like entries that other tabs announced first,
@@ -193,6 +197,10 @@ export async function duplicates(api, party, deal, isRepeat, signal) {
   ];
   const byKey = new Map(alike.map((it) => [`${it.submitter} ${it.trade_id}`, it]));
   if (deal.submitter || isRepeat) byKey.delete(`${deal.submitter ?? ""} ${deal.id}`);
+  // An offer stands for its own instructions and trades.
+  const references = new Set(ownOffers.map((it) => it.reference));
+  for (const it of instructed.rows) if (references.has(it.offer_reference)) byKey.delete(`${it.coordinator} ${it.trade_id}`);
+  for (const it of ownOffers.flatMap((offer) => offer.settlements)) byKey.delete(`${it.submitter} ${it.trade_id}`);
   const inPart = new Set(ownOffers.filter((it) => it.settled_quantity !== "0").map((it) => it.reference));
   const trades = [...byKey.values()].filter(
     (it) => MAY_SETTLE.test(it.status) || (it.isOffer && inPart.has(it.trade_id)),

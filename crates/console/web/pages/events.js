@@ -25,6 +25,7 @@ import { obstacles } from "./instructions.js";
  * @property {string} account
  * @property {boolean} filed
  * @property {boolean} frozen
+ * @property {boolean} [mayBeOwed] The party may have held the instrument at the record time, and has no payment.
  */
 /** @typedef {{coordinator: string, trade_id: string, event_id: string, legs: object[]}} Payment */
 
@@ -32,13 +33,37 @@ const PAGE_SIZE = 200;
 const EVERY_MS = 2000;
 
 /** @type {(event: LedgerEvent) => [tone: string, words: string]} */
-function stateOf({ offset, pay_from, cancelled_at, payments, unpaid, account, filed, frozen }) {
+function stateOf({ offset, pay_from, cancelled_at, payments, unpaid, account, filed, frozen, mayBeOwed }) {
   if (cancelled_at !== "0") return ["quiet", "Cancelled"];
   if (frozen) return ["warning", "Frozen: announce it again"];
   if (BigInt(offset) < BigInt(pay_from)) return ["quiet", "Announced"];
   if (unpaid !== "0") return ["warning", `${format.amount(unpaid)} of ${format.amount(payments)} unpaid`];
   if (account && !filed) return ["warning", "Reading the register"];
+  if (mayBeOwed) return ["warning", "Awaits the issuer"];
   return payments === "0" ? ["quiet", "Nothing filed"] : ["good", "Paid"];
+}
+
+/** @type {Map<string, boolean>} By party, instrument and offset. What was held then never changes. */
+const held = new Map();
+
+/**
+ * A holder's sums are those of the payments that the issuer has filed. Until it has, they are zero as if nothing were owed.
+ *
+ * @type {(api: Api, party: string, event: LedgerEvent, signal: AbortSignal) => Promise<boolean>}
+ */
+async function mayBeOwed(api, party, { offset, issuer, instrument, record_at, cancelled_at, payments }, signal) {
+  if (issuer === party || payments !== "0" || cancelled_at !== "0") return false;
+  if (BigInt(offset) < BigInt(record_at)) return true;
+  const key = `${party} ${instrument} ${record_at}`;
+  if (!held.has(key)) {
+    const holdings = { party, instrument, all_accounts: true, page_size: 1 };
+    // Once that time is pruned, the present is the best guess.
+    const { balances } = await api
+      .call("balances", { ...holdings, at: { exactly: record_at } }, signal)
+      .catch((/** @type {{retryable: boolean}} */ it) => (it.retryable ? Promise.reject(it) : api.call("balances", holdings, signal)));
+    held.set(key, balances.length > 0);
+  }
+  return !!held.get(key);
 }
 
 /** @type {(amount: string, event: LedgerEvent) => unknown} */
@@ -61,10 +86,10 @@ function Listing({ party, events }) {
       cell: (row) =>
         html`${cash(row.rate.numerator, row)} for <${Quantity} leg=${{ amount: row.rate.denominator, instrument: row.instrument }} />`,
     },
-    { title: "Record", kind: "number", cell: (row) => format.time(row.record_at) },
-    { title: "From", kind: "number", cell: (row) => format.time(row.pay_from) },
-    { title: "Due", kind: "number", cell: (row) => cash(row.due, row) },
-    { title: "Paid", kind: "number", cell: (row) => cash(row.paid, row) },
+    { title: "Record", cell: (row) => format.time(row.record_at) },
+    { title: "From", cell: (row) => format.time(row.pay_from) },
+    { title: "Due", kind: "number long", cell: (row) => (row.mayBeOwed ? "Not filed" : cash(row.due, row)) },
+    { title: "Paid", kind: "number long", cell: (row) => cash(row.paid, row) },
     { title: "State", cell: (row) => html`<${Badge} tone=${stateOf(row)[0]}>${stateOf(row)[1]}<//>` },
   ];
   return html`<${Table} columns=${columns} rows=${events} rowKey=${(/** @type {LedgerEvent} */ it) => `${it.issuer} ${it.event_id}`} />`;
@@ -131,7 +156,13 @@ export function EventPage({ api, party, route: [event_id] }) {
 export function Events({ api, party }) {
   const [page_token, turnTo] = useState("");
   const asked = { party, page_token, page_size: PAGE_SIZE };
-  const result = usePolled((/** @type {AbortSignal} */ signal) => api.call("events", asked, signal), [asked], EVERY_MS);
+  /** @param {AbortSignal} signal */
+  const load = async (signal) => {
+    const page = await api.call("events", asked, signal);
+    for (const event of page.events) event.mayBeOwed = await mayBeOwed(api, party, event, signal);
+    return page;
+  };
+  const result = usePolled(load, [asked], EVERY_MS);
   /** @param {{events: LedgerEvent[], next_page_token: string}} page */
   const show = ({ events, next_page_token }) =>
     events.length || page_token

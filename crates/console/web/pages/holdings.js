@@ -1,6 +1,6 @@
 import { listingOf, quantity } from "../directory.js";
 import * as format from "../format.js";
-import { Card, Empty, Heading, Loaded, Table, html, usePolled } from "../parts.js";
+import { Badge, Card, Empty, Heading, Loaded, Table, html, link, usePolled } from "../parts.js";
 import { useState } from "../vendor/hooks.js";
 import { AccountFilter } from "./accounts.js";
 
@@ -9,9 +9,26 @@ const OWN_PAGE_SIZE = 10_000;
 /** An issuer's book can be large, and the node reads all of it each time. */
 const [OWN_EVERY_MS, ISSUED_EVERY_MS] = [2000, 10_000];
 
+/** What keeps a holding from moving. `accounts` are the party's own or, for an issuer, those that it has frozen. */
+function Bars({ row: { owner, instrument }, asIssuer, offset, accounts }) {
+  const { state, frozen_instruments = [] } = accounts.get(owner) ?? {};
+  const maturity = listingOf(instrument)?.maturity;
+  const bars = [
+    !asIssuer && state === "STATE_FROZEN" && "Account frozen",
+    frozen_instruments.includes(instrument) && "Frozen by its issuer",
+    maturity && BigInt(maturity.at) <= BigInt(offset) && "Matured",
+  ];
+  return bars.filter(Boolean).map((it) => html`${" "}<${Badge} tone="warning">${it}<//>`);
+}
+
 function Balances({ api, party, search, asIssuer, account }) {
   const whose = asIssuer ? { as_issuer: true } : account ? { account } : { all_accounts: true, page_size: OWN_PAGE_SIZE };
-  const load = (signal) => api.call("balances", { party, ...whose }, signal);
+  const load = async (signal) => {
+    const states = { party, as_issuer: asIssuer, account, page_size: OWN_PAGE_SIZE };
+    const { accounts } = await api.call("accounts", states, signal);
+    const answer = await api.call("balances", { party, ...whose }, signal);
+    return { ...answer, accounts: new Map(accounts.map((it) => [it.account, it])) };
+  };
   const result = usePolled(load, [party, whose], asIssuer ? ISSUED_EVERY_MS : OWN_EVERY_MS);
   const listing = (row) => listingOf(row.instrument);
   const hasSubAccounts = !asIssuer && result.data?.balances.some((it) => it.owner !== party);
@@ -19,7 +36,7 @@ function Balances({ api, party, search, asIssuer, account }) {
     ...(hasSubAccounts ? [{ title: "Account", cell: (row) => row.owner }] : []),
     {
       title: "Instrument",
-      cell: (row) => html`<strong>${row.instrument}</strong>`,
+      cell: (row) => html`<strong>${row.instrument}</strong><${Bars} ...${{ row, asIssuer, ...result.data }} />`,
     },
     {
       title: "Kind",
@@ -87,7 +104,8 @@ function Balances({ api, party, search, asIssuer, account }) {
 
 export function Holdings({ api, party, route }) {
   const [search, setSearch] = useState("");
-  const [account, choose] = useState(route[0] === party ? route.join("/") : "");
+  const account = route[0] === party ? route.join("/") : "";
+  const choose = (chosen) => (location.hash = link("holdings", ...(chosen ? chosen.split("/") : [])));
   const own = { parties: [party], without_members: true };
   const registry = usePolled((signal) => api.call("registry", own, signal), [party], 30_000);
   const shared = { api, party, search };
@@ -99,7 +117,7 @@ export function Holdings({ api, party, route }) {
         placeholder="Filter"
         onInput=${(event) => setSearch(event.target.value.trim().toLowerCase())}
       />
-      <${AccountFilter} party=${party} chosen=${account} onChoose=${choose} />
+      <${AccountFilter} api=${api} party=${party} chosen=${account} onChoose=${choose} />
     <//>
     <${Balances} ...${shared} asIssuer=${false} account=${account} />
     ${

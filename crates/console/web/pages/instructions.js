@@ -49,7 +49,9 @@ export function awaitsParty(instruction) {
 
 export function obstacles(instruction) {
   if (instruction.state === "STATE_ALLEGED") return `${instruction.party} to instruct`;
-  return instruction.waiting_for.map((it) => it.text).join(", and for ");
+  const coordinates = instruction.coordinator === instruction.party;
+  const words = ({ kind, text }) => (kind === "KIND_OTHERS" && coordinates ? "another side" : text);
+  return instruction.waiting_for.map(words).join(", and for ");
 }
 
 export function Match({ instruction }) {

@@ -56,6 +56,7 @@ function Granted({ api, party, mayAct, result, onChanged }) {
       : "No limit";
   const revoke = (row) => html`
     <${GuardedButton}
+      alwaysAsks
       aria-label="Revoke ${row.instruments[0]} from ${row.grantee}"
       question="Revoke ${instruments(row)} from ${row.grantee}?"
       subject=${row.instruments}

@@ -99,6 +99,8 @@ export async function findAlleged(api, request, number, signal) {
  */
 async function find(api, party, calendar, { reference, counterparty, state, date, account, page_size, page_token }, signal) {
   if (reference) return { offers: await withTypedReference(api, party, reference, signal) };
+  // It fails for an account that was never opened, which would otherwise look like one without offers.
+  if (account) await api.call("accounts", { party, account: fullName(party, account) }, signal);
   const day = date ? (businessDay(calendar, date) ?? wholeDay(date)) : undefined;
   // A date has the night before its opening.
   const request = {

@@ -5,10 +5,11 @@ import { Problem, beforeTheSend, leavesItOpen } from "../api.js";
 import { checkAmounts } from "../fields.js";
 import * as format from "../format.js";
 import { GuardedButton } from "../guard.js";
-import { Card, Failed, Leg, html, link } from "../parts.js";
+import { Card, Failed, Leg, Status, html, link, usePolled } from "../parts.js";
 import { useEffect, useRef, useState } from "../vendor/hooks.js";
 import { dealOf, examine } from "./cautions.js";
 import { announce, duplicates } from "./duplicates.js";
+import { ENDED, statusAt } from "./unconfirmed.js";
 import { useCautions } from "./warnings.js";
 
 /** @import { Api, Draft, Leg as LegData, Problem as ProblemData, Term } from "../types.js" */
@@ -121,6 +122,9 @@ export function Review({ api, party, draft: latest, sends, onBack }) {
   const top = useRef(null);
   useEffect(() => top.current.focus(), []);
 
+  const lookUp = async (/** @type {AbortSignal} */ signal) => sent && statusAt(api, party, address, signal);
+  const status = usePolled(lookUp, [address, !!sent]).data;
+
   const confirm = async () => {
     setState({ isSending: true, failure, sent });
     const wasInDoubt = sends.all().has(address);
@@ -153,6 +157,8 @@ export function Review({ api, party, draft: latest, sends, onBack }) {
   };
 
   if (crossed) return crossed;
+  const hasEnded = ENDED.test(status);
+  const title = hasEnded ? "Not confirmed when it was sent. Its id now has an outcome." : failure && titleOf(failure, draft.id, sends);
   const terms = termsInWords(party, draft, report?.term ?? sent?.term ?? draft.term);
   return html`
     <div class="review" ref=${top} tabindex="-1">
@@ -170,7 +176,18 @@ export function Review({ api, party, draft: latest, sends, onBack }) {
       ${warnings}
       ${
         failure &&
-        html`<${Failed} problem=${failure.problem} title=${titleOf(failure, draft.id, sends)} />`
+        html`<${Failed} problem=${failure.problem} title=${title} />`
+      }
+      ${
+        hasEnded &&
+        html`
+          <${Card} title="Ended since">
+            <div class="tree">
+              <p><a href=${address}>${draft.id}</a> <${Status} status=${status} /></p>
+              <p>Check that this outcome is of what you sent.</p>
+            </div>
+          <//>
+        `
       }
       <div class="actions">
         <${GuardedButton}

@@ -200,7 +200,7 @@ export function Trades(props) {
   return html`
     <${Heading} title="Trades" note="Only the legs that concern ${props.party}.">
       <${Find} />
-      <${AccountFilter} party=${props.party} chosen=${account} onChoose=${choose} />
+      <${AccountFilter} api=${props.api} party=${props.party} chosen=${account} onChoose=${choose} />
     <//>
     <${InFlight} ...${props} />
     <${account ? OfAccount : Decided} key=${account} ...${props} account=${account} />

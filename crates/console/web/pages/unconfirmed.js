@@ -11,7 +11,7 @@ import { withReference } from "./offers.js";
 /** @import { Api } from "../types.js" */
 
 const LOOK_UP_EVERY_MS = 2000;
-const ENDED = /_(COMMITTED|ABORTED|REFUSED|SETTLED|FAILED|CANCELLED|EXPIRED)$/;
+export const ENDED = /_(COMMITTED|ABORTED|REFUSED|SETTLED|FAILED|CANCELLED|EXPIRED)$/;
 
 /**
  * @param {Api} api
@@ -20,7 +20,7 @@ const ENDED = /_(COMMITTED|ABORTED|REFUSED|SETTLED|FAILED|CANCELLED|EXPIRED)$/;
  * @param {AbortSignal} signal
  * @returns {Promise<string | undefined>} The state of what the node has there.
  */
-async function statusAt(api, party, address, signal) {
+export async function statusAt(api, party, address, signal) {
   const [, page, name, id] = address.split("/").map(fromAddress);
   if (page === "offers") return (await withReference(api, party, name, signal))[0]?.state;
   return (await tradesById(api, party, id, signal)).trades.find((it) => it.submitter === name)?.status;

@@ -14,6 +14,8 @@ async fn a_mandate_that_slides_under_the_pointer_is_not_revoked() {
     let browser = signed_in(&test, "bank-a").await;
     browser.press("Mandates").await;
     browser.press("Revoke EUR from bank-b").await;
+    browser.sees("dialog", &["Revoke EUR from bank-b?"]).await;
+    browser.run("document.querySelector('dialog').close('yes')").await;
     browser.click_again_on("Revoke EUR from bank-c").await;
     browser.sees("dialog", &["Revoke EUR from bank-c?"]).await;
     browser.click_again().await;
@@ -22,6 +24,7 @@ async fn a_mandate_that_slides_under_the_pointer_is_not_revoked() {
     assert_eq!(left["mandates"][0]["grantee"], "bank-c");
 
     browser.press("Revoke EUR from bank-c").await;
+    browser.press("Yes").await;
     browser.sees("Granted by bank-a", &["No mandates"]).await;
 }
 

@@ -29,3 +29,19 @@ async fn events_are_listed_and_their_issuer_is_shown_who_is_unpaid() {
     test.bring_up("bank-c").await;
     browser.sees("Unpaid", &["No payment is open"]).await;
 }
+
+#[tokio::test]
+async fn a_holder_whose_issuer_is_down_is_not_shown_that_nothing_is_due() {
+    let test = TestCluster::start().await;
+    fund(test.cluster(), "bank-b", "XS0001", 100).await;
+    let now = test.client("registrar").await.now().await.unwrap();
+    let far = now.plus(std::time::Duration::from_secs(2 * 86_400));
+    let terms = format!("--currency EUR --rate 3/2 --record-at {now} --pay-from {far}");
+    command(&test, "registrar", &format!("events coupon C1 XS0001 {terms}"), &[]);
+    test.nodes.kill("registrar").unwrap();
+    for (party, due) in [("bank-b", "Not filed 0 EUR"), ("bank-a", "0 EUR 0 EUR")] {
+        let browser = signed_in(&test, party).await;
+        browser.press("Events").await;
+        browser.sees("Coupons, dividends and redemptions", &[due]).await;
+    }
+}

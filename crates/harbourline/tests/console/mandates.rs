@@ -92,6 +92,7 @@ async fn a_revocation_is_made_anew_if_an_outage_outlasts_its_request() {
         }";
     browser.run(outage).await;
     browser.press("Revoke").await;
+    browser.press("Yes").await;
     browser.until("window.firstExpiry").await;
     browser.press("Holdings").await;
     let listed = || command(&test, "bank-a", "mandate list bank-c", &[])["mandates"][0].clone();
@@ -107,6 +108,7 @@ async fn a_revocation_does_not_wait_for_the_quota_to_let_it_read_the_clock() {
             url.endsWith('/offset') ? Response.json({ error }, { status: 429 }) : real(url, options)";
     browser.run(used_up).await;
     browser.press("Revoke").await;
+    browser.press("Yes").await;
     let listed = || command(&test, "bank-a", "mandate list bank-c", &[])["mandates"][0].clone();
     crate::support::eventually("it is revoked", async || listed().is_null().then_some(())).await;
 }

@@ -5,7 +5,7 @@ use serde_json::Value;
 use crate::browser::Browser;
 use crate::entering::{BONDS, CASH, command, instruct, is_held_back, market, review_purchase};
 use crate::offers::fill;
-use crate::participant::signed_in;
+use crate::participant::{fill_leg, signed_in};
 use crate::support::trading::trust;
 use crate::support::{TestCluster, eventually, harbourline, success};
 
@@ -372,4 +372,42 @@ async fn a_bank_that_answers_an_allegement_sees_its_own_offers_with_that_counter
     review_match(&buyer, "again").await;
     is_held_back(&buyer, &["settle twice", "Offer slip"]).await;
     buyer.sees("Your open and recent offers with bank-b", &["slip", "900", "Settled"]).await;
+}
+
+#[tokio::test]
+async fn of_two_banks_that_could_both_submit_a_deal_only_one_can_waive_the_warning() {
+    let test = market().await;
+    for (grantor, grantee) in [("bank-a", "bank-b"), ("bank-b", "bank-a")] {
+        trust(test.cluster(), grantor, grantee, &["EUR", "XS0001"]).await;
+    }
+    let seller = signed_in(&test, "bank-b").await;
+    seller.press("New trade").await;
+    fill_leg(&seller, 1, ["10", "XS0001", "bank-a", ""]).await;
+    fill_leg(&seller, 2, ["995", "EUR", "bank-a", ""]).await;
+    seller.press("Under mandates").await;
+    seller.press("Review").await;
+    is_held_back(&seller, &["only bank-a can submit it here"]).await;
+    assert_eq!(seller.run("return document.querySelector('.review input')").await, Value::Null);
+}
+
+#[tokio::test]
+async fn a_warning_lists_a_deal_from_another_account_once_and_none_in_the_other_direction() {
+    let test = market().await;
+    command(&test, "bank-a", "accounts open bank-a/c1", &[]);
+    let terms = "receive 10 XS0001 --from bank-b --account bank-a/c1 --reference other";
+    offer(&test, "bank-a", terms, "995 EUR");
+    offer(&test, "bank-a", "deliver 3 XS0001 --to bank-b --reference sale", "300 EUR");
+    let buyer = signed_in(&test, "bank-a").await;
+    enter(&buyer, "P").await;
+    buyer.press("Review").await;
+    is_held_back(&buyer, &["settle twice", "Offer other"]).await;
+
+    offer(&test, "bank-b", "deliver 2 XS0001 --to bank-a --reference S", "200 EUR");
+    offer(&test, "bank-a", "receive 2 XS0001 --from bank-b --reference done", "200 EUR");
+    let settled = async || (shown(&test, "done")["state"] == "STATE_SETTLED").then_some(());
+    eventually("it has settled", settled).await;
+    offer(&test, "bank-b", "deliver 2 XS0001 --to bank-a --reference S2", "200 EUR");
+    review_match(&buyer, "again").await;
+    let listed = buyer.sees(".references", &["Offer done"]).await;
+    assert!(!listed.contains("sale") && !listed.contains("offer-"), "{listed}");
 }

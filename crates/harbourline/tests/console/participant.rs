@@ -378,6 +378,7 @@ async fn a_mandate_is_revoked_at_a_node_that_has_not_read_up_to_the_present() {
     browser.run(lag).await;
     browser.press("Mandates").await;
     browser.press("Revoke EUR from bank-c").await;
+    browser.press("Yes").await;
     browser.sees("Granted by bank-a", &["No mandates"]).await;
 }
 
@@ -405,6 +406,7 @@ async fn a_mandate_is_granted_shown_as_it_is_used_and_revoked() {
     let listed = browser.sees("Granted by bank-a", &["600 of 1,000"]).await;
     assert!(!listed.contains("Send"), "{listed}");
     browser.press("Revoke EUR from central-bank").await;
+    browser.press("Yes").await;
     browser.sees("Granted by bank-a", &["No mandates"]).await;
 }
 

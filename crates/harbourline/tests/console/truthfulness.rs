@@ -105,6 +105,7 @@ async fn a_revocation_whose_answer_is_lost_is_confirmed_later_and_takes_effect_o
     lose_answers(&browser, "set-mandates").await;
     browser.press("Mandates").await;
     browser.press("Revoke EUR from bank-c").await;
+    browser.press("Yes").await;
     browser.sees("Granted by bank-a", &["No mandates", "Not confirmed"]).await;
 
     trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
@@ -186,4 +187,33 @@ async fn an_instruction_is_due_at_the_earliest_time_of_its_sides_which_may_be_ne
     browser.sees("Open instructions", &["t1", "Never"]).await;
     instruct("bank-b", 4_102_444_800_000_000).await;
     browser.sees("Open instructions", &["2100-01-01"]).await;
+}
+
+#[tokio::test]
+async fn a_review_shows_the_outcome_of_a_send_whose_answer_was_lost() {
+    let test = TestCluster::start().await;
+    fund(test.cluster(), "bank-a", "EUR", 100).await;
+    trust(test.cluster(), "bank-c", "bank-a", &["EUR"]).await;
+    let browser = signed_in(&test, "bank-a").await;
+    lose_answers(&browser, "submit").await;
+    browser.press("New trade").await;
+    browser.press("Remove leg 2").await;
+    fill_leg(&browser, 1, ["10", "EUR", "bank-c", ""]).await;
+    for button in ["Under mandates", "Review", "Confirm and send"] {
+        browser.press(button).await;
+    }
+    browser.sees(".review", &["now has an outcome", "Committed"]).await;
+}
+
+#[tokio::test]
+async fn a_coordinator_is_not_said_to_wait_for_the_coordinator() {
+    let test = TestCluster::start().await;
+    let browser = signed_in(&test, "bank-a").await;
+    let script = "const { obstacles } = await import('./console/pages/instructions.js');
+        const waiting_for = [{ kind: 'KIND_OTHERS', text: 'the coordinator or another side' }];
+        return ['a', 'b'].map((party) => obstacles({ party, coordinator: 'a', waiting_for }))";
+    assert_eq!(
+        browser.run(script).await,
+        json!(["another side", "the coordinator or another side"])
+    );
 }
