@@ -47,7 +47,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [9403: the witness let a frozen instruction collect](9403-the-witness-let-a-frozen-instruction-collect.md)
 - [12890: a simulated issuer was to cancel after the run had ended](12890-a-simulated-issuer-was-to-cancel-after-the-run-had-ended.md)
 
-## The console (24)
+## The console (26)
 
 - [280: the console said "Not accepted" of a trade that had committed](280-the-console-said-not-accepted-of-a-commit.md)
 - [281: the console could not revoke a mandate at a node that lagged](281-the-console-could-not-revoke-at-a-node-that-lagged.md)
@@ -72,7 +72,9 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [3630: a token's quota blocked a revocation in the console](3630-a-tokens-quota-blocked-a-revocation-in-the-console.md)
 - [4026: a browser's own second try struck an unconfirmed send](4026-a-browsers-own-second-try-struck-an-unconfirmed-send.md)
 - [5110 to 5112: the console said more than the node had](5110-the-console-said-more-than-the-node-had.md)
+- [5111: two banks that both submitted one deal settled it twice](5111-two-banks-both-submitted-one-deal.md)
 - [5113 to 5116: the console left its user without a way on](5113-the-console-left-its-user-without-a-way-on.md)
+- [11100 to 11107: the console misled about accounts, sums and duplicates](11100-the-console-misled-about-accounts.md)
 
 ## Files that people write, and imports (45)
 
@@ -1022,7 +1024,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10605: grants side by side get payments to the member refused](10605-grants-side-by-side-get-payments-refused.md) **(open)**
 - [10609: a side without a settle-by time never named overload](10609-a-side-without-a-settle-by-time-never-named-overload.md)
 - [12112: unread answers over HTTP/1.1 did not count against a token's quota](12112-unread-json-answers-did-not-count.md)
-- [12752: reads use up the room that is kept for holds](12752-reads-use-up-the-room-that-is-kept-for-holds.md) **(open)**
+- [12752: reads use up the room that is kept for holds](12752-reads-use-up-the-room-that-is-kept-for-holds.md)
 
 ## Elections, time and links (57)
 

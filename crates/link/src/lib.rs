@@ -270,6 +270,18 @@ impl Sender {
         self.link.outbox().ask_for_log_ends();
     }
 
+    /// See [`Outbox::ask_for_present`].
+    pub fn ask_for_present(&self) -> u64 {
+        let question = self.link.outbox().ask_for_present();
+        self.link.driver.wake();
+        question
+    }
+
+    /// See [`Outbox::present`].
+    pub fn present(&self, question: u64) -> Option<Timestamp> {
+        self.link.outbox().present(question)
+    }
+
     /// See [`Outbox::log_ends`].
     pub fn log_ends(&self) -> Vec<Timestamp> {
         self.link.outbox().log_ends().to_vec()

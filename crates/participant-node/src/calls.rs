@@ -7,7 +7,9 @@ use access::Account;
 use api::ReadAt;
 use futures::future::{BoxFuture, OptionFuture};
 use ledger::{Code, Offset, Problem};
-use participant::{CallError, Command, LedgerSnapshot, Node, PendingCommand, Poll, ReadBarrier};
+use participant::{
+    CallError, Command, LedgerSnapshot, Node, PendingCommand, Poll, ReadBarrier, out_of_touch,
+};
 use stream::{AdmissionError, Class, DedupKey, MemberId, Submission, Touch, Work};
 use tokio::time::{sleep, timeout};
 
@@ -18,9 +20,8 @@ use crate::shared_barriers::{Barriers, Passing, stopping};
 
 /// A read's barrier has this long to pass as new work.
 const HURRY_AFTER: Duration = Duration::from_millis(250);
-/// So no number of readers puts more than ten barriers a second into a log that refuses new work.
-const HURRY_EVERY: Duration = Duration::from_millis(100);
-/// A log that has no room at all takes no urgent barrier either, and the reader is then told of the overload.
+/// The leader answers with a status, and sends several a second.
+const LOOK_FOR_ANSWER_EVERY: Duration = Duration::from_millis(10);
 const HURRY_FOR: Duration = Duration::from_secs(20);
 
 /// The node as one caller's command sees it. What the command sends counts against that caller's quota.
@@ -142,35 +143,39 @@ impl Shared {
 
     /// Returns once the node has read all that was sequenced before this began.
     ///
-    /// No overload holds that up, since a hold may be waiting for it. A barrier that is refused or kept waiting as new
-    /// work goes again as urgent, whatever the read is for, so that its class tells the sequencer nothing. Over the
-    /// member's quota it waits its turn, or readers could spend the overdraft that is kept for holds. So does that of
-    /// a caller who may only read, who has no hold to make, and must not spend the log's room for them.
-    pub async fn catch_up(self: &Arc<Self>, caller: &Caller) -> Result<(), Problem> {
+    /// No overload holds that up, since a hold may be waiting for it. If a barrier is refused or kept waiting as new
+    /// work, the leader is asked how far the log has come. That takes longer, but none of the log's room. Over the
+    /// member's quota a read waits its turn.
+    pub async fn catch_up(self: &Arc<Self>) -> Result<(), Problem> {
         let mut ordinary = self.pass_barrier(Class::NewWork);
-        if caller.claims.act == api::token::Parties::NONE {
-            return ordinary.await;
-        }
-        let refusal = loop {
+        let is_refused = loop {
             match (timeout(HURRY_AFTER, &mut ordinary).await, self.is_over_quota()) {
-                (Ok(Err(problem)), false) if problem.code != Code::NotReady => break Some(problem),
+                (Ok(Err(problem)), false) if problem.code != Code::NotReady => break true,
                 (Ok(passed), _) => return passed,
-                (Err(_), false) => break None,
+                (Err(_), false) => break false,
                 (Err(_), true) => {}
             }
         };
-        let urgent = self.clone().pass_own_barrier(Class::Urgent);
-        let hurried = self.barriers.hurried.join(async {
-            sleep(HURRY_EVERY).await;
-            urgent.await
-        });
-        match refusal {
-            Some(problem) => timeout(HURRY_FOR, hurried).await.unwrap_or(Err(problem)),
-            None => tokio::select! {
-                Ok(()) = ordinary => Ok(()),
-                passed = hurried => passed,
-            },
+        let hurried = self.barriers.hurried.join(self.clone().reach_leaders_present());
+        tokio::select! {
+            Ok(()) = ordinary, if !is_refused => Ok(()),
+            passed = hurried => passed,
         }
+    }
+
+    async fn reach_leaders_present(self: Arc<Self>) -> Result<(), Problem> {
+        let (serving, began) = (self.serving()?, self.uptime());
+        if !serving.link.reaches_leader() {
+            return Err(out_of_touch());
+        }
+        let question = serving.link.ask_for_present();
+        while serving.link.touch() != Touch::Lost && self.uptime() < began + HURRY_FOR {
+            if let Some(present) = serving.link.present(question) {
+                return self.reach(present).await;
+            }
+            sleep(LOOK_FOR_ANSWER_EVERY).await;
+        }
+        Err(out_of_touch())
     }
 
     fn pass_barrier(self: &Arc<Self>, class: Class) -> Passing {
@@ -209,7 +214,7 @@ impl Shared {
         if !may_lag {
             return problem;
         }
-        match Box::pin(self.catch_up(caller)).await {
+        match Box::pin(self.catch_up()).await {
             Ok(()) if has_changed() => not_ready("a change to the registry"),
             Ok(()) => problem,
             Err(problem) => problem,

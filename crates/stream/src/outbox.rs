@@ -12,11 +12,13 @@
 //! An urgent submission goes as new work while nothing would hinder that, so that its class [tells nothing](fallbacks).
 
 mod fallbacks;
+mod present;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use self::fallbacks::Fallbacks;
+use self::present::Questions;
 use crate::admission::AdmissionControl;
 use crate::admission::credits::Credits;
 use crate::admission::late_calls::LateCalls;
@@ -178,6 +180,7 @@ pub struct Outbox {
     synced: Option<Timestamp>,
     wants_log_ends: bool,
     log_ends: Vec<Timestamp>,
+    questions: Questions,
     read_through: Timestamp,
     /// Of the log on which all that it sends rests.
     position: Position,
@@ -236,6 +239,7 @@ impl Outbox {
             synced: None,
             wants_log_ends: false,
             log_ends: Vec::new(),
+            questions: Questions::default(),
             read_through: Timestamp::ZERO,
             position: Position::default(),
             epochs: EpochHistory::default(),
@@ -391,6 +395,16 @@ impl Outbox {
     /// See [`Status::archived_through`].
     pub fn archived_through(&self) -> Timestamp {
         self.archived_through
+    }
+
+    /// Returns the number under which [`Self::present`] will have the answer.
+    pub fn ask_for_present(&mut self) -> u64 {
+        self.questions.ask()
+    }
+
+    /// A committed time that follows all that was committed before the question was asked.
+    pub fn present(&self, question: u64) -> Option<Timestamp> {
+        self.questions.answer_to(question)
     }
 
     pub fn ask_for_log_ends(&mut self) {
@@ -632,6 +646,7 @@ impl Outbox {
 
     fn begin_again(&mut self, now: Duration) {
         (self.stage, self.is_fronted) = (Stage::Dialled, false);
+        self.questions.note_new_connection();
         self.is_promise_due |= self.backed_up.through > Timestamp::ZERO;
         self.unreported_for = REPEAT_REPORT_AFTER;
         self.is_saturation_due |= self.admission.is_saturated
@@ -676,6 +691,9 @@ impl Outbox {
                 Some(Request::BackedUp(self.backed_up))
             }
             Stage::Welcomed if self.synced.is_some() => self.synced.take().map(Request::Synced),
+            Stage::Welcomed if self.questions.is_due() => {
+                Some(Request::Present(self.questions.send()))
+            }
             Stage::Welcomed if std::mem::take(&mut self.wants_log_ends) => Some(Request::LogEnds),
             Stage::Welcomed if std::mem::take(&mut self.is_saturation_due) => {
                 Some(Request::Saturated)
@@ -774,6 +792,7 @@ impl Outbox {
         (self.stage, self.typical_delay) = (Stage::Welcomed, status.typical_delay);
         (self.shedding, self.reported_lag) = (status.shedding, status.lag);
         self.log_time = self.log_time.max(status.time);
+        status.present.inspect(|it| self.questions.note_answer(*it, status.time));
         self.role = status.role;
         self.archived_through = status.archived_through;
         self.pruned_through = status.pruned_through;

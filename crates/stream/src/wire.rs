@@ -121,6 +121,8 @@ pub enum Request {
     SecondReport(Timestamp),
     /// From governance: an [`Order::VouchForLog`], or else the question whether one is wanted.
     Vouch(Option<Order>),
+    /// To the leader: how far has the log come? A [`Status::present`] with this number answers it.
+    Present(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -244,6 +246,8 @@ pub struct Status {
     pub passed_over: u64,
     /// A committed timestamp.
     pub time: Timestamp,
+    /// That time is of an entry which this leader made after it got this [`Request::Present`].
+    pub present: Option<u64>,
     /// That of the [`Position`]s which this leader stamps.
     pub epoch: [u8; 8],
     pub role: Role,

@@ -179,13 +179,13 @@ async fn while_new_work_is_refused_a_deadline_is_shortened_and_reads_catch_up() 
     let shortened = eventually("the deadline is shortened", amend).await;
     assert_eq!(shortened.term, Some(Term::SettleBy(settle_by)));
 
-    // Whoever may only read spends none of the room that is kept for holds.
+    // A read spends none of the room that is kept for holds, so whoever may only read is served too.
     let claims = Claims::new(Parties::All, Parties::NONE, PATIENCE);
     let token = cluster::issue_token(&business.cluster().node_file("custodian"), &claims).unwrap();
     let profile = Profile { token, ..business.test.profile("bank-b") };
     let reader = Client::connect(&profile).await.unwrap();
     eventually("the reader is served", async || reader.offset().await.ok()).await;
-    assert!(reader.with_timeout(Duration::from_secs(2)).catch_up().await.is_err());
+    eventually("the reader catches up", async || reader.catch_up().await.ok()).await;
     assert_eq!(refusal(&business, "bank-b").await.code, Code::Overloaded);
 }
 

@@ -69,7 +69,7 @@ pub async fn reach_present(
     caller: &Caller,
     min_offset: u64,
 ) -> Result<(), Problem> {
-    let (now, mut barrier) = (shared.now(), pin!(caller.while_live(shared.catch_up(caller))));
+    let (now, mut barrier) = (shared.now(), pin!(caller.while_live(shared.catch_up())));
     let least = loop {
         match timeout(CHECK_QUOTA_EVERY, &mut barrier).await {
             Ok(Ok(())) => break min_offset,

@@ -25,7 +25,7 @@ pub async fn get_registry(
 ) -> Result<v1::GetRegistryResponse, Problem> {
     match (body.catch_up, body.before_change) {
         (true, true) => reach_present(shared, &caller, 0).await?,
-        (true, false) => shared.catch_up(&caller).await?,
+        (true, false) => shared.catch_up().await?,
         (false, _) => {}
     }
     let (query, listing) = (body.query()?, Listing::new("registry", ()));

@@ -29,6 +29,6 @@ pub async fn resolve(
     if let (resolved, true) = look()? {
         return Ok(resolved);
     }
-    Box::pin(caller.while_live(shared.catch_up(caller))).await?;
+    Box::pin(caller.while_live(shared.catch_up())).await?;
     Ok(look()?.0)
 }

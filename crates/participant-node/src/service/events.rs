@@ -24,7 +24,7 @@ pub async fn announce_event(
         timeline.moment("`pay_from`", coupon.pay_from)?;
     }
     // A replica that lags would miss a maturity, an account or a cancellation.
-    shared.catch_up(&caller).await?;
+    shared.catch_up().await?;
     change(shared, &caller, EventChange::Announce(new)).await
 }
 

@@ -42,7 +42,7 @@ pub async fn list_mandates(
 ) -> Result<v1::ListMandatesResponse, Problem> {
     if body.before_change {
         caller.acting_for(&body.grantor)?;
-        caller.while_live(shared.catch_up(&caller)).await?;
+        caller.while_live(shared.catch_up()).await?;
         let offset = shared.ask(|it| Ok(it.offset()))?.0;
         return Ok(v1::ListMandatesResponse { offset, mandates: Vec::new() });
     }

@@ -486,3 +486,20 @@ fn a_quiet_log_keeps_the_last_of_its_archive_however_old_that_is() {
     world.run_ms(1_000);
     assert!(world.members[restored].has_read("covered"));
 }
+
+#[test]
+fn the_present_is_told_only_by_an_entry_that_follows_the_question() {
+    let mut world = World::new(4, SMALL, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    for loses_leader in [false, true] {
+        trade(&mut world, member, 1);
+        let committed = world.members[member].position.offset;
+        let question = world.members[member].outbox.ask_for_present();
+        if loses_leader {
+            let leader = world.leader();
+            world.lose_power(leader);
+        }
+        world.until("it is told", |world| world.members[member].outbox.present(question).is_some());
+        assert!(world.members[member].outbox.present(question) > Some(committed));
+    }
+}

@@ -53,6 +53,7 @@ impl Parcel {
             | Request::Saturated
             | Request::Clock(_)
             | Request::Queueing(_)
+            | Request::Present(_)
             | Request::LogEnds => (None, LEAST_WEIGHT),
             Request::Subscribe { .. }
             | Request::OpenOutbox { .. }

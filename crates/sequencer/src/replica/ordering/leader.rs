@@ -151,6 +151,10 @@ impl Leader {
         self.stamping.intake_period(&self.admission)
     }
 
+    pub fn ask_for_present(&mut self, connection: ConnectionId, question: u64) {
+        self.sessions.ask_for_present(connection, question, self.stamping.last_timestamp());
+    }
+
     /// See [`Admission::running_low`].
     pub fn running_low(&self) -> Vec<MemberId> {
         self.admission.running_low(self.stamping.last_timestamp(), self.stamping.policy())
@@ -235,7 +239,9 @@ impl Leader {
     ) {
         let (has_room, edition) =
             (connections.has_room(connection), self.admission.failure_detector.edition());
-        let Some(report) = self.sessions.report(now, connection, has_room, edition) else { return };
+        let Some(report) = self.sessions.report((now, time), connection, has_room, edition) else {
+            return;
+        };
         let status = Status {
             role: match report.member {
                 MemberId::MEDIATOR => self.stamping.previews.role(connection),
@@ -244,6 +250,7 @@ impl Leader {
             settled: report.settled,
             passed_over: report.passed_over,
             lag: report.lag,
+            present: report.present,
             time,
             epoch: self.stamping.epoch(),
             typical_delay: self.delays.median(),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stream::wire::{Lane, REPORT_SETTLED_EVERY, Refusal, Role, WINDOW_WEIGHT};
-use stream::{MemberId, Quota, Submission};
+use stream::{MemberId, Quota, Submission, Timestamp};
 
 use crate::entry::Origin;
 use crate::replica::HEARTBEAT;
@@ -37,6 +37,8 @@ struct Session {
     /// The last edition of the liveness that it was sent.
     edition: u64,
     wants_log_ends: bool,
+    /// Its open question for the present, and the last timestamp that had been given when that came.
+    question: Option<(u64, Timestamp)>,
 }
 
 impl Session {
@@ -60,6 +62,7 @@ pub struct Report {
     pub settled: [u64; 3],
     pub passed_over: u64,
     pub lag: Duration,
+    pub present: Option<u64>,
     pub wants_log_ends: bool,
     pub wants_liveness: bool,
 }
@@ -93,6 +96,7 @@ impl Sessions {
             lag: Duration::ZERO,
             edition: 0,
             wants_log_ends: false,
+            question: None,
         };
         self.all.insert(connection, session);
     }
@@ -145,6 +149,16 @@ impl Sessions {
     /// The answer follows the next status, so that no member can pile answers up.
     pub fn ask_for_log_ends(&mut self, connection: ConnectionId) {
         self.all.entry(connection).and_modify(|it| it.wants_log_ends = true);
+    }
+
+    /// The first status with a time after `tip` answers it. The leader makes entries even while it takes no work.
+    pub(super) fn ask_for_present(
+        &mut self,
+        connection: ConnectionId,
+        question: u64,
+        tip: Timestamp,
+    ) {
+        self.all.entry(connection).and_modify(|it| it.question = Some((question, tip)));
     }
 
     /// Counts a submission against its lane's window.
@@ -244,7 +258,7 @@ impl Sessions {
     /// The caller must send it, and then this `edition` of the liveness if it is wanted.
     pub(super) fn report(
         &mut self,
-        now: Duration,
+        (now, time): (Duration, Timestamp),
         connection: ConnectionId,
         has_room: bool,
         edition: u64,
@@ -258,6 +272,7 @@ impl Sessions {
             settled: session.settled,
             passed_over: session.passed_over,
             lag: session.lag,
+            present: session.question.take_if(|(_, tip)| *tip < time).map(|it| it.0),
             wants_log_ends: std::mem::take(&mut session.wants_log_ends),
             wants_liveness: std::mem::replace(&mut session.edition, edition) < edition,
         })
