@@ -40,7 +40,8 @@ Those three parts were not timed apart. The next were switches in one binary, in
 [A patch](changes-in-the-order-of-their-making.patch) against `174d7437` has the last three. Its switches need `trial.rs` from [the other](two-ways-for-a-batch.patch).
 
 **What it costs.** A row that is found takes one more load, which may be why follow-ups are about 2% dearer. One overlay holds at most 4 GiB, as a write buffer does.
-That an inserted row is new is now asserted only in builds with debug assertions, which the tests and their simulations have. In a release, a rule that broke it would no longer end the node, and the old row could come back once the new one is deleted.
+
+**The assertion is back.** Without it, a rule that inserted over a row would not end the node, and the old row could come back once the new one is deleted. The three parts together took at most 2 µs off the drafts, which is too little to pay for that.
 
 ## Wrong guesses, and what is left
 

@@ -52,7 +52,7 @@ impl<'a> Transaction<'a> {
     /// For a key that is known to have no row. If it is deleted before the next flush, the disk
     /// never hears of it.
     pub fn insert(&mut self, key: &[u8], value: &[u8]) {
-        debug_assert!(
+        assert!(
             !matches!(self.find(key, hash(key), |base| base.get(key)).1, Ok(Some(_))),
             "there is such a row"
         );
