@@ -42,6 +42,41 @@ at each of 5.6 nodes, and the memos are another 370 B or so. Twice that is 2.5 K
 
 **A wrong guess.** We expected most of the gain from keeping each fact once for a node, and not once for each party. The parties of a trade hardly ever share a node.
 
+## At a counterparty, in format 8
+
+The sizing page promised 400 bytes a trade for a node that is in every trade, and a counterparty on separate machines had over 1,000. That figure came from the cash issuer, which instructs nothing, and predated the copies for [rewinding](rewinding-a-stranded-node.md).
+`weigh` had also passed over those copies, since they are among a replica's own rows (`03aba3eb`).
+
+These are bytes for each committed trade at the counterparty, with three for each row's lengths. Each column is one run of 21 to 25 s, of `bench --counterparty --counterparty-cash --settle-within-ms 3000 --participants 12 --contracts 50000 --sites 3 --sequencers 6`.
+
+| rows | stay for ever | instructed, 5,000/s, before | offers, 3,000/s, before | offers, 3,000/s, at `80f0a7c3` |
+| --- | --- | --- | --- | --- |
+| updates, with their proofs | | 244 | 211 | 212 |
+| contracts and undo rows | | 48 | 53 | 54 |
+| instructions' changes | | 91 | 207 | 196 |
+| offers' changes | | | 423 | **208** |
+| copies for rewinding | | 172 | 522 | **383** |
+| ids and outcomes | yes | 54 | 58 | 58 |
+| instructions' records | yes | 104 | 145 | 145 |
+| offers, references, links and times of matches | yes | | 247 | 247 |
+| **the files, with dead rows and indexes** | | **751** | **2,039** | **1,572** |
+
+**The copies and the dead rows depend on how many trades are open at a flush.** Such a trade has its parcels, timers and pending request written, copied and deleted. So the size grows with the wait, and an overloaded run left 885 bytes for an instructed trade, 290 of them copies.
+
+| change | what it gives | |
+| --- | --- | --- |
+| An own offer's change leaves out the terms, which its record keeps | 423 to 208 B. A stream that follows offers pays two look-ups for each change, which was not timed | built at `a328b068` |
+| A new record of a trade or an instruction is not listed for rewinding, since it has its own date. Nor are an offer's two rows beside it | about 140 B with offers, and 25 without, reckoned from the keys | built at `d6a88414` |
+| A node that has staged 256 KiB flushes every 5 s, and not every second | With the last, copies went from 144 to 45 B at 2,000 instructed trades a second, and the files from 750 to 629. With 1,500 offers, from 314 to 101, and 1,545 to 1,337. The later runs were of a `dev` build | built at `57108dda` |
+| Copies only for the flushes that are synced | Most of what is left of them, at any rate | argued. Each flush would have to know what has changed since the last sync, and a mistake strands a member |
+| A change of an instruction names its trade by a number | about 100 B with offers, whose ids have 30 letters | argued. No row has such a number |
+| No row for the time of a match that is its first attempt's | 34 B for ever | argued. A missing row already has two other meanings |
+
+**The later flush does nothing at the highest rates,** where 24 MiB are staged in under a second. The sizing page therefore gives 900 and 1,800 bytes, which are those of overloaded runs. No run was longer than 32 s, so none saw a large merge take dead rows away.
+The usual mix hardly changed: 399 to 394 bytes at the cash issuer, which is in 78% of the trades, and 2,553 to 2,479 over 20 participants, with their set-up. All participants together kept 2.0 KB for an instructed trade, and 4.3 KB by offers in an overloaded run.
+
+**A wrong guess.** We expected rows that nobody reads, and found none. Each table serves a promise: a stream, a receipt, a statement or a repeat.
+
 ## Pruning
 
 A run on separate machines, at `25e018a` with two minutes of history, had a store of 2 GB and backups of 6.5 GB after 19 million trades. The sweep deleted row by row, and once a quarter was deleted the
