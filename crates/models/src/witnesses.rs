@@ -13,9 +13,13 @@ pub const ONLY_THE_UNKNOWABLE: &str = "a short log goes on only if no member kno
 pub const NOTHING_TOLD_IS_LOST: &str =
     "members on their own disks vouch for no log that lacks what they have told a client";
 
+pub const NO_OPERATOR_IS_NEEDED: &str = "a whole log goes on once every member has answered";
+
 const TICKS: u8 = 5;
 /// How far the log may run beyond the newest note before the store cannot vouch for it.
 const NOTE_LAG: u8 = 1;
+/// How far beyond its synced position a member tells, under the weakenings that sync a bound ahead.
+const BOUND_AHEAD: u8 = 1;
 
 /// One rule, taken away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +36,10 @@ pub enum Weakening {
     TellsUnsynced,
     /// A member that is reading again after a kill shows only how far it has got.
     ShowsLess,
+    /// A member tells up to a bound that it has synced ahead. After a kill it does not vouch for a log that ends short of that.
+    BoundAbstains,
+    /// The same, and it lets nobody else vouch for such a log.
+    BoundObjects,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -43,6 +51,7 @@ pub struct State {
     synced: [u8; 2],
     /// The last commit that a client has heard of from a member that still has its own disk.
     told: [u8; 2],
+    was_killed: [bool; 2],
     /// Set once the disks have gone back.
     start: Option<Start>,
 }
@@ -76,12 +85,22 @@ impl Witnesses {
         }
     }
 
+    fn bound_ahead(&self) -> Option<u8> {
+        matches!(self.0, Some(Weakening::BoundAbstains | Weakening::BoundObjects))
+            .then_some(BOUND_AHEAD)
+    }
+
     fn goes_on(&self, state: &State) -> Option<Start> {
         let start @ Start { copy, store_answers, members_answer } = state.start?;
+        let is_unsure = (0..2).any(|member| {
+            let bound = self.bound_ahead().map(|ahead| state.synced[member] + ahead);
+            members_answer[member] && state.was_killed[member] && bound > Some(copy)
+        });
         let is_refuted = (store_answers && state.note > copy)
+            || (is_unsure && self.0 == Some(Weakening::BoundObjects))
             || (0..2).any(|member| members_answer[member] && self.shown(state, member) > copy);
         let is_vouched_for = (store_answers && copy <= state.note + NOTE_LAG)
-            || members_answer == [true; 2]
+            || (members_answer == [true; 2] && !is_unsure)
             || match self.0 {
                 Some(Weakening::Timeout) => true,
                 Some(Weakening::AnyMember) => members_answer.contains(&true),
@@ -133,12 +152,13 @@ impl Model for Witnesses {
                 state.synced[member] = state.synced[member].max(state.read[member])
             }
             Action::Tell(member) => {
-                let may_tell = state.read[member] <= state.synced[member]
+                let may_tell = state.read[member]
+                    <= state.synced[member] + self.bound_ahead().unwrap_or(0)
                     || self.0 == Some(Weakening::TellsUnsynced);
                 state.told[member] =
                     may_tell.then_some(state.read[member].max(state.told[member]))?;
             }
-            Action::Kill(member) => state.read[member] = 0,
+            Action::Kill(member) => (state.read[member], state.was_killed[member]) = (0, true),
             Action::Start(start) => state.start = Some(start),
         }
         Some(state)
@@ -160,6 +180,11 @@ impl Model for Witnesses {
                 model.goes_on(state).is_none_or(|Start { copy, members_answer, .. }| {
                     (0..2).all(|member| !members_answer[member] || state.told[member] <= copy)
                 })
+            }),
+            Property::always(NO_OPERATOR_IS_NEEDED, |model: &Self, state: &State| {
+                let is_ordinary =
+                    |it: Start| it.copy == state.head && it.members_answer == [true; 2];
+                !state.start.is_some_and(is_ordinary) || model.goes_on(state).is_some()
             }),
             Property::sometimes("a whole log goes on without any member", |model: &Self, state| {
                 model

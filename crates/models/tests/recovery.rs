@@ -34,8 +34,11 @@ fn old_disks_go_on_only_where_no_witness_can_know_better() {
     for weakening in [Timeout, AnyMember, AnyNote, AnyNoteWithAMember] {
         is_broken(weakening, refute(Witnesses(Some(weakening)), witnesses::ONLY_THE_UNKNOWABLE));
     }
-    for weakening in [TellsUnsynced, ShowsLess] {
+    for weakening in [TellsUnsynced, ShowsLess, BoundAbstains] {
         is_broken(weakening, refute(Witnesses(Some(weakening)), witnesses::NOTHING_TOLD_IS_LOST));
+    }
+    for weakening in [BoundAbstains, BoundObjects] {
+        is_broken(weakening, refute(Witnesses(Some(weakening)), witnesses::NO_OPERATOR_IS_NEEDED));
     }
 }
 
