@@ -75,6 +75,7 @@ pub use self::backups::{BackupConfig, VOUCHERS_FILE, voucher_for_last_backup};
 pub use self::certificates::api_authority;
 pub use self::inspect::inspect;
 use self::shared::Shared;
+pub use self::told::BOARDS_VARIABLE;
 pub use self::upgrade::until_format_is_in_force;
 pub use access::{REVOKED_TOKENS_FILE, TokenQuota};
 

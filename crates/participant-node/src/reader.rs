@@ -25,7 +25,7 @@ use crate::recovery::{self, Finding, Findings};
 use crate::shared::{Serving, Shared};
 use crate::sweeper::Sweeper;
 use crate::threads::{block_until, named};
-use crate::told::Mark;
+use crate::told::{BOARDS_VARIABLE, Mark, Seat};
 use crate::{Config, fetcher, helpers, placement};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -188,7 +188,9 @@ fn run_threads(
         Participant::open(config.member, keys.clone(), config.governance, store.clone())?;
     core.set_replica(config.backup.replica);
     let stored = Mark { position: core.position(), epochs: core.epochs()? };
-    let told = shared.told.open(&config.data_dir, stored.clone())?;
+    let boards = std::env::var_os(BOARDS_VARIABLE).map(Into::into);
+    let boards = boards.zip(Seat::of(config.member, config.backup.replica));
+    let told = shared.told.open(&config.data_dir, boards, stored.clone())?;
     let shown = told.as_ref().unwrap_or(&stored);
     let start = Start::After(shown.position);
     // The last run's marks are gone, and may have been anywhere before its position.

@@ -55,6 +55,7 @@ impl Launcher {
 
         let mut command = Command::new(&self.binary);
         command.args(["--json", "node"]).arg(cluster.node_file(node)).envs(&self.environment);
+        command.env(participant_node::BOARDS_VARIABLE, cluster.boards_dir());
         if self.lifetime == Lifetime::Owned {
             command.arg("--owner").arg(std::process::id().to_string());
         }
