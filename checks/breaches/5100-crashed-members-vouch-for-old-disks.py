@@ -3,7 +3,7 @@
 
 The object store is away. The sequencers' disks are copied, and bank-a pays all its cash to bank-b. As soon as it has been told of that,
 every node loses power, and with it all that it had not synced. The copies are put back, and everything starts. The members must not
-vouch for them. It needs a C compiler. KILL=1 only kills the nodes."""
+vouch for them. It needs a C compiler. KILL=1 only kills the nodes. The members share a board, as under `up`, unless ALONE=1."""
 import os
 import shutil
 import signal
@@ -18,6 +18,8 @@ MEMBERS = ["central-bank", "bank-a", "bank-b"]
 
 def scenario() -> str:
     c = power.Cluster(dict.fromkeys(MEMBERS, 1), object_server=True, sequencers=len(SEQUENCERS))
+    if not os.environ.get("ALONE"):
+        os.environ["HARBOURLINE_BOARDS"] = c.dir + "/boards"
     c.up()
     c.fund("bank-a", 1000)
     for grantor in "bank-b", "central-bank":

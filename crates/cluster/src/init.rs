@@ -15,9 +15,18 @@ use crate::layout::CLUSTER_FILE;
 use crate::processes::pid_file;
 use crate::{Cluster, ClusterError, Consortium, bundle};
 
-/// All that `init` and governance make beside the cluster file. Other things may share the folder.
-const FOLDERS: [&str; 8] =
-    ["nodes", "clients", "governance", "governors", "objects", "machines", "founding", "updates"];
+/// All that `init`, governance and the nodes make beside the cluster file. Other things may share the folder.
+const FOLDERS: [&str; 9] = [
+    "nodes",
+    "clients",
+    "governance",
+    "governors",
+    "objects",
+    "machines",
+    "founding",
+    "updates",
+    "told-boards",
+];
 
 /// Makes the cluster in `dir`, or changes nothing. It never replaces a cluster, or part of one.
 pub fn init(consortium: &Consortium, dir: &Path) -> Result<Cluster, ClusterError> {

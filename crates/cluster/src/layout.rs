@@ -256,7 +256,7 @@ impl Cluster {
 
     /// Where the participants of this machine find the file in which they sync their positions together.
     pub(crate) fn boards_dir(&self) -> PathBuf {
-        self.dir.join("boards")
+        self.dir.join("told-boards")
     }
 
     pub fn log_file(&self, node: &str) -> PathBuf {
