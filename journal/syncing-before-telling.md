@@ -56,4 +56,4 @@ It was timed by itself against its parent, alternately, on an idle machine of 32
 | always syncs first | 42.9, 26.7, 30.2 | 121.9, 51.1, 55.4 | 3.23, 3.29, 3.37 |
 
 So it costs the main job 11 to 15 ms of its median and about 20 of its 99th percentile, where 150 members and the sequencers share one disk. It has not been timed with a disk for each, and has not yet been made cheaper.
-An answer can wait for two syncs, the one under way and its own, and its own begins only once the batch has been applied. Neither beginning it when the batch arrives, nor a direct write with `O_DSYNC`, has been tried.
+An answer can wait for two syncs, the one under way and its own, and its own begins only once the batch has been applied. Neither beginning it when the batch arrives, nor a direct write with `O_DSYNC`, had been tried then. [One sync for a machine](one-sync-for-a-machine.md) has both, and what won the time back.
