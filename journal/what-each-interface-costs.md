@@ -44,3 +44,25 @@ My wrong guess was that the first three would do. But `json.loads` alone took lo
 
 The listings in columns were timed while the node still quoted their large numbers, and Python left them as strings by mistake. The timing only counted rows, so it was the client's tests that showed this.
 With both put right, two alternate runs took 4.8 and 5.1 s for the million, against gRPC's 1.2 and 1.1 s. A read took 0.61 and 0.40 ms, against 0.55 and 0.49.
+
+## Format 8 against format 7
+
+`1ef33cd4` was a release build, and `2ad19f77` a `quick` one, which lacks link-time optimisation. Each had eight cores of its own and a shared, real disk. The first table is one run of each, with one caller in turn. A cell has format 7, and then 8.
+
+| | a read, ms | a trade, ms | two offers settled, ms | 1,000 contracts, ms | a million, s |
+| --- | --- | --- | --- | --- | --- |
+| stock gRPC | 0.89, 1.07 | 7.0, 7.7 | 13.5, 14.7 | 2.3, 2.6 | 1.0, 1.1 |
+| stock JSON | 0.65, 0.63 | 6.6, 7.4 | 12.5, 15.4 | 5.7, 6.1 | 4.6, 4.9 |
+| Python | 0.72, 0.82 | 7.1, 8.9 | 11.9, 16.0 | 6.9, 7.5 | 3.3, 4.7 |
+| the command line | 18, 19 | 28, 30 | 58, 63 | 20, 21 | 2.5, 2.8 |
+
+A trade is 0.7 to 1.8 ms slower, of which [the sync before the answer](one-sync-for-a-machine.md) takes about 0.7. Python's gaps are the largest, and were not repeated or looked into.
+
+| seconds to book 100,000 offers, alternately | format 7 | format 8 |
+| --- | --- | --- |
+| `offers book` | 8.9, 6.8, 7.6 | 9.5, 8.0, 8.4 |
+| JSON | 12.0, 10.5 | 11.4, 11.8 |
+| Python | 14.7, 14.1 | 13.9, 13.7 |
+
+So `offers book` was 7 to 17% slower, and these runs cannot say how much of that is the build. Its node's decider worked for 4.1 s under both, and the cores were half idle. Four commands at once were no quicker than one,
+so the command's window is not the limit. By reading, the node's pacing of work that can wait is. Java, the gateway, the feed, import and booking by gRPC were not timed, and nor was any later commit.
