@@ -346,9 +346,13 @@ impl Sender {
         self.link.outbox().glance(self.link.now(), call)
     }
 
-    /// See [`Outbox::note_call_wait`].
-    pub fn note_call_wait(&self, wait: Duration) {
-        self.link.outbox().note_call_wait(wait);
+    /// See [`Outbox::note_call_wait`], and [`Outbox::note_unread_calls`].
+    pub fn note_call_wait(&self, wait: Duration, has_unread: bool) {
+        let mut outbox = self.link.outbox();
+        outbox.note_call_wait(wait);
+        if has_unread {
+            outbox.note_unread_calls();
+        }
     }
 
     /// See [`Outbox::set_follow_up_lag`].

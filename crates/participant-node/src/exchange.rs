@@ -138,8 +138,8 @@ impl Exchange {
                 Poll::Pending => break,
             }
         }
-        batch.first().inspect(|it| self.note_age(it.sent_us));
         let is_full = batch.len() == CALLS_PER_TURN;
+        batch.first().inspect(|it| self.note_age(it.sent_us, is_full));
         self.table.take(batch).map_err(api::to_status)?;
         Ok(is_full)
     }
@@ -152,11 +152,11 @@ impl Exchange {
         }
     }
 
-    fn note_age(&mut self, sent_us: u64) {
+    fn note_age(&mut self, sent_us: u64, has_unread: bool) {
         let now = self.table.uptime();
         if let Some(ages) = self.ages.as_mut().filter(|_| sent_us > 0 && now >= self.time_next_at) {
             self.time_next_at = now + TIME_EVERY;
-            self.table.service.shared.note_call(ages.made_at(sent_us, now));
+            self.table.service.shared.note_call(ages.made_at(sent_us, now), has_unread);
         }
     }
 }

@@ -345,9 +345,9 @@ impl Shared {
     }
 
     /// Tells admission control how long a call has waited, which was made at this [uptime](Self::uptime).
-    pub fn note_call(&self, made_at: Duration) {
+    pub fn note_call(&self, made_at: Duration, has_unread: bool) {
         if let Some(serving) = &*self.serving.read() {
-            serving.link.note_call_wait(self.uptime().saturating_sub(made_at));
+            serving.link.note_call_wait(self.uptime().saturating_sub(made_at), has_unread);
         }
     }
 

@@ -45,6 +45,8 @@ const MAX_PREVIEWS: usize = 64;
 const REPEAT_REPORT_AFTER: Duration = Duration::from_millis(175);
 /// While overload makes it turn work away, a member tells the leader so this often.
 const TELL_REFUSALS_EVERY: Duration = Duration::from_millis(250);
+/// Calls arrive in lumps, so an API that is far behind still runs out of them for moments.
+const UNREAD_CALLS_COUNT_FOR: Duration = Duration::from_millis(250);
 /// The leader is told the wall clock whenever that has moved this far, by running or by a step.
 const TELL_CLOCK_EVERY: Duration = Duration::from_secs(1);
 /// For this long after it has turned work away, a member says so to each replica that it dials.
@@ -196,6 +198,7 @@ pub struct Outbox {
     is_saturation_due: bool,
     /// The least that a call has waited in front of the API since the last report.
     call_wait: Option<Duration>,
+    unread_calls_until: Duration,
     follow_up_lag: Duration,
     /// Whether the report that is due has had its [`Request::Queueing`].
     has_told_queueing: bool,
@@ -253,6 +256,7 @@ impl Outbox {
             is_delay_due: false,
             is_saturation_due: false,
             call_wait: None,
+            unread_calls_until: Duration::ZERO,
             follow_up_lag: Duration::ZERO,
             has_told_queueing: false,
             now: Duration::ZERO,
@@ -513,6 +517,11 @@ impl Outbox {
         self.call_wait = Some(self.call_wait.map_or(wait, |least| least.min(wait)));
     }
 
+    /// More calls have arrived than the API reads in a turn, so their wait is the node's doing and not their client's.
+    pub fn note_unread_calls(&mut self) {
+        self.unread_calls_until = self.now + UNREAD_CALLS_COUNT_FOR;
+    }
+
     /// What the member sends by itself, for work that it has taken, is waiting this long to be made.
     pub fn set_follow_up_lag(&mut self, lag: Duration) {
         self.follow_up_lag = lag;
@@ -523,7 +532,7 @@ impl Outbox {
         let in_flight = &self.admission.deferral.in_flight;
         let sends = self.check_quota().map_or(Duration::ZERO, |()| in_flight.wait(self.now));
         let sends = sends + self.follow_up_lag;
-        let waits = match self.admission.is_saturated {
+        let waits = match self.admission.is_saturated || self.now < self.unread_calls_until {
             true => OwnWaits { at_node: sends.saturating_add(calls), at_clients: Duration::ZERO },
             false => OwnWaits { at_node: sends, at_clients: calls },
         };

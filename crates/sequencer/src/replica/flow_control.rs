@@ -24,7 +24,7 @@
 //! few of its envelopes is given a [rate limit](SenderLimit) for that reader, which keeps it within the window.
 //! What it had taken on before that waits at the sender, which is told how much [`Credit`] the window has.
 
-mod controller;
+pub(crate) mod controller;
 pub(crate) mod delays;
 pub(crate) mod failure_detector;
 pub(crate) mod levels;

@@ -408,6 +408,22 @@ fn calls_that_queue_in_clients_raise_a_level_only_if_they_do_at_most_members() {
 }
 
 #[test]
+fn calls_that_a_node_leaves_unread_give_it_a_level_of_its_own() {
+    let mut market = Market::new(1_000_000);
+    market.offer(2000, 0..2000, false);
+    for step in 1..=200 {
+        let outbox = &mut market.world.members[usize::from(BANKS.start - MEDIATOR)].outbox;
+        outbox.note_call_wait(Duration::from_millis(500));
+        if step % 20 == 0 {
+            outbox.note_unread_calls();
+        }
+        market.run_until(step * 10);
+    }
+    let refusals = |needs| market.worst(|it| it.members.contains(&BANKS.start) == needs).1;
+    assert!(refusals(true) > 0 && refusals(false) == 0);
+}
+
+#[test]
 fn a_node_that_reads_promptly_but_cannot_make_its_attempts_gets_a_level_of_its_own() {
     let mut market = Market::new(1_000_000);
     let outbox = &mut market.world.members[usize::from(BANKS.start - MEDIATOR)].outbox;

@@ -1,7 +1,8 @@
 //! Admission levels, and the delays by which their [controllers](Controller) steer them.
 //!
 //! A member's delay is all the queueing that a trade meets at its node: in front of its API, in its
-//! scheduler, in its outbox, and in its stream. The ledger's is that of the median member, and that of the log's commits.
+//! scheduler, in its outbox, and in its stream. The ledger's is that of the median member or that of the log's commits,
+//! whichever is longer. Each has jitter, and their sum would pass for a queue.
 //!
 //! **Invariant.** A member can raise no level but its own, which concerns only the trades that need it.
 //! It holds because a member moves the median by one place at most, and because a reader's delay leaves
@@ -13,11 +14,13 @@ use std::time::Duration;
 use stream::MemberId;
 use stream::wire::{Level, OwnWaits, SHORT_LINE};
 
-use super::controller::{AIM, Controller, LONGEST_DELAY, LONGEST_STEP};
+use super::controller::{Controller, LONGEST_DELAY, LONGEST_STEP};
 
 /// Where processors are shared, the busiest members queue longest. So a member's delay counts only beyond
 /// this many times the ledger's, or they would bear all of an overload that all have caused.
-const TIMES_THE_COMMON: u32 = 2;
+const TIMES_THE_COMMON: f64 = 1.5;
+/// A wait of this long is a queue, and stops work that can wait well before any is refused.
+const QUEUE: Duration = Duration::from_millis(80);
 /// A member that has not reported for this long is the failure detector's business.
 const STALE_AFTER: Duration = Duration::from_secs(1);
 /// Even an idle member reads on several times in this span.
@@ -140,10 +143,10 @@ impl Levels {
 
     /// The members whose own new work is queueing. The mediator, which every trade needs, stands for the ledger.
     pub fn queueing(&self) -> impl Iterator<Item = MemberId> {
-        let ledger = (self.ledger.delay > AIM * 3 / 4).then_some(MemberId::MEDIATOR);
+        let ledger = (self.ledger.delay > QUEUE * 3 / 4).then_some(MemberId::MEDIATOR);
         self.members
             .iter()
-            .filter(|(_, it)| it.own_wait() > AIM)
+            .filter(|(_, it)| it.own_wait() > QUEUE)
             .map(|(member, _)| *member)
             .chain(ledger)
     }
@@ -168,7 +171,7 @@ impl Levels {
         let in_stream = self.median(Member::wait_in_stream);
         let ledger = pressure(MemberId::SEQUENCER, &self.ledger, in_stream, typical);
         let members = (self.members.iter())
-            .filter(|(_, it)| it.controller.shed > 0 || it.whole_wait() >= AIM / 4)
+            .filter(|(_, it)| it.controller.shed > 0 || it.whole_wait() >= QUEUE / 4)
             .map(|(id, it)| pressure(*id, &it.controller, it.wait_in_stream(), it.own_waits()));
         members.chain([ledger]).collect()
     }
@@ -193,6 +196,11 @@ impl Levels {
         self.drained_at = Some(now + DRAINED_AFTER);
     }
 
+    /// The last leader has met a lasting overload, which is probably what cost it the lead.
+    pub fn inherit_overload(&mut self, now: Duration) {
+        self.controllers().for_each(|it| it.inherit_overload(now));
+    }
+
     fn controllers(&mut self) -> impl Iterator<Item = &mut Controller> {
         self.members.values_mut().map(|it| &mut it.controller).chain([&mut self.ledger])
     }
@@ -202,16 +210,17 @@ impl Levels {
         let share = if gap > LONGEST_STEP { 1.0 } else { self.stalled_share(now) };
         if share > 0.0 {
             self.note_stall(now, gap.mul_f64(share));
-        } else if self.members.values().any(|it| it.whole_wait() >= AIM) {
+        } else if self.members.values().any(|it| it.whole_wait() >= QUEUE) {
             self.drained_at = Some(now + DRAINED_AFTER);
         } else if self.drained_at.take_if(|at| now >= *at).is_some() {
             self.controllers().for_each(Controller::end_excuse);
         }
     }
 
-    /// Whether a queue at this member is taken for one that a stall has left.
-    pub fn is_excused(&self, now: Duration, member: MemberId) -> bool {
-        self.members.get(&member).is_some_and(|it| it.controller.is_excused(now))
+    /// Whether a queue at this member should be left to its level. Any other way to stop its work stops one side of a
+    /// trade, and hides the excess from that level.
+    pub fn has_in_hand(&self, now: Duration, member: MemberId) -> bool {
+        self.members.get(&member).is_some_and(|it| it.controller.has_in_hand(now))
     }
 
     /// About what share of the trades needs a member that stands still. The busiest is taken to be in all.
@@ -230,8 +239,9 @@ impl Levels {
         let per_s = self.members.values().map(|it| it.reading.per_s).sum();
         let ledger = self.ledger.steer(now, common, per_s);
         let ledger = ledger.map(|shed| Level { member: MemberId::SEQUENCER, shed });
+        let shared = self.ledger.steady_delay().mul_f64(TIMES_THE_COMMON);
         let levels = self.members.iter_mut().filter_map(|(&member, it)| {
-            let delay = it.delay().saturating_sub(TIMES_THE_COMMON * common);
+            let delay = it.delay().saturating_sub(shared);
             Some(Level { member, shed: it.controller.steer(now, delay, it.reading.per_s)? })
         });
         levels.chain(ledger).collect()
@@ -245,7 +255,7 @@ impl Levels {
             return Duration::ZERO;
         }
         // Where all queue, so do their answers to clients, which nothing measures.
-        self.median(Member::whole_wait) * 3 / 2 + self.commit.latest
+        self.median(Member::whole_wait).max(self.commit.latest) * 3 / 2
     }
 }
 
@@ -257,7 +267,7 @@ mod tests {
     fn sheds_for_all(unread: usize, counted: usize) -> Option<u32> {
         let mut levels = Levels::default();
         (0..120).find(|&step| {
-            let (now, lag) = (step * AIM / 2, step.min(1) * Duration::from_millis(300));
+            let (now, lag) = (step * QUEUE / 2, step.min(1) * Duration::from_millis(300));
             let reading =
                 Reading { lag, to_read: lag, unread, counted, per_s: 1000.0, has_moved: true };
             (2..22).for_each(|member| levels.note_reading(now, MemberId(member), reading));

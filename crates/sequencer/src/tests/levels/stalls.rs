@@ -124,3 +124,21 @@ fn a_stall_excuses_no_lasting_overload() {
     println!("{:.2?}", Vec::from_iter((2..20).map(|it| share(it * 1000..it * 1000 + 1000))));
     assert!(share(15_000..20_000) * 4.0 / 3.0 >= 0.8);
 }
+
+/// Bug 990.
+#[test]
+fn an_election_excuses_no_overload_that_was_there_before() {
+    let mut market = market();
+    market.offer(2 * CAPACITY * 14, 0..14_000, false);
+    market.run_until(7000);
+    let leader = market.world.leader();
+    market.world.lose_power(leader);
+    market.run_until(15_000);
+    let share = |span: Range<u64>| market.prompt_share(|it| span.contains(&it.due_ms));
+    println!("{:.2?}", Vec::from_iter((10..28).map(|it| share(it * 500..it * 500 + 500))));
+    let [half, whole] = [1, 2].map(|sides| {
+        market.trades.iter().filter(|it| it.due_ms >= 9000 && it.sides_admitted == sides).count()
+    });
+    assert!(half * 5 < whole, "{half} got in by half, and {whole} whole");
+    assert!(2.0 * share(11_000..14_000) >= 0.8);
+}

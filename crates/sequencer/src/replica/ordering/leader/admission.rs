@@ -13,6 +13,7 @@ use crate::Retention;
 use crate::quotas::{Charge, Quotas};
 use crate::replica::archiving::Backlog;
 use crate::replica::delivery::connections::ConnectionId;
+use crate::replica::flow_control::controller::RELAPSE_WITHIN;
 use crate::replica::flow_control::failure_detector::FailureDetector;
 use crate::replica::flow_control::levels::Levels;
 use crate::replica::flow_control::overloads::Overloads;
@@ -77,6 +78,8 @@ pub struct Admission {
     pub controllers: Levels,
     /// Where the log stood when this leader took over, until its first entry.
     stood_at: Option<Timestamp>,
+    /// The log had just had a mark of a lasting overload then.
+    was_overloaded: bool,
     levels: Vec<Level>,
     /// See [`Levels::queueing`].
     queueing: Vec<MemberId>,
@@ -110,6 +113,9 @@ impl Admission {
             failure_detector: FailureDetector::default(),
             controllers: Levels::default(),
             stood_at: Some(history.offset()),
+            was_overloaded: history.last_mark.as_ref().is_some_and(|(at, mark)| {
+                history.offset() < at.plus(RELAPSE_WITHIN) && mark.lasting(*at).next().is_some()
+            }),
             levels: Vec::new(),
             queueing: Vec::new(),
             paces: Vec::new(),
@@ -181,7 +187,10 @@ impl Admission {
 
     pub(super) fn begin_entry(&mut self, now: Duration, time: Timestamp) {
         if let Some(stood_at) = self.stood_at.take() {
-            self.controllers.note_stall(now, time.since(stood_at));
+            match self.was_overloaded {
+                true => self.controllers.inherit_overload(now),
+                false => self.controllers.note_stall(now, time.since(stood_at)),
+            }
         }
         // Time alone may have made room.
         self.queue.release(None);
@@ -374,7 +383,7 @@ impl Admission {
             }
         }
         for pace in &mut paces {
-            pace.is_swamped &= !self.controllers.is_excused(now, pace.reader);
+            pace.is_swamped &= !self.controllers.has_in_hand(now, pace.reader);
         }
         holdup.may_recall |= blocked_by.is_some();
         holdup.laggards.extend(blocked_by.map(|(reader, _)| reader));
@@ -392,7 +401,7 @@ impl Admission {
         let paused = Vec::from_iter(busy.filter(|it| self.failure_detector.is_present(*it)));
         holdup.is_paused = !paused.is_empty();
         let shedding = self.backlog != Backlog::Clear
-            || has_waited(SHED_AFTER) && !self.controllers.is_excused(now, member);
+            || has_waited(SHED_AFTER) && !self.controllers.has_in_hand(now, member);
         if shedding || !paces.is_empty() || !self.levels.is_empty() || holdup.is_paused {
             self.refused_at = Some(now);
         }
