@@ -1013,7 +1013,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [8400: funded deliveries expired behind the window of turns](8400-funded-deliveries-expired-behind-the-window-of-turns.md)
 - [8700: a reader that was catching up got a pace](8700-a-reader-that-was-catching-up-got-a-pace.md)
 - [9500: a stall below capacity was followed by seconds of refusals](9500-a-stall-was-followed-by-seconds-of-refusals.md)
-- [9501: the last few trades of a burst are late](9501-the-last-trades-of-a-burst-are-late.md) **(open)**
+- [9501: the last few trades of a burst are late](9501-the-last-trades-of-a-burst-are-late.md)
 - [9502: trades with a very slow member time out, and are not refused](9502-trades-with-a-very-slow-member-time-out.md) **(open)**
 - [9600: a delivery was given a turn for funds that an attempt had taken](9600-a-delivery-was-given-funds-that-an-attempt-had-taken.md)
 - [10103 and 10505, the node's share: an overload kept reads from catching up](10103-an-overload-kept-reads-from-catching-up.md)

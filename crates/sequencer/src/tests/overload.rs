@@ -217,11 +217,9 @@ fn a_burst_of_most_of_two_seconds_work_is_read_within_five() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 9501")]
 fn a_burst_is_read_within_five_seconds_whatever_the_workload() {
-    for workload in (1..=20).map(|it| it << 20) {
-        assert!(reads_a_burst_in_time(workload), "known issue 9501: with {workload}");
-    }
+    let late = (1..=20).map(|it| it << 20).filter(|it| !reads_a_burst_in_time(*it));
+    assert_eq!(Vec::from_iter(late), []);
 }
 
 /// A link of 500 kbit/s carries about fifty requests a second, and a request times out after 2 s.

@@ -100,7 +100,7 @@ impl Shedder {
             self.refused[1] = std::mem::take(&mut self.refused[0]);
         }
         // A level falls long before its backlog has gone, and all of that must not then be asked back at once.
-        let shed = shed.max(earlier.map_or(0, |it| it.shed));
+        let (present, shed) = (shed, shed.max(earlier.map_or(0, |it| it.shed)));
         self.refused[0].insert(call.trade, Level { member, shed });
         let overload = self.overloads.get(&member).filter(|it| now < it.end + CALM_AFTER);
         let began = overload.map_or(now, |it| it.start);
@@ -109,11 +109,12 @@ impl Shedder {
         let to_clear = LONGEST_AFTER_OVERLOAD * (8 + u32::from(shed)).min(128) / 128;
         let lasted = now.saturating_sub(began);
         // Where all are short of processors, early retries would soon be most of the work.
-        let at_first = AGE_AT_THE_HIGHEST_LEVEL * u32::from(shed) / 256;
+        let at_first = |shed: u8| AGE_AT_THE_HIGHEST_LEVEL * u32::from(shed) / 256;
         let age = match member {
             MemberId::SEQUENCER if lasted >= LASTING_OVERLOAD => 3 * lasted,
-            MemberId::SEQUENCER => lasted.max(at_first),
-            _ if shed >= HIGH_LEVEL => lasted + at_first,
+            MemberId::SEQUENCER => lasted.max(at_first(shed)),
+            // This ebbs with the level, or the last that a burst has turned away would come back long after it.
+            _ if shed >= HIGH_LEVEL => lasted + at_first(present),
             _ => lasted,
         };
         Err(AdmissionError::Overloaded(longest_retry(age, to_clear)))
