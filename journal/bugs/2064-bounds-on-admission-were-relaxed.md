@@ -7,3 +7,6 @@
 
 **What is not.** The busiest bank still gets 0.67 of the mean. No fix was tried beyond those that the entry of bug 1322 records.
 The counterparty's waits were 1,006 and 152 ms, which just miss the first bounds of 1,000 and 150 ms, so the relaxed ones stand. No test runs the whole collapse of 1322.
+
+**A later look found no fix within the levels' invariant.** The busiest bank needs about a seventh of the processors, so it gets them only while most members have nothing queued. The ledger's level would then have to follow the busiest few,
+and three that lie could have everybody refused. Counting the ledger's delay once, one and a half times or twice against a member's left the share at 0.63 to 0.69, or lower if its trades became late.
