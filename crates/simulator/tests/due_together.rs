@@ -107,27 +107,3 @@ fn a_coordinator_that_is_the_last_side_makes_its_attempts_with_no_release_and_on
     assert_eq!(names.map(|it| state(&stage, it)), [Settled, Settled, Pending]);
     assert_eq!(stage.instruction("a", "a/third").unwrap().attempts.len(), 0);
 }
-
-#[test]
-fn a_node_with_more_left_of_a_date_widens_its_window_faster() {
-    let first_rounds = |count| {
-        let mut stage = Stage::default();
-        stage.fund("a", "20000 EUR");
-        let date = stage.now().plus(HOUR / 2);
-        (0..count).for_each(|it| instruct(&mut stage, "a", &name(it), Some(date)));
-        pass(&mut stage, 20);
-        stage.pause("a");
-        stage.pass_to(date);
-        [(); 2].map(|()| {
-            let before = stage.log.len();
-            stage.delay("a");
-            stage.wake("a");
-            stage.pause("a");
-            stage.let_through("a");
-            stage.log[before..].iter().filter(|it| it.submission.parts.len() > 1).count()
-        })
-    };
-    let [few, many] = [100, 1500].map(first_rounds);
-    assert_eq!((few, many[0]), ([16, 18], 16));
-    assert!(many[1] > 20, "{many:?}");
-}

@@ -77,7 +77,7 @@ impl Scheduler {
         match news {
             News::Several(all) => all.into_iter().try_for_each(|it| self.hear(it, db, context))?,
             News::Due(case, due) => self.set(case, due),
-            News::Joined(resource, place, half) => self.waitlists.on_joined(resource, place, half),
+            News::Joined(resource, place, half) => self.waitlists.join(resource, place, half),
             News::Left(resource, place, now) => self.waitlists.on_left(&resource, place, now),
             News::Credited(resource, amount) => self.waitlists.on_credit(&resource, amount),
             News::Stirred(resource) => self.waitlists.stir(&resource),

@@ -46,10 +46,7 @@ const WINDOW: (f64, f64, f64, f64) = (4.0, 16.0, 256.0, 2048.0);
 /// the turn had an outcome, ran out of patience, or was dated and has been released.
 const STEP_IF_DECIDED: Step = Step { wider: 0.125, narrower: 0.5, widest: WINDOW.3 };
 const STEP_IF_OVERDUE: Step = Step { wider: 0.125, narrower: 0.25, widest: WINDOW.2 };
-const STEP_IF_RELEASED: Step = Step { wider: 0.125, narrower: 0.25, widest: WINDOW.3 };
-/// A window of dated releases adds at least one place for so many that still wait, up to doubling it. Nodes then share
-/// the ledger by what they have left and finish together. With equal shares the busiest would finish alone.
-const WAITING_PER_PLACE: f64 = 256.0;
+const STEP_IF_RELEASED: Step = Step { wider: 0.125, narrower: 0.125, widest: WINDOW.3 };
 /// The search for one turn bypasses no more than this many, and goes on after the next batch.
 const MAX_BYPASSES: Bound = Bound::window(256, 1);
 
@@ -230,8 +227,6 @@ pub struct Waitlists {
     /// How many of those are in the window.
     turns_out: u32,
     window: f64,
-    /// About how many dated instructions wait. It leaves out those from before the process began.
-    dated: u32,
     /// About how many attempts that needed no turn have ended in the last [`PATIENCE`], since the last dated turn.
     least_window: f64,
     delay: Delay,
@@ -252,7 +247,6 @@ impl Waitlists {
             turns: HashMap::new(),
             turns_out: 0,
             window: WINDOW.1,
-            dated: 0,
             least_window: 0.0,
             delay: Delay::default(),
             review_at: Offset::ZERO,
@@ -311,15 +305,8 @@ impl Waitlists {
         self.stir(resource);
     }
 
-    /// The log has given an instruction a place.
-    pub fn on_joined(&mut self, resource: Resource, place: WaitKey, first_half: Range<Offset>) {
-        self.dated = self.dated.saturating_add((place.hours != Hours::Always).into());
-        self.join(resource, place, first_half);
-    }
-
     /// The log has taken an instruction from its place, with a release or without.
     pub fn on_left(&mut self, resource: &Resource, place: WaitKey, now: Offset) {
-        self.dated = self.dated.saturating_sub((place.hours != Hours::Always).into());
         self.leave(resource, &place);
         let party = &resource.account().expect("nothing waits for a label").owner;
         if let Some(turn) = self.turns.get_mut(&(party.clone(), place.key))
@@ -383,9 +370,7 @@ impl Waitlists {
             self.delay.on_release(turn.began_at, now);
             if turn.is_dated && std::mem::take(&mut turn.is_in_window) {
                 self.turns_out -= 1;
-                let share = f64::from(self.dated) / WAITING_PER_PLACE / self.window;
-                let wider = share.clamp(STEP_IF_RELEASED.wider, 1.0);
-                self.resize(Step { wider, ..STEP_IF_RELEASED }, true, now);
+                self.resize(STEP_IF_RELEASED, true, now);
             }
         } else if let Some(rank) = rank
             && f64::from(self.turns_out) < WINDOW.3
