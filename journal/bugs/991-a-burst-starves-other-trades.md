@@ -9,3 +9,6 @@
 **Which test shows it.** `a_burst_that_can_wait_is_never_refused_uses_the_room_that_is_left_and_starves_nobody`, in `sequencer/src/tests/levels.rs`.
 
 **The script was later run with enough cores.** [It holds](../a-stall-is-no-overload.md#the-scripts-on-a-busy-machine) since a change to the retries, and one to the driver.
+
+**It is still open.** With [dated turns freed early](../a-burst-is-bound-by-processors.md), and before `8883bfea` changed the levels, the script held in two runs of four. It had 16 cores of a busy machine.
+In the others, 40 and 1,416 of 7,415 ordinary trades never committed. The script keeps no outcomes, and a run that kept them held, so the cause was not found.
