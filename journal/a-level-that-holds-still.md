@@ -11,7 +11,7 @@ The leader's levels and delays were read four times a second. Nodes shared eight
 | --- | --- |
 | The counterparty's level went from 0 to 95% and back, while its stream had no queue | The queue was in front of its API, up to a second long. It counted only while the API's thread had been 85% busy twice in a row, which came and went |
 | On four shared cores, no level stood beside a delay of a second, and goodput was nothing | [The overload was excused as a stall](bugs/990-goodput-collapses-beyond-capacity.md#the-collapse-to-nothing) |
-| On 20 machines, the ledger's level refused 28 to 74% while the median member mostly waited 20 to 50 ms | Its aim lay within the jitter |
+| On 20 machines, the ledger's level refused 28 to 74% while the median member mostly waited 20 to 50 ms | [Its aim lay within the jitter](bugs/13150-jitter-kept-the-ledgers-level-up.md) |
 | In the model, after an election, a third of the trades got in by one side only | A swamped pace, or the leader's word to stop, did the refusing at one node. That hid the excess from the level |
 
 Goodput on separate machines had stayed at 11,700 a second with one twin at half speed. It was 11,744 and 11,158 with both well, so the ledger's level is the likely cause of that too.

@@ -982,7 +982,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12002: a cancellation waited a minute behind cancelled offers](12002-a-cancellation-waited-behind-cancelled-offers.md)
 - [12301: a lost seed hid an extension](12301-a-lost-seed-hid-an-extension.md)
 
-## Overload and quotas (41)
+## Overload and quotas (42)
 
 - [275: a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
 - [293: a slow leader on a calm ledger passed for overload](293-a-slow-leader-passed-for-overload.md)
@@ -1025,6 +1025,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10609: a side without a settle-by time never named overload](10609-a-side-without-a-settle-by-time-never-named-overload.md)
 - [12112: unread answers over HTTP/1.1 did not count against a token's quota](12112-unread-json-answers-did-not-count.md)
 - [12752: reads use up the room that is kept for holds](12752-reads-use-up-the-room-that-is-kept-for-holds.md)
+- [13150: jitter kept the ledger's level up, far below capacity](13150-jitter-kept-the-ledgers-level-up.md)
 
 ## Elections, time and links (57)
 
