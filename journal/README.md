@@ -92,7 +92,9 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [`PENDING` means sequenced](pending-means-sequenced.md) | A call is answered `PENDING` only once the log has what it handed in, and a coordination that must wait for its sides is logged, so that either twin sees it through. | current |
 | [Priorities go by sums](priorities-by-sums.md) | A low payment spends only what is left after all normal ones that are matched, due and not held, as every payment already did after the high ones. | current |
 | [One function changes an open row's terms](one-function-for-terms.md) | An amendment, a calendar and a second role only propose terms. One function moves the timer, takes the revision and owes the record. | current |
-| [A lifted bar wakes its own list](a-lifted-bar-wakes-its-own-list.md) | The core never searches for what a freeze, a suspension or a maturity stops. A stopped instruction is listed under its bars. | current |
+| [A lifted bar wakes its own list](a-lifted-bar-wakes-its-own-list.md) | The core never searches for what a freeze, a suspension or a maturity stops. A stopped instruction is listed under its bars. | partly replaced by [an unwoken claim has no place](an-unwoken-claim-has-no-place.md) |
+| [An unwoken claim has no place](an-unwoken-claim-has-no-place.md) | Until a lifted claim has been woken, every spender of its rank counts as the last of that rank. | current |
+| [What a release has seen](what-a-release-has-seen.md) | A release or a grant names the moment at which its caller decided, and only the node judges that. | current |
 | [Telling a member again](telling-a-member-again.md) | When keys are given up, every core walks its open business in pages, and owes that member all of it again. | current |
 | [The pace of reminders](the-pace-of-reminders.md) | A node remembers which reminders are on their way. One window serves every kind, and a silent member gets a trickle. | current |
 
@@ -135,6 +137,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [A mediator keeps its position](a-mediator-keeps-its-position.md) | A mediator now saves how far it has read once a second, and shows that at its next start, so that old disks halt before they fork beside it. | current |
 | [Members hand back lost changes](members-hand-back-lost-changes.md) | Nodes keep each change of governance with the replicas' MAC of it, so a resumed log gets it back without any governor's copy. | current |
 | [Syncing before telling](syncing-before-telling.md) | A participant now syncs how far it has read before it tells a client of a change, so that a kill or a loss of power cannot make it vouch for a log that lacks that change. | current |
+| [One sync for a machine](one-sync-for-a-machine.md) | A machine's participants post their positions in one file, so that one write serves them all. [A patch](one-sync-for-a-machine.patch) keeps the trials. | current |
 | [What a member cannot get back](what-a-member-cannot-get-back.md) | Four known issues of the members become stated limits, since no rule can do better. | current |
 | [What no rule can tell apart](what-no-rule-can-tell-apart.md) | Thirteen known issues of the sequencers become stated limits, since for each a harmless run and a lossy run leave the same bytes within reach. | current |
 | [Who vouches after a restart](who-vouches-after-a-restart.md) | The store's note needs no listing, a cold start also hears most mediators, and governors can vouch for a log without freezing it. | current |
@@ -164,7 +167,10 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [One thread for a quiet participant](one-thread-for-a-participant.md) | Link, core and API share one thread while a node is quiet, and spread over three under load, with no setting. | current |
 | [The participant's pipeline](the-participants-pipeline.md) | Other threads open and prefetch ahead of a busy core, and assemble after it, while the core still decides on encoded rows. | partly replaced by [speculation](speculation-in-the-participant.md) |
 | [Offers on helpers](offers-on-helpers.md) | Helpers file, pair and review offers on drafts, with foreseen numbers, and leave the shared counts to the core. | current |
+| [Offers that wait for a moment](offers-that-wait-for-a-moment.md) | A busy node alleges a fresh pair only after half a second, and stores an offer's changes without its terms. | current |
 | [Speculation in the participant](speculation-in-the-participant.md) | Helpers run the rules of single trades on drafts, and the core validates and adopts those in order. | current |
+| [Two ways for a batch](two-ways-for-a-batch.md) | A batch of under 96 deliveries stays on one thread, and a larger one gets the whole pipeline. [A patch](two-ways-for-a-batch.patch) keeps the trials. | current |
+| [Changes in the order of their making](changes-in-the-order-of-their-making.md) | An overlay keeps its changes in a vector, and layers are asked only about tables that they have. [A patch](changes-in-the-order-of-their-making.patch) keeps the trials. | current |
 | [Filters for a store that ages](filters-for-a-store-that-ages.md) | The merger builds a filter in memory for each large run that is often asked in vain, within a budget. | current |
 | [Young trades](young-trades.md) | Until it is alleged, a plain instruction has one row and one timer, and is not assessed. Votes and reads use the ordinary rules. | taken out, with [a fix to try](young-trades-order.patch) |
 | [Making the ordinary path cheap](making-the-ordinary-path-cheap.md) | The counts of one trade, what was trimmed, and drafts for instructions that have had to wait. Young trades stay out. | current |
@@ -191,6 +197,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Reporting overload in time](reporting-overload-in-time.md) | An overload is reported in the log from its first moment, and a saturated API counts as one. | partly replaced by the fix of [bug 209](bugs/209-expiry-said-under-overload.md) |
 | [Starved machines](starved-machines.md) | Each sender has a congestion window at each reader, and a member may go unheard for twice its longest recent gap, up to 1 s. | current |
 | [Admission levels](admission-levels.md) | The leader steers a share of trades that all nodes refuse by one keyed hash, and work with time to spare waits instead. | current |
+| [A level that holds still](a-level-that-holds-still.md) | A level follows the share that its bottleneck has served, and an overload no longer passes for a stall. | current |
 | [A stall is no overload](a-stall-is-no-overload.md) | A level begins and falls by how the bottleneck's speed compares with its recent best. | current |
 | [One window, one queue, one cut](one-window-one-queue-one-cut.md) | Calls would wait in order behind a window for each member, and only an excess that a node has seen would make the leader cut trades. What was not landed is in [a patch](one-window-one-queue-one-cut.patch). | a trial, kept as a patch |
 | [A backlog drains in order](a-backlog-drains-in-order.md) | All controllers share one account of stalls, and no pace stops an instruction for a stall's backlog. The trial is [a patch](a-backlog-drains-in-order.patch). | current |
@@ -223,6 +230,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [A replica that is cut off](a-cut-off-replica.md) | A node has one test of whether it is in touch, which its answers ask first, and the three libraries have one rule for choosing a replica. | current |
 | [Waiting calls as a core](calls-as-a-core.md) | A waiting call is one polled state machine, which real nodes and the simulator share. | current |
 | [The cost of a call](the-cost-of-a-call.md) | `Exchange` carries a connection's calls on one stream, and a thread for each connection was tried and lost. | current |
+| [What a call still costs](what-a-call-still-costs.md) | A poll reads each record once, and the API keeps to one thread for longer. The rest of its profile is flat. | current |
 | [JSON from the definition](json-from-the-definition.md) | The HTTP API has no handlers, since a gateway turns each request into a gRPC call by the compiled definition. | current |
 | [Times that cannot be meant](times-that-cannot-be-meant.md) | The API refuses a time from before the ledger's founding or over 100 years ahead, except a deadline of "for ever", and never converts a unit. | current |
 | [Tokens that name many parties](tokens-that-name-many-parties.md) | A token is a JWT that names its parties, and a node checks it before reading the body and remembers that it has verified it. | current |
