@@ -53,7 +53,8 @@ async fn a_trade_for_a_real_date_fails_at_the_cut_off_and_settles_when_governanc
     run("coordinate --as bank-a --id t1 --settle-by 2031-03-17 bank-a bank-b", &[]);
     let amended = run("instructions amend t1 --as bank-a --release --priority high", &[]);
     let shown = ["failing", "hold", "priority", "revision"].map(|field| amended[field].clone());
-    assert_eq!(json!(shown), json!([true, false, "high", 1]));
+    // The second role has taken the first revision.
+    assert_eq!(json!(shown), json!([true, false, "high", 2]));
     assert!(amended["waiting_for"].as_array().unwrap().iter().any(|it| it["kind"] == "closed"));
 
     success(&mut set_calendar(&test, calendar(now + HOUR)));
@@ -122,12 +123,14 @@ async fn json_holds_amends_and_releases_an_instruction_and_refuses_what_cannot_b
         ("instruct", json!({ "legs": legs, "settle_by": end }), "ID_CONFLICT"),
         (amend, json!({}), "INVALID_REQUEST"),
         (amend, json!({ "settle_by": now }), "INVALID_REQUEST"),
-        (amend, json!({ "hold": "HOLD_OFF", "if_revision": 1 }), "ID_CONFLICT"),
+        (amend, json!({ "hold": "HOLD_OFF", "if_revision": 2 }), "ID_CONFLICT"),
+        // Its caller has not seen the second role, which has a deadline of its own.
+        (amend, json!({ "settle_by": end + HOUR, "if_revision": 0 }), "ID_CONFLICT"),
         (amend, json!({ "hold": "HOLD_ON", "party": "bank-b" }), "PERMISSION_DENIED"),
     ] {
         assert_eq!(post(call, body.clone()).await.error().1, code, "{body}");
     }
-    let extended = post(amend, json!({ "settle_by": end + HOUR, "if_revision": 0 })).await.ok();
+    let extended = post(amend, json!({ "settle_by": end + HOUR, "if_revision": 1 })).await.ok();
     assert_eq!(
         (&extended["settle_by"], &extended["hold"]),
         (&json!((end + HOUR).to_string()), &json!(true))
