@@ -84,7 +84,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [The ISO 20022 gateway](the-iso-20022-gateway.md) | An ordinary client with a transactional outbox, whose reader drops no element unseen. | current |
 | [Offers](offers.md) | Only the receiver's node matches offers, and ordinary instructions settle them. | current |
 | [Trades that fall due together](trades-that-fall-due-together.md) | Waiting instructions take their turns at a pace that follows the ledger's own delay. | current |
-| [A burst is bound by processors](a-burst-is-bound-by-processors.md) | A dated turn leaves the window at its release. The drain then fills the machine. | current |
+| [A burst is bound by processors](a-burst-is-bound-by-processors.md) | A dated turn leaves the window at its release. The drain then fills the machine. [A patch](a-burst-is-bound-by-processors.patch) keeps the trials. | current |
 | [What the scheduler costs](what-the-scheduler-costs.md) | Its time at a counterparty is mostly the attempt itself, which only another protocol would save. | current |
 | [A batch names its absentees](a-batch-names-its-absentees.md) | When the mediator cuts a netting batch off, it tells the agent whose votes were missing, and the agent keeps those members' trades apart from all others for a while. | current |
 | [A date is stored as a date](a-date-is-stored-as-a-date.md) | Calls, notices and rows say whether a time was given as a date, a span or an offset. | current |
