@@ -6,7 +6,7 @@ instructions that are on hold and need no funds meanwhile. The bank opens the ac
 waiting for funds. There is no fault. Format 7 kept the order for up to 1,024 open instructions.
 
 Cause: `wake_page` (crates/participant/src/core/bars.rs) wakes 64 rows every 10 ms, in the order in which they were listed, which is that of their
-deadlines and ids. One that has yet to be woken is no contender, and `claimed_from` (state/standing.rs) keeps its needs only from lower ranks.
+deadlines and ids. One that has yet to be woken is no contender, and `claimed_from` (standing.rs) keeps its needs only from lower ranks.
 
 CONTROL=1 leaves out the instructions on hold."""
 import os

@@ -5,7 +5,7 @@ A bank has 100 EUR, and a high payment of 100 to a party that governance has sus
 account on which 40,000 instructions wait. They have nothing to do with its own cash. Just then it makes a payment of 100 to a third bank, with three
 seconds to settle. That shows KIND_FUNDS and ends as EXPIRED, with the cash in the account and the suspension in force throughout. There is no fault.
 
-Cause: while any list of the node is being woken, `claimed_from` (crates/participant/src/state/standing.rs) counts the `STOPPED` sums of every account,
+Cause: while any list of the node is being woken, `claimed_from` (crates/participant/src/standing.rs) counts the `STOPPED` sums of every account,
 and those are over all bars, whether lifted or not. A list is woken at 6,400 rows a second.
 
 CONTROL=1 leaves the client account frozen."""

@@ -5,7 +5,7 @@ A bank has 100 EUR and three matched payments of normal priority, of 100, 10 and
 is frozen, which also stops 900 instructions that are on hold. The bank opens the account. The two later payments settle, and the earliest, which the
 cash covered, is left waiting for funds. There is no fault.
 
-Cause: `claimed_from` (crates/participant/src/state/standing.rs) keeps the needs of all that have yet to be woken from their whole rank, so also from
+Cause: `claimed_from` (crates/participant/src/standing.rs) keeps the needs of all that have yet to be woken from their whole rank, so also from
 earlier ones. The 50 that are kept for the last payment make the first seem short, and the second passes it as one that the funds do not cover.
 
 CONTROL=1 leaves out the instructions on hold."""

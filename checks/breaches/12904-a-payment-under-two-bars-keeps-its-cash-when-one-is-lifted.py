@@ -5,7 +5,7 @@ A bank has 100 EUR, and a normal payment of 100 to a party that governance has s
 instructions on hold. It opens the account, and makes a payment of 100 to a third bank, with three seconds to settle. That shows KIND_FUNDS and ends as
 EXPIRED, with the cash in the account and the suspension in force throughout. There is no fault.
 
-Cause: `count_stop` (crates/participant/src/core/bars.rs) adds a claim to the sums of each of its bars, and `claimed_from` (state/standing.rs) counts
+Cause: `count_stop` (crates/participant/src/core/bars.rs) adds a claim to the sums of each of its bars, and `claimed_from` (standing.rs) counts
 it against its own rank while any one of those is being woken, although another still stands.
 
 CONTROL=1 leaves out the suspended payment."""

@@ -14,6 +14,7 @@
 
 mod account_notice;
 mod accounts;
+mod bars;
 mod call_error;
 pub mod clock;
 mod commands;
@@ -33,6 +34,7 @@ mod reconcile;
 mod scheduler;
 pub mod scouting;
 pub mod snapshot;
+mod standing;
 pub mod state;
 mod sweep;
 mod topic;

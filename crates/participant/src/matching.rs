@@ -25,13 +25,13 @@ pub use self::controls::{bars, lacks, may_release_at_once, needs_of, needs_under
 pub use self::offers::{deliverable, largest_part, offer_link};
 pub use self::pauses::{PATIENCE, PRESSING};
 use crate::Context;
+use crate::standing::Standing;
 use crate::state::schema::{
     ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, Claim, ControlRecord,
     DROPPED_UNTIL, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord,
     NETTING_CONSENTS, OfferLink, Rank, Resource, Shortfall, TIME_LIMITS, TimeLimit, UPGRADED_AT,
     WaitKey,
 };
-use crate::state::standing::Standing;
 
 /// An instruction is alleged only if it is still open after this long: the first if it waits, and
 /// the second if it is to fail at once. Most settle within milliseconds, and those cost no message.

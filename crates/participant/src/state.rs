@@ -8,7 +8,6 @@
 
 pub(crate) mod alleged_books;
 pub(crate) mod announcements;
-pub(crate) mod bars;
 pub(crate) mod book;
 pub(crate) mod cache;
 pub(crate) mod change_log;
@@ -33,7 +32,6 @@ pub(crate) mod scout;
 pub(crate) mod second_role;
 pub(crate) mod side_history;
 pub(crate) mod small_map;
-pub(crate) mod standing;
 pub(crate) mod table;
 pub(crate) mod unfinished;
 

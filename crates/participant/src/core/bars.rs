@@ -6,7 +6,7 @@
 //! rest by the log's time.
 //!
 //! **Invariant: no payment passes another because that has yet to be woken.** A stopped claim is summed with those that
-//! the same bars stop, and [counts](crate::state::standing) from the offset at which the last of them is lifted.
+//! the same bars stop, and [counts](crate::standing) from the offset at which the last of them is lifted.
 //!
 //! **Invariant: a step reads a bounded number of rows.** A list's places are numbered, so no page takes a scan.
 
@@ -18,10 +18,10 @@ use ledger::{Obstacle, Offset, Priority};
 use store::{Read, StoreError};
 
 use crate::Context;
+use crate::bars::{behind, is_stop, stands};
 use crate::core::Step;
 use crate::matching::Assessment;
 use crate::scheduler::News;
-use crate::state::bars::{behind, is_stop, stands};
 use crate::state::high_needs;
 use crate::state::schema::{
     BAR_LISTS, BARRED, Bar, BarList, Claim, InstructionKey, InstructionRecord, Numbers,

@@ -7,11 +7,11 @@ use store::StoreError;
 use crate::core::Step;
 use crate::core::instruction::contenders::Bid;
 use crate::matching::Assessment;
+use crate::standing::{Collected, Standing};
 use crate::state::schema::{
     CONTENDERS, CONTENTIONS, Claim, InstructionKey, InstructionRecord, NORMAL_CLAIMS, RECOUNTED,
     Resource, UPGRADED_AT, WaitKey,
 };
-use crate::state::standing::{Collected, Standing};
 
 impl Step<'_> {
     /// A high priority in flight counted twice here.

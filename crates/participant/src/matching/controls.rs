@@ -11,12 +11,12 @@ use ledger::{
 use store::{Read, StoreError};
 
 use crate::Context;
+use crate::bars::is_stop;
 use crate::matching::MatchState;
-use crate::state::bars::is_stop;
+use crate::standing::{Collected, Standing};
 use crate::state::schema::{
     Claim, InstructionKey, InstructionRecord, Needs, Rank, Resource, Shortfall,
 };
-use crate::state::standing::{Collected, Standing};
 
 /// What the controls that a node knows of say about one instruction now.
 #[derive(Default)]

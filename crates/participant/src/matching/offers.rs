@@ -8,11 +8,11 @@ use store::{Read, StoreError};
 
 use crate::Context;
 use crate::matching::{MatchState, lacks, needs_of};
+use crate::standing::{Collected, Standing};
 use crate::state::schema::{
     HOLDINGS, INSTRUCTION_RECORDS, InstructionKey, OFFER_LINKS, OfferLink, OfferRecord, Resource,
     Shortfall,
 };
-use crate::state::standing::{Collected, Standing};
 
 pub fn offer_link(db: &dyn Read, case: &InstructionKey) -> Result<Option<OfferLink>, StoreError> {
     match case.1.id.as_bytes().starts_with(OfferLink::ID_PREFIX.as_bytes()) {

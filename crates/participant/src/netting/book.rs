@@ -16,11 +16,11 @@ use super::credits::{Credit, Credits};
 use super::saving::{Inflow, Saving};
 use crate::Context;
 use crate::matching::{MatchState, PRESSING};
+use crate::standing::Standing;
 use crate::state::schema::{
     INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, NETTING_CONSENTS,
     Resource,
 };
-use crate::state::standing::Standing;
 
 const MAX_ENTRIES: usize = 1 << 19;
 /// Gross settlement has an instruction to itself for this long at first, and after each batch that has not settled it.

@@ -18,8 +18,8 @@ use super::links::{Funds, Group};
 use super::{PATIENCE, Surroundings};
 use crate::Context;
 use crate::netting_notice::{Answer, Prospect, Question};
+use crate::standing::{Collected, Standing};
 use crate::state::schema::{INSTRUCTION_RECORDS, INSTRUCTIONS, Resource};
-use crate::state::standing::{Collected, Standing};
 
 /// In one round a node makes its equal share of this many suggestions, or one for so many of its
 /// candidates if that is more. `journal/searching-for-batches.md` has what other rates settle.

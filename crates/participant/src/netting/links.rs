@@ -15,7 +15,7 @@ use stream::Congestion;
 use super::book::{Book, Move, Serial};
 use super::credits::MAX_PASSED;
 use crate::Context;
-use crate::state::standing::Standing;
+use crate::standing::Standing;
 
 /// Most choices stop at this many links. Larger ones rarely close, but a few are tried.
 const USUAL_LINKS: usize = 7;

@@ -10,8 +10,8 @@ use stream::MemberId;
 use super::{began, overloads_of};
 use crate::Context;
 use crate::matching::{MatchState, bars, lacks, members_needed_by, window};
+use crate::standing::Standing;
 use crate::state::schema::{Bottleneck, InstructionRecord, OfferRecord};
-use crate::state::standing::Standing;
 
 /// How the instruction ends, if its time, or that of a party which it needs, is over `now`.
 pub fn end_of_instruction(

@@ -12,9 +12,9 @@ use ledger::Offset;
 use store::{Read, StoreError};
 use stream::{AdmissionError, Submission, Work};
 
+use crate::bars;
 use crate::notice::MAX_RECHECKS;
 use crate::scheduler::LOOKS_PER_BATCH;
-use crate::state::bars;
 use crate::state::schema::{EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, STOPS, Timer};
 use crate::state::scout::Scout;
 use crate::{LedgerSnapshot, Notice};

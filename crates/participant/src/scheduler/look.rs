@@ -13,13 +13,13 @@ use rand::CryptoRng;
 use store::{Read, StoreError};
 use stream::{AdmissionError, Congestion, MemberId, Submission, Work};
 
+use crate::bars;
 use crate::matching::{Assessment, FollowUp, MatchState};
 use crate::scheduler::deferred::Wait;
 use crate::scheduler::line::{Refusals, Ticket};
 use crate::scheduler::mailbox::Moment;
 use crate::scheduler::precedence::MAX_PRECEDENCE;
 use crate::scheduler::{LOOKS_PER_SET, checked};
-use crate::state::bars;
 use crate::state::schema::{InstructionKey, InstructionRecord, Resource, WaitKey};
 use crate::{CallError, Context, LedgerSnapshot};
 

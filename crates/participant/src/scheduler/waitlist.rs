@@ -12,9 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::{Calendar, Offset, Priority};
 use store::{Read, StoreError};
 
+use crate::standing::{Collected, Standing};
 use crate::state::head::Head;
 use crate::state::schema::{Lane, RANKED_WAITLISTS, Resource, WAITLISTS, WaitKey};
-use crate::state::standing::{Collected, Standing};
 
 /// Needs in random order leave about 14 marks in a million.
 const MAX_MARKS: usize = 32;

@@ -29,11 +29,11 @@ use crate::scheduler::look::Queued;
 use crate::scheduler::netting_order::NettingOrder;
 use crate::scheduler::precedence::{GrossSupply, Precedence};
 use crate::scheduler::waitlist::{Funds, Next, Waitlist};
+use crate::standing::Collected;
 use crate::state::earmarks::{Earmark, Earmarks};
 use crate::state::schema::{
     InstructionKey, Needs, RANKED_WAITLISTS, Rank, Resource, Shortfall, WAITLISTS, WaitKey,
 };
-use crate::state::standing::Collected;
 
 /// A [`Delay`] within this long widens the window, and a longer one narrows it. The second is for dated
 /// instructions and those that allow netting, which fall due in great numbers and can give way to all others.

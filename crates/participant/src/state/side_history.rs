@@ -6,15 +6,15 @@
 //! **Invariant:** from [`UNNOTED`] after its filing, every change of an instruction's disagreements is here. So one that
 //! is matched promptly and has two sides writes nothing, however long it then waits.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledger::{Obligation, Obstacle, Offset, Party};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError, Transaction};
 
-use crate::matching::MatchState;
 use crate::state::schema::{
-    InstructionKey, InstructionRecord, OfferLink, REVISED_AT, SIDE_HISTORIES,
+    Alleged, InstructionKey, InstructionRecord, OfferLink, REVISED_AT, SIDE_HISTORIES,
 };
 
 const UNNOTED: Duration = Duration::from_secs(10);
@@ -64,10 +64,14 @@ pub fn note_obstacles(
     Ok(())
 }
 
-/// With only one other side, the trade's date is that of every leg.
-pub fn note_dates(db: &mut Transaction, open: &MatchState, now: Offset) -> Result<(), StoreError> {
-    let MatchState { case, life, heard, .. } = open;
-    if heard.len() < 2 || !is_kept(case, life) || open.latest_date().is_none() {
+/// For a trade that has a date. With only one other side, that is the date of every leg.
+pub fn note_dates(
+    db: &mut Transaction,
+    (case, life): (&InstructionKey, &InstructionRecord),
+    heard: &BTreeMap<Party, Alleged>,
+    now: Offset,
+) -> Result<(), StoreError> {
+    if heard.len() < 2 || !is_kept(case, life) {
         return Ok(());
     }
     let mut history = SIDE_HISTORIES.get(db, case)?.unwrap_or_default();

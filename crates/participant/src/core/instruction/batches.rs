@@ -13,10 +13,10 @@ use store::StoreError;
 use crate::core::Step;
 use crate::core::instruction::life_cycle::Claims;
 use crate::matching::needs_of;
+use crate::standing::Standing;
 use crate::state::schema::{
     INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, LocalTrade, Needs,
 };
-use crate::state::standing::Standing;
 
 /// An instruction or a coordination that a batch would settle.
 type Batched = (InstructionKey, InstructionRecord);

@@ -1,5 +1,5 @@
 //! The order within a rank below high, for instructions that no waitlist has put in order. Between ranks, the
-//! [sums](crate::state::standing) decide.
+//! [sums](crate::standing) decide.
 //!
 //! A side releases as soon as its balance covers it alone, and the release stands. If it then waits for an event,
 //! such as another side's date or a node's return, the coordinators decide whose attempt is first. So the node keeps
@@ -22,11 +22,11 @@ use crate::core::Step;
 use crate::core::consequence::Consequence;
 use crate::core::instruction::contest::{Share, Sum};
 use crate::matching::{Assessment, MatchState, PATIENCE, needs_under};
+use crate::standing::{Collected, Standing};
 use crate::state::schema::{
     CHANCES, CONTENDERS, CONTENTIONS, Contention, DEMANDS, InstructionKey, InstructionRecord, Lane,
     LocalTrade, Resource, WaitKey,
 };
-use crate::state::standing::{Collected, Standing};
 
 /// A release is old if its instruction was filed, and last had a turn, longer ago than this.
 const IN_TURN_FOR: Duration = Duration::from_secs(1);

@@ -576,8 +576,9 @@ impl Step<'_> {
             return self.run_out(&match_state.case, match_state.life, now);
         }
         self.note_due_date(&match_state, now)?;
-        if self.context.is_revised() {
-            side_history::note_dates(&mut self.db, &match_state, now)?;
+        if self.context.is_revised() && match_state.latest_date().is_some() {
+            let MatchState { case, life, heard, .. } = &match_state;
+            side_history::note_dates(&mut self.db, (case, life), heard, now)?;
         }
         let mut found = match_state.assess(&self.db, self.context, has_turn, now)?;
         if self.context.protocol().allows(Feature::SuspensionObstacles) {

@@ -9,17 +9,17 @@ use base::version::Feature;
 use ledger::{InstructionState, Offset, Party, Priority};
 use store::StoreError;
 
+use crate::bars::{going_on, is_stop};
 use crate::core::Step;
 use crate::core::instruction::contest::{Share, Sum};
 use crate::matching::{Assessment, needs_under, offer_link};
 use crate::scheduler::News;
-use crate::state::bars::{going_on, is_stop};
+use crate::standing::{Collected, Standing};
 use crate::state::high_needs;
 use crate::state::schema::{
     Claim, EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Lane, LocalTrade,
     NORMAL_CLAIMS, RANKED_WAITLISTS, Resource, STOPS, Shortfall, Timer, WAITLISTS,
 };
-use crate::state::standing::{Collected, Standing};
 
 impl Step<'_> {
     pub(crate) fn has_standings(&self) -> bool {

@@ -11,14 +11,15 @@ use base::version::Feature;
 use ledger::{Hours, Offset, Priority, TradeKey, Window};
 use store::{Read, StoreError, Transaction};
 
+use crate::bars;
 use crate::state::collectors::Collectors;
 use crate::state::context::Context;
+use crate::state::high_needs;
 use crate::state::legacy::collectors as earlier;
 use crate::state::schema::{
     DEMANDS, InstructionKey, InstructionRecord, NORMAL_CLAIMS, Rank, Resource, STOPS, Seniority,
     Shortfall, Unlisted, WaitKey,
 };
-use crate::state::{bars, high_needs};
 
 const FIRST: Seniority = (Offset::ZERO, Offset::ZERO);
 const NORMAL: Seniority = (Offset::MAX, Offset::ZERO);
