@@ -885,7 +885,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12750: a grant for a span undid a later revocation](12750-a-grant-for-a-span-undid-a-later-revocation.md)
 - [12751: an exchange in camel case filed a withdrawn cancellation again](12751-an-exchange-in-camel-case-filed-a-cancellation-again.md)
 
-## What sides tell each other (94)
+## What sides tell each other (95)
 
 - [208: after a pause, an instruction without an expiry got 3 s](208-an-instruction-got-three-seconds.md)
 - [209: funded trades were told `EXPIRED` under overload](209-expiry-said-under-overload.md)
@@ -981,8 +981,9 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12001: an issuer's openings reached their owner half a minute late](12001-an-issuers-openings-came-half-a-minute-late.md)
 - [12002: a cancellation waited a minute behind cancelled offers](12002-a-cancellation-waited-behind-cancelled-offers.md)
 - [12301: a lost seed hid an extension](12301-a-lost-seed-hid-an-extension.md)
+- [13450: under load, the sides list different claims](13450-under-load-the-sides-list-different-claims.md) **(open)**
 
-## Overload and quotas (42)
+## Overload and quotas (43)
 
 - [275: a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
 - [293: a slow leader on a calm ledger passed for overload](293-a-slow-leader-passed-for-overload.md)
@@ -1026,6 +1027,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12112: unread answers over HTTP/1.1 did not count against a token's quota](12112-unread-json-answers-did-not-count.md)
 - [12752: reads use up the room that is kept for holds](12752-reads-use-up-the-room-that-is-kept-for-holds.md)
 - [13150: jitter kept the ledger's level up, far below capacity](13150-jitter-kept-the-ledgers-level-up.md)
+- [13451: overload is blamed for a third side's date](13451-overload-is-blamed-for-a-third-sides-date.md) **(open)**
 
 ## Elections, time and links (57)
 

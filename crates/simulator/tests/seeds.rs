@@ -101,7 +101,11 @@ fn no_account_funds_another_no_frozen_one_is_debited_and_no_stranger_learns_a_na
         "deliveries to the hostile member",
         "names kept from a member",
     ];
-    exercising(ACCOUNT_SEEDS, 60, &named.map(|it| (Group::Accounts, it)));
+    // The rarest comes about five times in 60 runs, and so may miss one such block.
+    let tally = passing(ACCOUNT_SEEDS.take(120), 4).tally;
+    for name in named {
+        assert!(tally.get(Group::Accounts, name) >= 2, "under once in 60 runs: {name}");
+    }
 }
 
 #[test]
