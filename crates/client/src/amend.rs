@@ -12,7 +12,7 @@ use crate::Client;
 use crate::client::rpc;
 
 /// After a conflict the start is reckoned so many times more, since a slow answer may have caused it.
-const CLOSER_READS: usize = 4;
+pub const CLOSER_READS: usize = 4;
 
 pub fn new_change_id() -> String {
     rand::random::<u128>().to_string()
@@ -55,8 +55,9 @@ impl Client {
         Ok(self.observe(answer.offset).min(Offset(answer.now).minus(moment.elapsed())))
     }
 
-    /// Makes a change as of the start of this call.
-    pub(crate) async fn as_of_now<T, F: Future<Output = Result<T, Problem>>>(
+    /// Makes a change as of the start of this call. After a conflict it may call `change` once more, with a closer
+    /// reckoning. The reads count against the quota of holds if `counts_with_holds`.
+    pub async fn as_of_now<T, F: Future<Output = Result<T, Problem>>>(
         &self,
         counts_with_holds: bool,
         change: impl Fn(Offset) -> F,

@@ -119,19 +119,22 @@ fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
     let limit = limit.or(total_limit).expect("the parser requires one of them");
     caller.call(async |connection| {
         let (client, grantor) = (&connection.client, connection.party()?);
-        // This comes before any other read, or the grant could undo a revocation that came while that one waited.
-        let as_of = client.offset_for_changes().await?;
-        let chosen = match lasts {
-            Some(span) => Some(client.now().await?.plus(span)),
-            None => expires_at.map(|it| Offset(it.max(1))),
+        let grant = async |as_of| {
+            let chosen = match lasts {
+                Some(span) => Some(client.now().await?.plus(span)),
+                None => expires_at.map(|it| Offset(it.max(1))),
+            };
+            let (rights, expires_at) = (rights.iter().copied().collect(), chosen.unwrap_or_default());
+            let terms = MandateTerms { rights, limit, total_limit, expires_at };
+            let mandate = [Mandate { grantee: grantee.clone(), instruments: instruments.clone(), terms }];
+            let revoked = Vec::from_iter(renew.then(|| mandate[0].revocation()));
+            let granted = client.set_mandates_as_of(Some(as_of), grantor, &mandate, &revoked).await;
+            granted.map(|offset| (offset, chosen, mandate))
         };
-        let (rights, expires_at) = (rights.into_iter().collect(), chosen.unwrap_or_default());
-        let terms = MandateTerms { rights, limit, total_limit, expires_at };
-        let mandate = [Mandate { grantee, instruments, terms }];
-        let revoked = Vec::from_iter(renew.then(|| mandate[0].revocation()));
-        let offset = client.set_mandates_as_of(Some(as_of), grantor, &mandate, &revoked).await?;
+        // No read comes before this, or the grant could undo a revocation that came while that one waited.
+        let (offset, chosen, [mandate]) = client.as_of_now(false, &grant).await?;
 
-        let filed = on_file(client, grantor, &mandate[0]).await;
+        let filed = on_file(client, grantor, &mandate).await;
         let expiries = BTreeSet::from_iter(filed.iter().map(|it| it.mandate.terms.expires_at));
         let earliest = expiries.first().copied().or(chosen);
         let mut text = format!("Granted, from offset {offset}");
