@@ -56,7 +56,7 @@ mod retry;
 mod selection;
 mod trades;
 
-pub use crate::amend::{ChangeSpan, new_change_id};
+pub use crate::amend::{CLOSER_READS, ChangeSpan, new_change_id};
 pub use accounts::AccountPages;
 pub use api::ReadAt;
 pub use bulk::{Answered, Prepared, Standing};

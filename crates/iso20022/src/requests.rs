@@ -22,7 +22,7 @@ use ledger::{Amendment, Code, OfferStatus, Offset, Party, Problem, Reference};
 pub(crate) use self::changes::cancellation_verdict;
 use self::queue::Kind;
 pub(crate) use self::queue::Queue;
-pub(crate) use self::seen::OwnChanges;
+pub(crate) use self::seen::{Arrival, OwnChanges};
 use crate::GatewayError;
 use crate::directory::{Directory, Holder};
 use crate::read::many::Piece;

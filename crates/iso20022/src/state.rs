@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::GatewayError;
 use crate::read::{Particulars, PartyId};
-use crate::requests::OwnChanges;
+use crate::requests::{Arrival, OwnChanges};
 use crate::write::Outgoing;
 
 const PLACE: TableDefinition<(), &[u8]> = TableDefinition::new("place");
@@ -79,7 +79,7 @@ pub struct Incoming {
     /// These are set as it is accepted.
     pub came_at: Option<SystemTime>,
     pub is_posted: bool,
-    pub seen_through: Option<Offset>,
+    pub seen_through: Option<Arrival>,
 }
 
 /// A request that has been accepted, and has not been answered.
@@ -106,7 +106,7 @@ pub struct Task {
     #[serde(default)]
     pub is_posted: bool,
     /// How far the sender can have seen the log when the message came.
-    pub seen_through: Option<Offset>,
+    pub seen_through: Option<Arrival>,
 }
 
 impl Task {

@@ -183,11 +183,11 @@ impl Session {
         let (party, reference) = (&owner.party, &case.request.reference);
         let (id, client) = (change_id(case, key), self.client_for(case));
         let amendment = Amendment { if_revision: case.task.revision, ..amendment };
-        let mut refused_as_of = None;
+        let (mut refused_as_of, mut closer) = (None, Offset::ZERO);
         loop {
             let mut as_of = Offset::ZERO;
             if !amendment.is_plain_hold() {
-                let arrival = self.offset_of_arrival(case).await?;
+                let arrival = self.offset_of_arrival(case).await?.max(closer);
                 let note = self.note_after_passers(case, owner).await?;
                 if amendment.hold.is_none() && note.ranked_by > Some(case.number) {
                     let state = self.latest(&case.request, owner).await?.state;
@@ -200,14 +200,18 @@ impl Session {
                 let came_at = case.task.came_at.filter(|_| amendment.hold.is_some());
                 as_of = note.own_changes.seen_through(arrival, came_at);
             }
-            // Otherwise a hold has passed it on its way.
+            // Otherwise a hold has passed it on its way, or its arrival is known better.
             if refused_as_of >= Some(as_of) {
                 return Ok((outdated(), None));
             }
             let send =
                 || client.amend_offer_as_of(false, (&id, as_of), party, reference, amendment);
             match self.persist(send).await {
-                Err(Problem { code: Code::IdConflict, .. }) => refused_as_of = Some(as_of),
+                Err(Problem { code: Code::IdConflict, .. }) => {
+                    if refused_as_of.replace(as_of).is_none() && !amendment.is_plain_hold() {
+                        closer = self.closer_offset_of_arrival(case).await?;
+                    }
+                }
                 Err(Problem { code: Code::TooLate, .. }) => {
                     return Ok((too_late(self.latest(&case.request, owner).await?.state), None));
                 }

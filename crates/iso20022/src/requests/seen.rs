@@ -5,9 +5,9 @@
 //! by what the node has said of each.
 
 use std::ops::Range;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
-use client::{ChangeSpan, Client};
+use client::{CLOSER_READS, ChangeSpan, Client};
 use ledger::{Offset, Problem};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,14 @@ use crate::state::Task;
 
 /// A note keeps so many runs. An older one is followed by another's change, and so is seldom of any use.
 const MAX_RUNS: usize = 16;
+
+/// How far the log had come when a message came.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrival {
+    pub at_least: Offset,
+    /// As if the node's answer had taken no time to come back. So no later step of a clock counts for more than that.
+    at_most: Offset,
+}
 
 /// The changes of one offer that the gateway has made, in the log's order.
 #[derive(Default, Serialize, Deserialize)]
@@ -72,15 +80,19 @@ impl Session {
     pub async fn clock_of_arrivals(
         &self,
         client: &Client,
-    ) -> Result<impl Fn(SystemTime) -> Option<Offset> + use<>, Problem> {
-        let ask = async || Ok((SystemTime::now(), client.offset_for_changes().await?));
+    ) -> Result<impl Fn(SystemTime) -> Option<Arrival> + use<>, Problem> {
+        let ask = async || {
+            let (asked_at, began) = (SystemTime::now(), Instant::now());
+            Ok((asked_at, client.offset_for_changes().await?, began.elapsed()))
+        };
         let reading = match self.persist(ask).await {
             Err(problem) if crate::is_own_trouble(&problem) => return Err(problem),
             reading => reading.ok(),
         };
         Ok(move |came_at| {
-            let (asked_at, offset) = reading?;
-            Some(offset.minus(asked_at.duration_since(came_at).unwrap_or_default()))
+            let (asked_at, offset, took) = reading?;
+            let at_least = offset.minus(asked_at.duration_since(came_at).unwrap_or_default());
+            Some(Arrival { at_least, at_most: at_least.plus(took) })
         })
     }
 
@@ -103,7 +115,25 @@ impl Session {
         if let Task { came_at, seen_through: None, .. } = self.state.task(number)? {
             self.time_arrival(number..number + 1, came_at.unwrap_or_else(SystemTime::now)).await?;
         }
-        Ok(self.state.task(number)?.seen_through.unwrap_or_default())
+        Ok(self.state.task(number)?.seen_through.unwrap_or_default().at_least)
+    }
+
+    /// The same by further readings, since a slow answer makes a message seem older than it is.
+    pub(super) async fn closer_offset_of_arrival(
+        &self,
+        case: &Case,
+    ) -> Result<Offset, GatewayError> {
+        let Task { came_at: Some(came_at), seen_through: Some(first), .. } =
+            self.state.task(case.number)?
+        else {
+            return Ok(Offset::ZERO);
+        };
+        let mut closer = first.at_least;
+        for _ in 0..CLOSER_READS {
+            let again = self.clock_of_arrivals(&self.client).await?(came_at);
+            closer = closer.max(again.unwrap_or_default().at_least);
+        }
+        Ok(closer.min(first.at_most))
     }
 }
 
