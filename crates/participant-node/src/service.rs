@@ -540,11 +540,16 @@ impl Ledger for Service {
             false if it.before_ordinary_change => Purpose::Change,
             false => Purpose::Ordinary,
         });
+        let asked = request.get_ref();
+        let is_before_change = asked.before_change || asked.before_ordinary_change;
         let mut response: Response<v1::GetOffsetResponse> =
             self.answer(request, consortium::get_offset).await?;
         // The answer may have waited for the disk, and a client reckons the start of its call from this.
         let answer = response.get_mut();
-        answer.now = answer.now.max(self.shared.now().0);
+        answer.now = match is_before_change {
+            true => self.shared.now_after_barrier(ledger::Offset(answer.offset)).0,
+            false => answer.now.max(self.shared.now().0),
+        };
         Ok(response)
     }
 }

@@ -8,7 +8,7 @@ use api::token::Claims;
 use backup::{BackupError, BackupStore, Holder, Need, Periods};
 use ledger::{Code, Comparison, Offset, Party, Problem, Timeline};
 use parking_lot::{Mutex, RwLock};
-use participant::clock::LedgerClock;
+use participant::clock::{LedgerClock, UnbrokenClock};
 use participant::{
     CallError, Context, LedgerSnapshot, MAX_STANDSTILL, State, SubmitCommand, out_of_touch, sayable,
 };
@@ -63,6 +63,7 @@ pub struct Shared {
     pub barriers: Barriers,
     started: Instant,
     clock: Mutex<LedgerClock>,
+    unbroken_clock: Mutex<UnbrokenClock>,
 }
 
 /// One opening of the store, with its link to the sequencer.
@@ -155,6 +156,7 @@ impl Shared {
             barriers: Barriers::default(),
             started: Instant::now(),
             clock: Mutex::default(),
+            unbroken_clock: Mutex::default(),
             periods: watch::Sender::default(),
             need: Mutex::default(),
             holder: Default::default(),
@@ -173,6 +175,14 @@ impl Shared {
 
     pub fn set_clock(&self, position: Offset, log_time: Offset) {
         self.clock.lock().observe(position, log_time, self.uptime());
+        self.unbroken_clock.lock().observe(position.max(log_time), self.uptime());
+    }
+
+    /// How far the log has surely come, for a call that has just read a barrier and is at `offset`.
+    pub fn now_after_barrier(&self, offset: Offset) -> Offset {
+        let (mut clock, uptime) = (self.unbroken_clock.lock(), self.uptime());
+        clock.observe(offset, uptime);
+        clock.now(uptime)
     }
 
     /// About what time it is at the sequencer, even if the node has just been paused or is cut off.

@@ -9,7 +9,8 @@
 //! latest present is the best, however old it is. It is given up only once the leader has been heard
 //! steadily for a while, which corrects for a ledger whose time runs slower than the node's clock.
 //!
-//! Only the choice of an expiry rests on this. The log alone says what has expired.
+//! The choice of an expiry rests on [`LedgerClock`], and the log alone says what has expired. The moment of a
+//! change rests on [`UnbrokenClock`].
 
 use std::time::Duration;
 
@@ -48,6 +49,25 @@ impl LedgerClock {
 
     pub fn now(&self, uptime: Duration) -> Offset {
         self.origins[0].max(self.origins[1]).plus(uptime)
+    }
+}
+
+/// The same, but it forgets what it knew before a silence, since the log's time may have stood still in that.
+#[derive(Default)]
+pub struct UnbrokenClock(LedgerClock);
+
+impl UnbrokenClock {
+    pub fn observe(&mut self, reached: Offset, uptime: Duration) {
+        let (heard, heard_at) = self.0.heard;
+        if reached > heard && uptime.saturating_sub(heard_at) > LONGEST_STEADY_GAP {
+            self.0 = LedgerClock::default();
+        }
+        self.0.observe(reached, reached, uptime);
+    }
+
+    /// It is a lower bound on the log's time if the log has just been seen to move.
+    pub fn now(&self, uptime: Duration) -> Offset {
+        self.0.now(uptime)
     }
 }
 
@@ -97,5 +117,16 @@ mod tests {
         assert_eq!(clock.now(ms(75_000)), STARTED.plus(ms(15_000)));
         clock.observe(STARTED, STARTED.plus(ms(900_000)), ms(75_100));
         assert_eq!(clock.now(ms(75_100)), STARTED.plus(ms(900_000)));
+    }
+
+    #[test]
+    fn an_unbroken_clock_counts_no_outage_that_the_log_has_not() {
+        let mut clock = UnbrokenClock::default();
+        (0..=1000).step_by(100).for_each(|at| clock.observe(STARTED.plus(ms(at)), ms(at)));
+        // A slow commit does not put it back.
+        clock.observe(STARTED.plus(ms(1100)), ms(1300));
+        assert_eq!(clock.now(ms(1300)), STARTED.plus(ms(1300)));
+        clock.observe(STARTED.plus(ms(1200)), ms(9000));
+        assert_eq!(clock.now(ms(9050)), STARTED.plus(ms(1250)));
     }
 }
