@@ -18,7 +18,7 @@
 A node's clock is a lower bound on the log's time. Less the call's age when the answer is in hand, it is a lower bound on the call's start, however long the answer took. Both allowances are gone.
 
 The price is on the safe side: a slow answer makes a change from just before the call look later than it. Every reckoning is a lower bound, so the latest of several is one too.
-After a conflict a library reads the clock four times more, and sends again if that has moved `as_of`. A Java exchange, which has one `as_of` for all of its calls, reads four times at first, unless a hold is among them.
+After a conflict a library reads the clock four times more, and sends again if that has moved `as_of`. So do `mandate grant` and the gateway, [which at first did not](bugs/13401-one-slow-answer-made-an-earlier-change-look-later.md). A Java exchange, which has one `as_of` for all of its calls, reads four times at first, unless a hold is among them.
 On a busy machine, one Python client held and another released at once, 900 times. Two releases needed the second send, and none failed.
 The node now takes `now` after its answer has waited for the disk, since that wait would count as the way back.
 
@@ -55,7 +55,8 @@ These were argued, and only the last was built.
 
 ## What is left
 
-These are read from the code, and none has been shown on real processes.
+A hold that shares a revision with the gateway's own leaves no gap, and [can be lifted](bugs/13400-a-release-lifts-a-later-hold-that-shared-a-revision.md).
+The others are read from the code, and none has been shown on real processes.
 
 - The moment rests on clocks. If the sequencers' time leaps ahead, or the gateway's clock is set back, between a call's or a file's coming and its first read, that much counts as seen. So does the lead of a file server's clock.
 - An entry's timestamps run on from its first, for up to 15 ms. A node's clock lags by its quickest commit of the last seconds, which covers that unless commits have just become slower.

@@ -227,7 +227,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12607: a sound message in an envelope is rejected](12607-a-sound-message-in-an-envelope-is-rejected.md) **(open)**
 - [12901: after a kill, a gateway's release lifts the desk's later hold](12901-after-a-kill-a-release-lifts-the-desks-later-hold.md)
 
-## Old formats under new code (33)
+## Old formats under new code (34)
 
 - [1270: a verifier of format 4 refuses the keys that this release exports](1270-an-old-verifier-refuses-new-keys.md)
 - [1320: a hold was lost together with the upgrade](1320-a-hold-was-lost-with-the-upgrade.md)
@@ -262,6 +262,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10510: the upgrade lowered a quota that was just given](10510-the-upgrade-lowered-a-quota-that-was-just-given.md)
 - [10513: members under `--previous` handed back no lost suspension](10513-members-under-previous-handed-back-nothing.md)
 - [12700: the upgrade vouched against a member that had crashed](12700-the-upgrade-vouched-against-a-member-that-had-crashed.md)
+- [13403: after the upgrade, a third side's date still makes the claims differ](13403-after-the-upgrade-a-third-sides-date-makes-the-claims-differ.md) **(open)**
 
 ## Consent after a lost log (49)
 
@@ -795,7 +796,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12903: after the upgrade, a later payment passes one that was suspended](12903-after-the-upgrade-a-later-payment-passes-a-suspended-one.md)
 - [12904: a payment under two bars keeps its cash when one is lifted](12904-a-payment-under-two-bars-keeps-its-cash.md)
 
-## Repeats and changes (87)
+## Repeats and changes (90)
 
 - [161: a suspension that the members had denied was never made up](161-a-denied-suspension-was-never-made-up.md)
 - [288: a revocation reported success while its mandates stood](288-a-revocation-crossed-lost-keys.md)
@@ -884,6 +885,9 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12110: a grant or a release that waited for its line undid a later revocation or hold](12110-a-grant-that-waited-for-its-line-undid-a-revocation.md)
 - [12750: a grant for a span undid a later revocation](12750-a-grant-for-a-span-undid-a-later-revocation.md)
 - [12751: an exchange in camel case filed a withdrawn cancellation again](12751-an-exchange-in-camel-case-filed-a-cancellation-again.md)
+- [13400: the gateway's release lifts a later hold that shared a revision](13400-a-release-lifts-a-later-hold-that-shared-a-revision.md) **(open)**
+- [13401: one slow answer made an earlier change look later](13401-one-slow-answer-made-an-earlier-change-look-later.md)
+- [13402: after a cold start, a release and a grant undid later changes](13402-after-a-cold-start-a-nodes-clock-ran-ahead-of-the-log.md)
 
 ## What sides tell each other (95)
 
