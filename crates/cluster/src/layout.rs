@@ -254,11 +254,6 @@ impl Cluster {
         self.node_dir(node).join("data")
     }
 
-    /// Where the participants of this machine find the file in which they sync their positions together.
-    pub(crate) fn boards_dir(&self) -> PathBuf {
-        self.dir.join("told-boards")
-    }
-
     pub fn log_file(&self, node: &str) -> PathBuf {
         self.node_dir(node).join("node.log")
     }

@@ -250,8 +250,9 @@ mod tests {
         }
 
         fn boards(&self) -> Vec<Vec<u8>> {
-            let files = std::fs::read_dir(self.0.path().join("boards")).unwrap();
-            files.map(|it| std::fs::read(it.unwrap().path()).unwrap()).collect()
+            let files = std::fs::read_dir(self.0.path().join("boards")).unwrap().flatten();
+            let boards = files.filter(|it| !it.file_name().to_str().unwrap().starts_with("seat"));
+            boards.map(|it| std::fs::read(it.path()).unwrap()).collect()
         }
     }
 
@@ -270,9 +271,13 @@ mod tests {
         let before = machine.boards();
         tell(&a, at(15)).await;
         assert_eq!(machine.boards(), before);
-        for gone in ["900", "boards"] {
-            std::fs::remove_dir_all(machine.0.path().join(gone)).unwrap();
+        // The neighbour's folder is written over in place, as by a copy that is put back.
+        for file in std::fs::read_dir(machine.0.path().join("900")).unwrap() {
+            std::fs::write(file.unwrap().path(), []).unwrap();
         }
+        Board::close(&machine.0.path().join("boards"), at(20).position);
+        let shown = Files::open(&machine.0.path().join("2"), None).unwrap().last;
+        assert_eq!(shown, at(20), "also if nobody names the boards at its next start");
         let (a, shown) = machine.start(2);
         assert_eq!(shown, Some(at(20)));
         a.forget().unwrap();
@@ -310,7 +315,7 @@ mod tests {
         let mut torn = machine.boards().remove(0);
         let slot = torn.chunks(32).position(|it| it.starts_with(&77u64.to_le_bytes())).unwrap();
         torn[32 * slot + 9] ^= 1;
-        std::fs::write(machine.0.path().join("3/told-board"), torn).unwrap();
+        std::fs::write(machine.0.path().join("boards/seat-6"), torn).unwrap();
         assert_eq!(machine.start(3).1, Some(at(20)));
         tell(&a, at(30)).await;
         assert_eq!(machine.start(2).1, Some(at(30)));

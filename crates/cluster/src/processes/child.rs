@@ -55,7 +55,8 @@ impl Launcher {
 
         let mut command = Command::new(&self.binary);
         command.args(["--json", "node"]).arg(cluster.node_file(node)).envs(&self.environment);
-        command.env(participant_node::BOARDS_VARIABLE, cluster.boards_dir());
+        // A node keeps this path. It is relative to the node's folder, so that the cluster's may move.
+        command.env(participant_node::BOARDS_VARIABLE, "../../told-boards");
         if self.lifetime == Lifetime::Owned {
             command.arg("--owner").arg(std::process::id().to_string());
         }

@@ -6,17 +6,19 @@
 //! **Invariant.** The greatest sound position on a board never falls. A node writes only over the lesser of its own two
 //! slots, and only once the greater is synced. So there is no lock, and a neighbour that is paused holds up nobody.
 //!
-//! Each node has a hard link to the board in its own data folder, which is all that it reads after a start.
+//! Each node has a hard link to the board, which keeps it for that node's next start. Its data folder has only the path of
+//! that link, so a copy of the folder neither shows the neighbours' positions nor writes over them when it is put back.
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 
 use ledger::Offset;
+use link::Slots;
 use stream::{MemberId, Position};
 
-const LINK: &str = "told-board";
+const PATH_FILE: &str = "told-seat";
 /// An offset, its MAC, and a checksum of the whole position.
 const SLOT_BYTES: usize = 32;
 type Slot = [u8; SLOT_BYTES];
@@ -46,15 +48,22 @@ pub struct Board {
 impl Board {
     /// Replaces the node's link to an earlier board, so `synced` must be on its disk already.
     pub fn join(folder: &Path, data_dir: &Path, seat: Seat, synced: Position) -> io::Result<Self> {
-        let (common, link) = (folder.join(name(synced)), data_dir.join(LINK));
+        let (common, link) = (folder.join(name(synced)), folder.join(format!("seat-{}", seat.0)));
+        let above = File::open(folder.parent().ok_or(io::ErrorKind::NotFound)?)?;
+        // Another disk could be lost or put back apart from the node's.
+        if above.metadata()?.dev() != fs::metadata(data_dir)?.dev() {
+            return Err(io::ErrorKind::CrossesDevices.into());
+        }
         fs::create_dir_all(folder)?;
         File::options().append(true).create(true).open(&common)?;
-        Self::leave(data_dir)?;
+        remove(&link)?;
         fs::hard_link(common, &link)?;
-        let file = File::options().read(true).write(true).open(link)?;
+        let file = File::options().read(true).write(true).open(&link)?;
         // An earlier run may have been killed between a write and its sync.
         file.sync_all()?;
-        File::open(data_dir)?.sync_all()?;
+        File::open(folder)?.sync_all()?;
+        above.sync_all()?;
+        Slots::open(&data_dir.join(PATH_FILE))?.0.save(&link)?;
         let mut board = Self { file, slot: 2 * seat.0, bytes: Vec::new() };
         board.read()?;
         let slots = board.bytes.as_chunks().0;
@@ -67,7 +76,10 @@ impl Board {
 
     /// The greatest position in the epoch of `own` that the node may have relied on, or else that one.
     pub fn recall(data_dir: &Path, own: Position) -> io::Result<Position> {
-        match fs::read(data_dir.join(LINK)) {
+        let path_file = data_dir.join(PATH_FILE);
+        let link = path_file.try_exists()?.then(|| Slots::<PathBuf>::open(&path_file));
+        let Some((_, Some(link))) = link.transpose()? else { return Ok(own) };
+        match fs::read(link) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(own),
             Err(error) if store::is_unreadable(&error) => Ok(own),
             read => Ok(greatest(&read?, own)),
@@ -75,10 +87,7 @@ impl Board {
     }
 
     pub fn leave(data_dir: &Path) -> io::Result<()> {
-        match fs::remove_file(data_dir.join(LINK)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed,
-        }
+        remove(&data_dir.join(PATH_FILE))
     }
 
     /// Those who are still on the board of that epoch keep it by their links.
@@ -115,6 +124,13 @@ impl Board {
 
 pub fn is_one_epoch(a: Position, b: Position) -> bool {
     (a.epoch, a.run) == (b.epoch, b.run)
+}
+
+fn remove(file: &Path) -> io::Result<()> {
+    match fs::remove_file(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
 }
 
 fn name(of: Position) -> String {
