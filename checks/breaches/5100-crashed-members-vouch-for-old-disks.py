@@ -42,7 +42,7 @@ def scenario() -> str:
     if os.environ.get("KILL"):
         c.kill(*MEMBERS)
     else:
-        c.cut(*MEMBERS, loss=1)
+        c.cut(*MEMBERS, "shared", loss=1)
     c.kill(*list(c.processes))
     c.wipe(*SEQUENCERS)
     for node in SEQUENCERS:
