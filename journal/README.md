@@ -304,7 +304,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 - [The figures of earlier builds](figures-of-earlier-builds.md) are those that the manual used to give.
 - [What formats 5 and 6 changed](what-formats-5-and-6-changed.md) has the lists that the changelog used to give.
 - [Where the time goes](where-the-time-goes.md) sets each phase of a trade on separate machines beside its limit, after each big change.
-- [Where the time goes in format 8](where-the-time-goes-in-format-8.md) does so again, and finds that admission gives out before any processor.
+- [Where the time goes in format 8](where-the-time-goes-in-format-8.md) does so before and after its changes for speed, and says what stands in the way.
 - [Separate machines under format 7](separate-machines-under-format-7.md) has the same table for the release before, and what faults cost it.
 - [Runs on one machine](runs-on-one-machine.md) has the peak, overload and faults, and what the fixes of formats 2 to 4 cost.
 - [Three sites, on separate machines](three-sites-on-machines.md) has format 5 with six sequencers, a counterparty and a lost site.
@@ -332,7 +332,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | The promises | [the runs through format 4](reviews/review-promises-through-format-4.md), [across format 5](reviews/review-promises-across-format-5.md), [with offers and dates](reviews/review-promises-with-offers-and-dates.md), [as format 5 is frozen](reviews/review-promises-at-the-end-of-format-5.md), [under format 7](reviews/review-promises-under-format-7.md), [with fronts and the bookkeeper](reviews/review-promises-with-fronts-and-the-bookkeeper.md), [with events and the scheduler on helpers](reviews/review-promises-with-events-and-the-scheduler-on-helpers.md), [verdicts on the weakened ones](reviews/verdicts-on-weakened-promises.md), [the outside check on format 7](reviews/review-the-outside-check-on-format-7.md) |
 | Changed tests | [those of the outside check](reviews/review-the-outside-checks-own-changes.md), [those of witnesses and of CI](reviews/a-reading-of-the-tests-changed-for-witnesses-and-ci.md), [those of priorities, syncs and combined runs](reviews/a-reading-of-the-tests-changed-for-format-6.md), [three tests of the sequencer](reviews/review-tests-of-the-leaders-threads.md), [fault tests that went slack](reviews/fault-tests-that-went-slack.md), [a second reading](reviews/a-second-reading-of-changed-tests.md), [the tests that the fixes changed](reviews/a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](reviews/the-last-changed-tests-and-the-fixes-for-overload.md), [the tests of resumption, and bug 1120](reviews/review-resumption.md), [those of format 7](reviews/review-the-changed-tests-of-format-7.md), [later ones, with a lost freeze and the bookkeeper](reviews/review-tests-freezes-and-the-bookkeeper.md), [the loan, the filters and hedged streams](reviews/review-the-loan-the-filters-and-hedged-streams.md), [reopening and restores](reviews/review-reopening-and-restores.md), [those of drafts and suspensions](reviews/review-drafts-of-contenders-and-paged-suspensions.md) |
 | The fixes of format 8 | [a record of format 7](reviews/review-a-record-of-format-7.md), [terms and events](reviews/review-format-8-terms-and-events.md), [ranks and bars](reviews/review-format-8-ranks-and-bars.md), [restarts](reviews/review-format-8-restarts.md), [a replica that is cut off](reviews/review-format-8-a-cut-off-replica.md), [files and connectors](reviews/review-format-8-files-and-connectors.md), [the archive and the operator's tools](reviews/review-format-8-the-archive-and-the-operators-tools.md), [the second fixes](reviews/review-format-8-the-second-fixes.md) |
-| The speed of format 8 | [a record of the faster build](reviews/review-format-8-the-changes-for-speed.md), [releases and ranks again](reviews/review-format-8-releases-and-ranks-again.md) |
+| The speed of format 8 | [a record of the faster build](reviews/review-format-8-the-changes-for-speed.md), [releases and ranks again](reviews/review-format-8-releases-and-ranks-again.md), [the board](reviews/review-format-8-the-board.md) |
 | What the tests can catch | [planted bugs](reviews/planted-bugs.md), [taking the fixes out again](reviews/taking-the-fixes-out.md), [the seeds that failed](reviews/the-seeds-that-failed.md), [what the storm of disasters leaves out](reviews/what-the-storm-of-disasters-leaves-out.md), [what the outside check missed](reviews/what-the-outside-check-missed.md), [checking one life cycle](reviews/checking-one-life-cycle.md), [the reproductions and new seeds under format 7](reviews/review-every-script-and-new-seeds.md), [the upgrade and every reproduction](reviews/review-the-upgrade-and-every-script.md) |
 
 ## Bugs

@@ -73,7 +73,7 @@ It was timed with `bench --sequencers 4 --contracts 2000000 --seconds 15` on the
 The run of 60 s with 50 million contracts was not made.
 
 **What it costs.** A trade takes 3 to 10% more CPU, probably since a quicker log makes smaller batches. A node that is down goes on gaining its neighbours' positions until the epoch ends. That makes it a better witness, and costs one more connection at its start.
-Whoever writes over `told-board` in place, as by copying a folder onto a node's own, does so to the neighbours' too. They then lack what they had told since their stores were last synced.
+Each node's link to the board was at first in its own data folder, which [lost a commit](bugs/13500-a-copy-put-back-silenced-the-neighbours.md) when a copy was put back there. The links are now outside.
 It gains nothing for a member that has a machine to itself, whose disk had no such queue.
 
 **Its tests.** Three in `told.rs` have neighbours that lose their disks, change epochs and tear a slot. The script of [5100](bugs/5100-crashed-members-vouched-for-old-disks.md) now runs with a board. It holds, and breaks if the syncs of the board alone are skipped.

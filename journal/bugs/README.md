@@ -396,7 +396,7 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [12854: the present governors could not resume a log that nobody vouched for](12854-the-present-governors-could-not-resume-an-unvouched-log.md)
 - [12855: the mediators waited for an upgrade that could not be repeated](12855-the-mediators-waited-for-an-upgrade-that-was-in-force.md)
 
-## Sequencers' old disks and snapshots (60)
+## Sequencers' old disks and snapshots (62)
 
 - [102: a replaced sequencer made a second majority](102-replaced-sequencer-makes-a-second-majority.md)
 - [103: old disks went on when no witness answered](103-old-sequencer-disks-spend-cash-twice.md)
@@ -458,6 +458,8 @@ Those that are marked as open are among the [known issues](../../README.md#known
 - [10100 and 10504: a store that was only slow could not vouch](10100-a-slow-store-could-not-vouch.md)
 - [10105: one full disk halted a cold start](10105-one-full-disk-halted-a-cold-start.md)
 - [10700: a bucket with versions stopped vouching after days](10700-a-bucket-with-versions-stopped-vouching.md)
+- [13500: a copy that was put back silenced the neighbours](13500-a-copy-put-back-silenced-the-neighbours.md)
+- [13501: a member's folder showed who else had traded](13501-a-members-folder-showed-who-else-had-traded.md)
 
 ## Keys, governance and bundles (93)
 
