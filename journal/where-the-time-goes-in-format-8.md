@@ -63,7 +63,7 @@ The ledger's time again trailed, by about 35 ms. The twins together took 376 µs
 ### Ten minutes: missed
 
 A new ledger with 50 million contracts and eight object servers took 14,000 a second for ten minutes, on the same machines. Goodput was 13,226, the median 195 ms, and only 97.5% were within 1 s, so the p99 was infinite.
-The leader's machine now lost 22% to its host. Nothing funded was refused for two minutes. In seven of the eight spans of 20 s in which something was, that machine lost 30 to 38%. The counterparty's two were idle for 60%.
+The leader's machine now lost 22% to its host. For two minutes every second had a finite p99. In seven of the eight spans of 20 s in which one had not, that machine lost 30 to 38%. The counterparty's two were idle for 60%.
 Its store took 7.1 GB, or 850 bytes a trade. An object server filled up just as the run ended. The audit of canaries found no leak on five sequencers' machines, and was stopped on the others, as it was not run after the shorter runs.
 
 ### The same machines, alternately
@@ -79,7 +79,7 @@ Its store took 7.1 GB, or 850 bytes a trade. An object server filled up just as 
 | `2ad19f77` | 13,747 | 208, 391 | 2% | 414 |
 
 The older build twice drew a quiet leader, and the newer never did. Where both had a starved one, the newer was no better, and it may be worse, since it delays where the older refused.
-The newer one's third run never began: after every process had been killed and started again, the driver did not find all nodes ready within 90 s. Its logs were not kept, so that is untraced. Three other such starts succeeded.
+The newer one's third run never began: after every process had been killed and started again, the driver did not find all nodes ready within 90 s. Its logs were not kept, so that is untraced. Three other restarts succeeded.
 
 ## On one machine, against format 7
 
