@@ -79,7 +79,7 @@ Its store took 7.1 GB, or 850 bytes a trade. An object server filled up just as 
 | `2ad19f77` | 13,747 | 208, 391 | 2% | 414 |
 
 The older build twice drew a quiet leader, and the newer never did. Where both had a starved one, the newer was no better, and it may be worse, since it delays where the older refused.
-The newer one's third run never began: after every process had been killed and started again, the driver did not find all nodes ready within 90 s. Its logs were not kept, so that is untraced. Three other restarts succeeded.
+The newer one's third run never began, since our script deleted the folder for the nodes' logs as they started.
 
 ## On one machine, against format 7
 

@@ -1,6 +1,6 @@
 # Review: the day's changes for speed
 
-An independent test read the changes up to `a2225895`, and ran them on real processes. It found no bug that they caused.
+An independent test read the changes up to `d5436d74`, with a draft of `8883bfea`, and ran them on real processes. It found no bug that they caused.
 
 ## The changed tests
 
